@@ -1,0 +1,88 @@
+package io.roundpack.model;
+
+import java.util.Arrays;
+
+/**
+ * An immutable vector bin packing instance. An item is one VM, or one affinity group with its summed demands. It has
+ * no name, so an instance may be sent to tasks. Quantities span the whole non-negative {@code long} range: subtract
+ * from a residual capacity instead of adding demands.
+ */
+public final class Instance {
+    private final long[] capacities;
+    private final long[][] demands;
+    private final int[][] conflictGroups;
+
+    /** Creates an instance without conflicts. */
+    public Instance(long[] capacities, long[][] demands) {
+        this(capacities, demands, new int[demands.length][0]);
+    }
+
+    /**
+     * Creates an instance.
+     *
+     * @param demands indexed by item, then dimension
+     * @param conflictGroups the non-negative group ids of each item; items that share an id must not share a host
+     */
+    public Instance(long[] capacities, long[][] demands, int[][] conflictGroups) {
+        if (capacities.length == 0 || Arrays.stream(capacities).anyMatch(capacity -> capacity < 1)) {
+            throw new IllegalArgumentException(
+                    "capacities (" + Arrays.toString(capacities) + ") must be non-empty and positive.");
+        }
+        if (demands.length == 0 || conflictGroups.length != demands.length) {
+            throw new IllegalArgumentException("demands.length (" + demands.length
+                    + ") must be positive and equal conflictGroups.length (" + conflictGroups.length + ").");
+        }
+        this.capacities = capacities.clone();
+        this.demands = Arrays.stream(demands).map(long[]::clone).toArray(long[][]::new);
+        this.conflictGroups = Arrays.stream(conflictGroups)
+                .map(groups -> Arrays.stream(groups).sorted().distinct().toArray())
+                .toArray(int[][]::new);
+        for (int item = 0; item < demands.length; item++) {
+            validateItem(item);
+        }
+    }
+
+    private void validateItem(int item) {
+        boolean fits = demands[item].length == capacities.length;
+        for (int dimension = 0; fits && dimension < capacities.length; dimension++) {
+            fits = demands[item][dimension] >= 0 && demands[item][dimension] <= capacities[dimension];
+        }
+        if (!fits) {
+            throw new IllegalArgumentException("demands[" + item + "] (" + Arrays.toString(demands[item])
+                    + ") must be between zero and capacities (" + Arrays.toString(capacities) + ").");
+        }
+        if (conflictGroups[item].length > 0 && conflictGroups[item][0] < 0) {
+            throw new IllegalArgumentException(
+                    "conflictGroups[" + item + "] has a negative id (" + conflictGroups[item][0] + ").");
+        }
+    }
+
+    public int getItemCount() {
+        return demands.length;
+    }
+
+    public int getDimensionCount() {
+        return capacities.length;
+    }
+
+    public long getCapacity(int dimension) {
+        return capacities[dimension];
+    }
+
+    public long[] copyCapacities() {
+        return capacities.clone();
+    }
+
+    public long getDemand(int item, int dimension) {
+        return demands[item][dimension];
+    }
+
+    public long[] copyDemands(int item) {
+        return demands[item].clone();
+    }
+
+    /** Returns the item's conflict group ids in ascending order. */
+    public int[] copyConflictGroups(int item) {
+        return conflictGroups[item].clone();
+    }
+}

@@ -1,0 +1,157 @@
+package io.roundpack.packing.node;
+
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * An immutable packing subproblem over VM types. A type may have count zero, and may conflict with itself, which
+ * allows one copy per host. All feasibility decisions are exact.
+ */
+public final class PackingNode {
+    private final long[] capacities;
+    private final long[][] demands;
+    private final int[] counts;
+    /** A symmetric relation. Rows are shared between nodes and never modified. */
+    private final BitSet[] conflicts;
+
+    PackingNode(long[] capacities, long[][] demands, int[] counts, BitSet[] conflicts) {
+        this.capacities = capacities;
+        this.demands = demands;
+        this.counts = counts;
+        this.conflicts = conflicts;
+    }
+
+    public int getTypeCount() {
+        return counts.length;
+    }
+
+    public int getDimensionCount() {
+        return capacities.length;
+    }
+
+    public int getCount(int type) {
+        return counts[type];
+    }
+
+    public int[] copyCounts() {
+        return counts.clone();
+    }
+
+    public int countItems() {
+        return Arrays.stream(counts).sum();
+    }
+
+    public long getCapacity(int dimension) {
+        return capacities[dimension];
+    }
+
+    public long getDemand(int type, int dimension) {
+        return demands[type][dimension];
+    }
+
+    /** Returns the demand as a fraction of the capacity. It may guide a search but never decides feasibility. */
+    public double getRelativeDemand(int type, int dimension) {
+        return (double) demands[type][dimension] / capacities[dimension];
+    }
+
+    public boolean hasConflict(int firstType, int secondType) {
+        return conflicts[firstType].get(secondType);
+    }
+
+    public boolean hasAnyConflict(int type) {
+        return !conflicts[type].isEmpty();
+    }
+
+    /** Returns the lowest type from {@code fromType} on that conflicts with {@code type}, or -1. */
+    public int findNextConflict(int type, int fromType) {
+        return conflicts[type].nextSetBit(fromType);
+    }
+
+    /** Returns whether one host can hold {@code pattern}: capacities, counts and conflicts. */
+    public boolean isFeasible(Pattern pattern) {
+        for (int dimension = 0; dimension < capacities.length; dimension++) {
+            long residual = capacities[dimension];
+            for (int index = 0; index < pattern.size(); index++) {
+                residual -= demands[pattern.getType(index)][dimension];
+                if (residual < 0) {
+                    return false;
+                }
+            }
+        }
+        int copyCount = 0;
+        for (int index = 0; index < pattern.size(); index++) {
+            int type = pattern.getType(index);
+            copyCount = index > 0 && pattern.getType(index - 1) == type ? copyCount + 1 : 1;
+            if (copyCount > counts[type]) {
+                return false;
+            }
+            for (int earlier = 0; earlier < index && hasAnyConflict(type); earlier++) {
+                if (hasConflict(type, pattern.getType(earlier))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Merges one copy of each type into a fresh type of count 1 that inherits their conflicts. The fresh type's id is
+     * this node's type count.
+     */
+    public PackingNode applyTogether(int firstType, int secondType) {
+        if (!isFeasible(Pattern.of(firstType, secondType))) {
+            throw new IllegalArgumentException(
+                    "firstType (" + firstType + ") and secondType (" + secondType + ") cannot share a host.");
+        }
+        int composite = counts.length;
+        long[][] childDemands = Arrays.copyOf(demands, composite + 1);
+        childDemands[composite] = new long[capacities.length];
+        Arrays.setAll(
+                childDemands[composite], dimension -> demands[firstType][dimension] + demands[secondType][dimension]);
+        int[] childCounts = Arrays.copyOf(counts, composite + 1);
+        childCounts[firstType]--;
+        childCounts[secondType]--;
+        childCounts[composite] = 1;
+        BitSet inherited = (BitSet) conflicts[firstType].clone();
+        inherited.or(conflicts[secondType]);
+        BitSet[] childConflicts = Arrays.copyOf(conflicts, composite + 1);
+        childConflicts[composite] = inherited;
+        inherited.stream().forEach(type -> addConflict(childConflicts, type, composite));
+        return new PackingNode(capacities, childDemands, childCounts, childConflicts);
+    }
+
+    /** Forbids any host to hold both types. Earlier composites that contain either type are not affected. */
+    public PackingNode applyApart(int firstType, int secondType) {
+        BitSet[] childConflicts = conflicts.clone();
+        addConflict(childConflicts, firstType, secondType);
+        addConflict(childConflicts, secondType, firstType);
+        return new PackingNode(capacities, demands, counts, childConflicts);
+    }
+
+    /** Returns the subproblem whose type {@code i} is this node's {@code types[i]}, with {@code typeCounts[i]} copies. */
+    public PackingNode selectTypes(int[] types, int[] typeCounts) {
+        int[] selectedIds = new int[counts.length];
+        Arrays.fill(selectedIds, -1);
+        for (int index = 0; index < types.length; index++) {
+            selectedIds[types[index]] = index;
+        }
+        long[][] selectedDemands = new long[types.length][];
+        BitSet[] selectedConflicts = new BitSet[types.length];
+        for (int index = 0; index < types.length; index++) {
+            selectedDemands[index] = demands[types[index]];
+            BitSet row = conflicts[types[index]];
+            selectedConflicts[index] = row.isEmpty() ? row : new BitSet();
+            for (int other = row.nextSetBit(0); other >= 0; other = row.nextSetBit(other + 1)) {
+                if (selectedIds[other] >= 0) {
+                    selectedConflicts[index].set(selectedIds[other]);
+                }
+            }
+        }
+        return new PackingNode(capacities, selectedDemands, typeCounts.clone(), selectedConflicts);
+    }
+
+    private static void addConflict(BitSet[] rows, int type, int otherType) {
+        rows[type] = (BitSet) rows[type].clone();
+        rows[type].set(otherType);
+    }
+}

@@ -1,0 +1,92 @@
+package io.roundpack.packing.node;
+
+import io.roundpack.model.Instance;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Groups the items of an instance by equal demands and conflict groups. Types are numbered by first occurrence. */
+public final class RootTypes {
+    private record TypeKey(List<Long> demands, List<Integer> conflictGroups) {}
+
+    private final List<List<Integer>> itemsByType = new ArrayList<>();
+    private final int[] typeByItem;
+    private final PackingNode node;
+
+    public RootTypes(Instance instance) {
+        typeByItem = new int[instance.getItemCount()];
+        Map<TypeKey, Integer> typeByKey = new HashMap<>();
+        Map<Integer, BitSet> typesByGroup = new HashMap<>();
+        for (int item = 0; item < typeByItem.length; item++) {
+            TypeKey key = new TypeKey(
+                    Arrays.stream(instance.copyDemands(item)).boxed().toList(),
+                    Arrays.stream(instance.copyConflictGroups(item)).boxed().toList());
+            int type = typeByKey.computeIfAbsent(key, unused -> itemsByType.size());
+            if (type == itemsByType.size()) {
+                itemsByType.add(new ArrayList<>());
+            }
+            itemsByType.get(type).add(item);
+            typeByItem[item] = type;
+            for (int group : key.conflictGroups()) {
+                typesByGroup.computeIfAbsent(group, unused -> new BitSet()).set(type);
+            }
+        }
+        long[][] demands = new long[itemsByType.size()][];
+        BitSet[] conflicts = new BitSet[demands.length];
+        for (int type = 0; type < demands.length; type++) {
+            int firstItem = itemsByType.get(type).get(0);
+            demands[type] = instance.copyDemands(firstItem);
+            conflicts[type] = new BitSet(0);
+            for (int group : instance.copyConflictGroups(firstItem)) {
+                conflicts[type].or(typesByGroup.get(group));
+            }
+        }
+        int[] counts = itemsByType.stream().mapToInt(List::size).toArray();
+        node = new PackingNode(instance.copyCapacities(), demands, counts, conflicts);
+    }
+
+    public PackingNode getNode() {
+        return node;
+    }
+
+    public int getType(int item) {
+        return typeByItem[item];
+    }
+
+    /** Returns the host of each item. {@code hosts} must hold every copy of every root type exactly once. */
+    public int[] assignItems(List<Pattern> hosts) {
+        int[] hostByItem = new int[typeByItem.length];
+        int[] assignedCounts = new int[itemsByType.size()];
+        for (int host = 0; host < hosts.size(); host++) {
+            for (int type : hosts.get(host).toArray()) {
+                hostByItem[itemsByType.get(type).get(assignedCounts[type]++)] = host;
+            }
+        }
+        int assignedCount = Arrays.stream(assignedCounts).sum();
+        if (assignedCount != hostByItem.length) {
+            throw new IllegalArgumentException(
+                    "hosts hold " + assignedCount + " items, expected " + hostByItem.length + ".");
+        }
+        return hostByItem;
+    }
+
+    /** Returns the load of each host from 0 to the highest in {@code hostByItem}. Negative entries are skipped. */
+    public List<Pattern> groupItems(int[] hostByItem) {
+        List<List<Integer>> typesByHost = new ArrayList<>();
+        for (int item = 0; item < hostByItem.length; item++) {
+            while (typesByHost.size() <= hostByItem[item]) {
+                typesByHost.add(new ArrayList<>());
+            }
+            if (hostByItem[item] >= 0) {
+                typesByHost.get(hostByItem[item]).add(typeByItem[item]);
+            }
+        }
+        return typesByHost.stream()
+                .map(types ->
+                        Pattern.of(types.stream().mapToInt(Integer::intValue).toArray()))
+                .toList();
+    }
+}

@@ -1,0 +1,23 @@
+package io.roundpack.search;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+
+/**
+ * The problem's side of one task attempt. It may keep warm starts between calls. Each search is depth-first and makes
+ * progress even with an exhausted budget; the caller chooses the order of subtrees and splits sibling ranges.
+ */
+public interface SearchTask {
+    /** Runs one of {@link RoundRequest#heuristics()}. A heuristic cannot close a subtree or raise a bound. */
+    void runHeuristic(ByteString heuristic, WorkBudget budget);
+
+    MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates);
+
+    BoundTreeResult searchBoundTree(BoundTree tree, Subtree subtree, WorkBudget budget);
+
+    /** Returns the best solution of this task, if it is better than the round's incumbent. */
+    Optional<Solution> getImprovedSolution();
+
+    /** Returns this task's contribution to the next hints, of bounded size; may be empty. */
+    ByteString getFindings();
+}
