@@ -1,0 +1,117 @@
+package io.roundpack.store;
+
+import com.google.protobuf.ByteString;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+
+/** Owner-only file writes that a crash or a power loss leaves either complete or absent. */
+public final class AtomicFiles {
+    /** Ends the name of a file that is still being written. Such a file may be left behind by a crash. */
+    public static final String TEMPORARY_SUFFIX = ".tmp";
+
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** Produces a file's content. It may close the stream. */
+    @FunctionalInterface
+    public interface ContentWriter {
+        void writeTo(OutputStream output) throws IOException;
+    }
+
+    private AtomicFiles() {}
+
+    /** Creates or replaces {@code file}: write a temporary file, fsync it, rename it, fsync the directory. */
+    public static void writeFile(Path file, ContentWriter content) throws IOException {
+        Path temporaryFile = writeTemporaryFile(file, content);
+        try {
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+        syncPath(getDirectory(file));
+    }
+
+    public static void writeFile(Path file, byte[] content) throws IOException {
+        writeFile(file, output -> output.write(content));
+    }
+
+    public static void writeFile(Path file, ByteString content) throws IOException {
+        writeFile(file, content::writeTo);
+    }
+
+    /**
+     * Creates {@code file} unless it exists, and returns whether it did. Of concurrent callers exactly one succeeds,
+     * on NFS too: the file is published by a hard link, which unlike a rename never overwrites.
+     */
+    public static boolean createFile(Path file, ByteString content) throws IOException {
+        boolean created = linkFile(file, content::writeTo);
+        syncPath(getDirectory(file));
+        return created;
+    }
+
+    /** Creates {@code directory} and its missing ancestors, owner-only and durably. */
+    public static void createDirectories(Path directory) throws IOException {
+        if (Files.isDirectory(directory)) {
+            return;
+        }
+        Path parent = getDirectory(directory);
+        createDirectories(parent);
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        syncPath(parent);
+    }
+
+    /** Flushes the content of a file, or the entries of a directory, to the disk. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** {@link #createFile} without the final fsync of the directory. */
+    static boolean linkFile(Path file, ContentWriter content) throws IOException {
+        Path temporaryFile = writeTemporaryFile(file, content);
+        try {
+            Files.createLink(file, temporaryFile);
+            return true;
+        } catch (FileAlreadyExistsException e) {
+            // NFS reports EEXIST for a retransmitted link request whose first copy succeeded.
+            return Files.isSameFile(file, temporaryFile);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private static Path writeTemporaryFile(Path file, ContentWriter content) throws IOException {
+        // createTempFile sets mode 0600.
+        Path temporaryFile = Files.createTempFile(getDirectory(file), "." + file.getFileName(), TEMPORARY_SUFFIX);
+        boolean complete = false;
+        try {
+            try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile), BUFFER_BYTES)) {
+                content.writeTo(output);
+            }
+            syncPath(temporaryFile);
+            complete = true;
+            return temporaryFile;
+        } catch (IOException e) {
+            // The JDK's message for ENOSPC or EIO names no file.
+            throw new IOException("Cannot write " + file + ": " + e.getMessage(), e);
+        } finally {
+            if (!complete) {
+                Files.deleteIfExists(temporaryFile);
+            }
+        }
+    }
+
+    private static Path getDirectory(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
+    }
+}
