@@ -1,0 +1,34 @@
+package io.roundpack.batch;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.store.Blob;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Independent tasks with their sealed inputs.
+ *
+ * @param owner the unit of fair sharing, fencing and cancellation, such as a run id
+ * @param epoch a job fences its owner's jobs of lower epochs, both running and future ones
+ * @param codeVersion the required {@link TaskFunction#getCodeVersion()}
+ * @param tasks dispatched in this order, so long tasks belong first
+ * @param sharedInputs blobs that every task may read; workers cache them by id across jobs
+ * @param combineInput passed to every {@link TaskFunction#combineSummaries} call
+ * @param timeLimit the time from submission, launch delay included, after which unfinished tasks are abandoned
+ */
+public record Job(
+        String owner,
+        long epoch,
+        String codeVersion,
+        List<Task> tasks,
+        List<Blob> sharedInputs,
+        ByteString combineInput,
+        Duration timeLimit) {
+    public Job {
+        tasks = List.copyOf(tasks);
+        sharedInputs = List.copyOf(sharedInputs);
+        if (tasks.isEmpty()) {
+            throw new IllegalArgumentException("tasks of the job of owner (" + owner + ") must not be empty.");
+        }
+    }
+}
