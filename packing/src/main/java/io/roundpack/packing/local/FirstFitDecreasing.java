@@ -1,0 +1,123 @@
+package io.roundpack.packing.local;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** First fit by decreasing sum of relative demands. */
+public final class FirstFitDecreasing {
+    private final PackingNode node;
+    private final int dimensionCount;
+    private final int[] unplacedCounts;
+    /** Indexed by {@code host * dimensionCount + dimension}. */
+    private final long[] residuals;
+
+    private final List<IntList> hosts = new ArrayList<>();
+
+    private FirstFitDecreasing(PackingNode node) {
+        this.node = node;
+        dimensionCount = node.getDimensionCount();
+        unplacedCounts = node.copyCounts();
+        residuals = new long[node.countItems() * dimensionCount];
+    }
+
+    /** Returns a feasible placement of every copy of every type. */
+    public static List<Pattern> pack(PackingNode node) {
+        return repair(node, List.of());
+    }
+
+    /**
+     * Returns a feasible placement that keeps what fits of each load in {@code start} and adds all other copies by first
+     * fit. The loads may be empty or infeasible, and may hold too few or too many copies of a type.
+     */
+    public static List<Pattern> repair(PackingNode node, List<Pattern> start) {
+        FirstFitDecreasing packer = new FirstFitDecreasing(node);
+        for (Pattern load : start) {
+            packer.addFeasiblePart(load);
+        }
+        for (int type : sortTypesByDecreasingSize(node)) {
+            // A host that rejected one copy rejects the next one too.
+            for (int host = 0; packer.unplacedCounts[type] > 0; ) {
+                host = packer.findHost(type, host);
+                packer.addCopy(type, host);
+            }
+        }
+        List<Pattern> placement = new ArrayList<>();
+        for (IntList types : packer.hosts) {
+            placement.add(Pattern.of(types.toArray()));
+        }
+        return placement;
+    }
+
+    static int[] sortTypesByDecreasingSize(PackingNode node) {
+        // Primitive keys: a comparator costs tens of milliseconds in a cold JVM.
+        long[] keys = new long[node.getTypeCount()];
+        for (int type = 0; type < keys.length; type++) {
+            double size = 0;
+            for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
+                size += node.getRelativeDemand(type, dimension);
+            }
+            keys[type] = ((long) -Float.floatToIntBits((float) size) << Integer.SIZE) | type;
+        }
+        Arrays.sort(keys);
+        int[] types = new int[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            types[index] = (int) keys[index];
+        }
+        return types;
+    }
+
+    private void addFeasiblePart(Pattern load) {
+        int host = hosts.size();
+        for (int type : load.toArray()) {
+            if (unplacedCounts[type] > 0 && findHost(type, host) == host) {
+                addCopy(type, host);
+            }
+        }
+    }
+
+    /** Returns the first host from {@code fromHost} on that can take a copy of {@code type}, or the host count. */
+    private int findHost(int type, int fromHost) {
+        long[] demands = new long[dimensionCount];
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            demands[dimension] = node.getDemand(type, dimension);
+        }
+        int hostCount = hosts.size();
+        for (int host = fromHost; host < hostCount; host++) {
+            // Without a branch per dimension: which dimension rejects a host is unpredictable.
+            long signs = 0;
+            for (int dimension = 0; dimension < demands.length; dimension++) {
+                signs |= residuals[host * demands.length + dimension] - demands[dimension];
+            }
+            if (signs >= 0 && !hasConflict(type, hosts.get(host))) {
+                return host;
+            }
+        }
+        return hostCount;
+    }
+
+    private boolean hasConflict(int type, IntList hostTypes) {
+        for (int index = 0; node.hasAnyConflict(type) && index < hostTypes.size(); index++) {
+            if (node.hasConflict(type, hostTypes.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void addCopy(int type, int host) {
+        if (host == hosts.size()) {
+            hosts.add(new IntList());
+            for (int dimension = 0; dimension < dimensionCount; dimension++) {
+                residuals[host * dimensionCount + dimension] = node.getCapacity(dimension);
+            }
+        }
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            residuals[host * dimensionCount + dimension] -= node.getDemand(type, dimension);
+        }
+        hosts.get(host).add(type);
+        unplacedCounts[type]--;
+    }
+}

@@ -1,0 +1,50 @@
+package io.roundpack.packing.local;
+
+import io.roundpack.packing.node.SeededRandom;
+import java.util.Arrays;
+
+/** A growable list of unboxed integers. Removal does not preserve order. */
+final class IntList {
+    private int[] values = new int[8];
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    int get(int index) {
+        return values[index];
+    }
+
+    void add(int value) {
+        if (size == values.length) {
+            values = Arrays.copyOf(values, 2 * size);
+        }
+        values[size++] = value;
+    }
+
+    /** Removes one occurrence of {@code value}, which must be present. */
+    void removeValue(int value) {
+        int index = 0;
+        while (values[index] != value) {
+            index++;
+        }
+        values[index] = values[--size];
+    }
+
+    void clear() {
+        size = 0;
+    }
+
+    void shuffle(SeededRandom random) {
+        random.shuffle(values, size);
+    }
+
+    int[] toArray() {
+        return Arrays.copyOf(values, size);
+    }
+}
