@@ -8,4 +8,28 @@
   </parent>
   <artifactId>roundpack-rpc</artifactId>
   <description>Authenticated gRPC servers and channels.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-netty-shaded</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-protobuf</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-stub</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
+  </dependencies>
 </project>

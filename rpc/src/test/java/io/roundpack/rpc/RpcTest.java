@@ -1,0 +1,162 @@
+package io.roundpack.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import io.grpc.BindableService;
+import io.grpc.CallOptions;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.ServerCalls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RpcTest {
+    private static final MethodDescriptor<BytesValue, BytesValue> ECHO = MethodDescriptor.newBuilder(
+                    ProtoUtils.marshaller(BytesValue.getDefaultInstance()),
+                    ProtoUtils.marshaller(BytesValue.getDefaultInstance()))
+            .setType(MethodDescriptor.MethodType.UNARY)
+            .setFullMethodName("Test/Echo")
+            .build();
+
+    private final List<Server> servers = new ArrayList<>();
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(Server::shutdownNow);
+    }
+
+    @Test
+    void storedCredentialsRequireTlsAndTheSameCluster() throws IOException {
+        Credentials credentials = Credentials.generateFiles(directory.resolve("own"));
+        Credentials otherCredentials = Credentials.generateFiles(directory.resolve("other"));
+        HostAndPort address = startEchoServer(credentials);
+
+        assertThat(callEcho(Rpc.openChannel(address, credentials), 1)).isEqualTo(Status.Code.OK);
+        assertThat(callEcho(Rpc.openChannel(address, otherCredentials), 1)).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(callEcho(openPlaintextChannel(address, CallAuthenticator.createHeaders(credentials)), 1))
+                .isEqualTo(Status.Code.UNAVAILABLE);
+    }
+
+    @Test
+    void loopbackCallsRequireTheToken() throws IOException {
+        Credentials credentials = Credentials.createEphemeral();
+        HostAndPort address = startEchoServer(credentials);
+
+        assertThat(callEcho(Rpc.openChannel(address, credentials), 1)).isEqualTo(Status.Code.OK);
+        assertThat(callEcho(Rpc.openChannel(address, Credentials.createEphemeral()), 1))
+                .isEqualTo(Status.Code.UNAUTHENTICATED);
+        assertThat(callEcho(openPlaintextChannel(address, new Metadata()), 1)).isEqualTo(Status.Code.UNAUTHENTICATED);
+    }
+
+    @Test
+    void anotherProtocolVersionIsRefused() throws IOException {
+        Credentials credentials = Credentials.createEphemeral();
+        Metadata headers = new Metadata();
+        headers.put(CallAuthenticator.TOKEN_HEADER, credentials.getToken());
+        headers.put(CallAuthenticator.VERSION_HEADER, "0");
+
+        assertThat(callEcho(openPlaintextChannel(startEchoServer(credentials), headers), 1))
+                .isEqualTo(Status.Code.FAILED_PRECONDITION);
+    }
+
+    @Test
+    void aMessageAboveTheLimitIsRefused() throws IOException {
+        Credentials credentials = Credentials.createEphemeral();
+        HostAndPort address = startEchoServer(credentials);
+
+        assertThat(callEcho(Rpc.openChannel(address, credentials), Rpc.MAX_MESSAGE_BYTES - 16))
+                .isEqualTo(Status.Code.OK);
+        assertThat(callEcho(Rpc.openChannel(address, credentials), Rpc.MAX_MESSAGE_BYTES))
+                .isIn(Status.Code.RESOURCE_EXHAUSTED, Status.Code.CANCELLED);
+    }
+
+    @Test
+    void plaintextIsRefusedOffLoopback() {
+        assertThatThrownBy(() -> servers.add(
+                        Rpc.startServer(HostAndPort.fromParts("0.0.0.0", 0), Credentials.createEphemeral(), List.of())))
+                .hasMessageContaining("not a loopback address");
+    }
+
+    @Test
+    void credentialsAreOwnerOnlyAndNeverOverwritten() throws IOException {
+        Path credentialsDirectory = directory.resolve("credentials");
+        String token = Credentials.generateFiles(credentialsDirectory).getToken();
+
+        try (Stream<Path> paths = Files.walk(credentialsDirectory)) {
+            assertThat(paths)
+                    .hasSize(4)
+                    .allSatisfy(path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                            .endsWith("------"));
+        }
+        assertThatThrownBy(() -> Credentials.generateFiles(credentialsDirectory))
+                .hasMessageContaining("already holds");
+        assertThat(Credentials.readFiles(credentialsDirectory).getToken()).isEqualTo(token);
+    }
+
+    @Test
+    void aTruncatedOrWorldReadableTokenIsRefused() throws IOException {
+        Credentials.generateFiles(directory);
+        Path tokenFile = Files.writeString(directory.resolve("token"), "");
+        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("has 0 characters");
+
+        Files.setPosixFilePermissions(tokenFile, PosixFilePermissions.fromString("rw-r--r--"));
+        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("chmod 600");
+    }
+
+    private HostAndPort startEchoServer(Credentials credentials) throws IOException {
+        BindableService service = () -> ServerServiceDefinition.builder("Test")
+                .addMethod(ECHO, ServerCalls.asyncUnaryCall((request, responses) -> {
+                    responses.onNext(request);
+                    responses.onCompleted();
+                }))
+                .build();
+        Server server = Rpc.startServer(HostAndPort.fromParts("127.0.0.1", 0), credentials, List.of(service));
+        servers.add(server);
+        return HostAndPort.fromParts("127.0.0.1", server.getPort());
+    }
+
+    private static ManagedChannel openPlaintextChannel(HostAndPort address, Metadata headers) {
+        return Grpc.newChannelBuilder(address.toString(), InsecureChannelCredentials.create())
+                .proxyDetector(targetAddress -> null)
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .build();
+    }
+
+    private static Status.Code callEcho(ManagedChannel channel, int byteCount) {
+        BytesValue request = BytesValue.of(ByteString.copyFrom(new byte[byteCount]));
+        try {
+            assertThat(ClientCalls.blockingUnaryCall(channel, ECHO, CallOptions.DEFAULT, request))
+                    .isEqualTo(request);
+            return Status.Code.OK;
+        } catch (StatusRuntimeException e) {
+            return e.getStatus().getCode();
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+}
