@@ -1,0 +1,79 @@
+package io.roundpack.packing.pricing;
+
+import io.roundpack.packing.node.PackingNode;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * The types of a node in branching order, with their prices. All arrays are indexed by position in that order and are
+ * never modified. Quantities are shifted right until they fit an int lane, which keeps every feasible load feasible.
+ */
+final class Knapsack {
+    /** The upper limit of every capacity, real or surrogate. Sums of three such values do not overflow an int. */
+    static final int MAX_LANE_VALUE = (1 << 29) - 1;
+
+    final PackingNode node;
+    final int[] types;
+    final long[] prices;
+    /** The most copies that one feasible load can hold. */
+    final int[] copyLimits;
+
+    final int[] capacities;
+    /** Indexed by dimension, then position. */
+    final int[][] demands;
+    /** Whether any quantity was shifted, so that a load that fits {@link #capacities} may still be infeasible. */
+    final boolean isRelaxed;
+
+    Knapsack(PackingNode node, int[] order, long[] pricesByType) {
+        this.node = node;
+        types = order;
+        prices = new long[order.length];
+        copyLimits = new int[order.length];
+        for (int position = 0; position < order.length; position++) {
+            int type = order[position];
+            prices[position] = pricesByType[type];
+            copyLimits[position] = node.hasConflict(type, type) ? 1 : node.getCount(type);
+        }
+        capacities = new int[node.getDimensionCount()];
+        demands = new int[capacities.length][order.length];
+        boolean isShifted = false;
+        for (int dimension = 0; dimension < capacities.length; dimension++) {
+            long capacity = node.getCapacity(dimension);
+            int shift = computeShift(capacity, MAX_LANE_VALUE);
+            isShifted |= shift > 0;
+            capacities[dimension] = (int) (capacity >> shift);
+            for (int position = 0; position < order.length; position++) {
+                long demand = node.getDemand(order[position], dimension);
+                demands[dimension][position] = (int) (demand >> shift);
+                if (demand > 0 && copyLimits[position] > 1) {
+                    copyLimits[position] = (int) Math.min(copyLimits[position], capacity / demand);
+                }
+            }
+        }
+        isRelaxed = isShifted;
+    }
+
+    /** Returns the knapsack of the types that have a copy and a price of at least {@code minPrice}, highest first. */
+    static Knapsack sortByPrice(PackingNode node, long[] pricesByType, long minPrice) {
+        int[] order = IntStream.range(0, node.getTypeCount())
+                .filter(type -> node.getCount(type) > 0 && pricesByType[type] >= minPrice)
+                .boxed()
+                .sorted(Comparator.comparingLong(type -> -pricesByType[type]))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        return new Knapsack(node, order, pricesByType);
+    }
+
+    /** Returns the lowest shift with {@code value >> shift <= limit}. */
+    static int computeShift(long value, long limit) {
+        int shift = 0;
+        while (value >> shift > limit) {
+            shift++;
+        }
+        return shift;
+    }
+
+    int size() {
+        return types.length;
+    }
+}

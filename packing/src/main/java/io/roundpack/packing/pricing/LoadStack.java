@@ -1,0 +1,267 @@
+package io.roundpack.packing.pricing;
+
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.List;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
+
+/** The kernel of exact pricing: the current path of a depth-first search, with the unvisited children of each prefix. */
+final class LoadStack {
+    static final int NO_CHILD = Integer.MAX_VALUE;
+
+    private static final VectorSpecies<Integer> INTS =
+            IntVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
+
+    private final Knapsack knapsack;
+    private final ChildIndex index;
+    private final @Nullable CompletionTable completions;
+    private final int laneStride;
+    private final int wordStride;
+    /** The bitsets to intersect: one per lane, then one per path entry that has conflicts. */
+    private int[] rowOffsets = new int[0];
+
+    private int[] path = new int[0];
+    /** Entry k: how many copies of path[k] the first k + 1 entries of the path hold. */
+    private int[] copyCounts = new int[0];
+    // Entry or row k of the following arrays describes the prefix of length k.
+    private long[] worths = new long[0];
+    private int[] residuals;
+    private long[] children = new long[0];
+    /** The first word of {@link #children} that may hold an unvisited child. */
+    private int[] cursors = new int[0];
+
+    private int depth;
+    private long threshold;
+    private long nodeCount;
+    private long unchargedWork;
+
+    LoadStack(Knapsack knapsack, List<LagrangianBound> bounds) {
+        this.knapsack = knapsack;
+        index = new ChildIndex(knapsack, bounds);
+        completions = knapsack.capacities.length == 1 ? new CompletionTable(knapsack) : null;
+        laneStride = index.laneStride;
+        wordStride = index.wordStride;
+        residuals = index.capacities;
+        resize(16);
+        unchargedWork = index.getSetupWork() + (completions == null ? 0 : completions.getSetupWork());
+    }
+
+    /** Empties the path and starts a search for loads worth more than {@code newThreshold}. */
+    void reset(long newThreshold) {
+        threshold = newThreshold;
+        depth = 0;
+        findChildren(0);
+    }
+
+    /** Raises the threshold for the rest of the search. */
+    void raiseThreshold(long newThreshold) {
+        threshold = Math.max(threshold, newThreshold);
+    }
+
+    int getDepth() {
+        return depth;
+    }
+
+    int getPosition(int pathIndex) {
+        return path[pathIndex];
+    }
+
+    long getWorth() {
+        return worths[depth];
+    }
+
+    boolean isAboveThreshold() {
+        return worths[depth] > threshold;
+    }
+
+    /** Returns the number of successful calls of {@link #push}. */
+    long getNodeCount() {
+        return nodeCount;
+    }
+
+    Pattern toPattern() {
+        return toPattern(depth);
+    }
+
+    /** Charges the work done since the previous call. */
+    void chargeWork(WorkBudget budget) {
+        budget.charge(unchargedWork);
+        unchargedWork = 0;
+    }
+
+    /** Returns the lowest unvisited child of the prefix of length {@code prefixLength}, or {@link #NO_CHILD}. */
+    int peekChild(int prefixLength) {
+        int row = prefixLength * wordStride;
+        for (int word = cursors[prefixLength]; word < wordStride; word++) {
+            long bits = children[row + word];
+            if (bits != 0) {
+                cursors[prefixLength] = word;
+                return (word << 6) + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return NO_CHILD;
+    }
+
+    /** Marks the children of the current load below {@code position} as visited. */
+    void skipChildrenBelow(int position) {
+        int word = position >> 6;
+        if (word >= cursors[depth]) {
+            cursors[depth] = word;
+            if (word < wordStride) {
+                children[depth * wordStride + word] &= -1L << position;
+            }
+        }
+    }
+
+    /**
+     * Continues the search among the descendants of the prefix of length {@code baseDepth} whose next position is below
+     * {@code endPosition}. Pauses at a load above the threshold, or after about {@code workLimit} units.
+     *
+     * @return false if no such descendant is left
+     */
+    boolean advance(int baseDepth, int endPosition, long workLimit) {
+        long endWork = unchargedWork + workLimit;
+        while (true) {
+            int position = peekChild(depth);
+            if (depth == baseDepth && position >= endPosition) {
+                return false;
+            }
+            if (position == NO_CHILD) {
+                depth--;
+                continue;
+            }
+            children[depth * wordStride + (position >> 6)] ^= 1L << position;
+            if (push(position) && (isAboveThreshold() || unchargedWork >= endWork)) {
+                return true;
+            }
+        }
+    }
+
+    /** Appends {@code position}, which {@link #peekChild} returned, unless an exact rule prunes it. */
+    boolean push(int position) {
+        unchargedWork += 3 + laneStride / 8;
+        if (!subtractWeights(position)) {
+            return false;
+        }
+        int copyCount = depth > 0 && path[depth - 1] == position ? copyCounts[depth - 1] + 1 : 1;
+        int firstChild = copyCount < knapsack.copyLimits[position] ? position : position + 1;
+        long worth = Math.addExact(worths[depth], knapsack.prices[position]);
+        if (completions != null
+                && !completions.canExceed(firstChild, residuals[(depth + 1) * laneStride], threshold - worth)) {
+            return false;
+        }
+        path[depth] = position;
+        if (knapsack.isRelaxed && isNearCapacity() && !knapsack.node.isFeasible(toPattern(depth + 1))) {
+            return false;
+        }
+        copyCounts[depth] = copyCount;
+        worths[++depth] = worth;
+        nodeCount++;
+        if (depth + 1 == worths.length) {
+            resize(2 * worths.length);
+        }
+        findChildren(firstChild);
+        return true;
+    }
+
+    void pop() {
+        depth--;
+    }
+
+    /** Writes the child's residuals, and returns whether the slack reaches its requirement in every lane. */
+    private boolean subtractWeights(int position) {
+        IntVector deficit = IntVector.broadcast(INTS, getDeficit());
+        int row = depth * laneStride;
+        int positionRow = position * laneStride;
+        for (int lane = 0; lane < index.laneCount; lane += INTS.length()) {
+            IntVector residual = IntVector.fromArray(INTS, residuals, row + lane);
+            IntVector slack = residual.sub(deficit.and(IntVector.fromArray(INTS, index.worthMasks, lane)));
+            if (slack.lt(IntVector.fromArray(INTS, index.requirements, positionRow + lane))
+                    .anyTrue()) {
+                return false;
+            }
+            residual.sub(IntVector.fromArray(INTS, index.weights, positionRow + lane))
+                    .intoArray(residuals, row + laneStride + lane);
+        }
+        return true;
+    }
+
+    /** Each shifted demand is less than one unit too low, so a residual of one unit per entry proves a fit. */
+    private boolean isNearCapacity() {
+        for (int dimension = 0; dimension < knapsack.capacities.length; dimension++) {
+            if (residuals[(depth + 1) * laneStride + dimension] <= depth) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns a lower limit on the worth that the current load must gain to exceed the threshold. */
+    private int getDeficit() {
+        return (int) Math.max(0, Math.min(Knapsack.MAX_LANE_VALUE - 1, threshold - worths[depth]) + 1);
+    }
+
+    private void findChildren(int firstChild) {
+        selectLaneRows();
+        int rowCount = index.laneCount;
+        for (int pathIndex = 0; pathIndex < depth; pathIndex++) {
+            int offset = index.compatibleOffsets[path[pathIndex]];
+            if (offset >= 0) {
+                rowOffsets[rowCount++] = offset;
+            }
+        }
+        int firstWord = firstChild >> 6;
+        intersectRows(rowCount, firstWord);
+        cursors[depth] = firstWord;
+        skipChildrenBelow(firstChild);
+        unchargedWork += 15 + (long) rowCount * (wordStride - firstWord + 4) / 10;
+    }
+
+    private void selectLaneRows() {
+        IntVector deficit = IntVector.broadcast(INTS, getDeficit());
+        for (int lane = 0; lane < index.laneCount; lane += INTS.length()) {
+            IntVector.fromArray(INTS, residuals, depth * laneStride + lane)
+                    .sub(deficit.and(IntVector.fromArray(INTS, index.worthMasks, lane)))
+                    .sub(IntVector.fromArray(INTS, index.levelOrigins, lane))
+                    .max(0)
+                    .lanewise(VectorOperators.ASHR, IntVector.fromArray(INTS, index.levelShifts, lane))
+                    .min(index.levelCount - 1)
+                    .mul(wordStride)
+                    .add(IntVector.fromArray(INTS, index.laneOffsets, lane))
+                    .intoArray(rowOffsets, lane);
+        }
+    }
+
+    private void intersectRows(int rowCount, int firstWord) {
+        long[] bitsets = index.bitsets;
+        for (int word = firstWord & -LONGS.length(); word < wordStride; word += LONGS.length()) {
+            LongVector bits = LongVector.fromArray(LONGS, bitsets, rowOffsets[0] + word);
+            for (int row = 1; row < rowCount; row++) {
+                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row] + word));
+            }
+            bits.intoArray(children, depth * wordStride + word);
+        }
+    }
+
+    private Pattern toPattern(int length) {
+        int[] types = new int[length];
+        Arrays.setAll(types, pathIndex -> knapsack.types[path[pathIndex]]);
+        return Pattern.of(types);
+    }
+
+    private void resize(int rowCount) {
+        rowOffsets = new int[laneStride + rowCount];
+        path = Arrays.copyOf(path, rowCount);
+        copyCounts = Arrays.copyOf(copyCounts, rowCount);
+        worths = Arrays.copyOf(worths, rowCount);
+        residuals = Arrays.copyOf(residuals, rowCount * laneStride);
+        children = Arrays.copyOf(children, rowCount * wordStride);
+        cursors = Arrays.copyOf(cursors, rowCount);
+    }
+}

@@ -1,0 +1,90 @@
+package io.roundpack.packing.pricing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.BoundTreeResult;
+import io.roundpack.search.Subtree;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.statistics.Statistics;
+
+class PricingTreeTest {
+    @Property(tries = 4000, seed = "1")
+    void closesExactlyTheSubtreesWithoutALoadAboveTheThresholdUnderAnyBudget(@ForAll long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        RandomKnapsack knapsack = new RandomKnapsack(random);
+        double total = IntStream.range(0, knapsack.prices.length)
+                .mapToDouble(type -> knapsack.prices[type] * knapsack.node.getCount(type))
+                .sum();
+        double highestWorth = knapsack.loads.stream()
+                .mapToDouble(knapsack::computeWorth)
+                .max()
+                .orElseThrow();
+        boolean isProvable = random.nextInt(2) == 0;
+        int bound = (int) Math.ceil(total / highestWorth) + (isProvable ? 0 : 1);
+        Optional<BoundCertificate> certificate = PriceCertificates.create(knapsack.node, knapsack.prices, bound);
+        Statistics.collect(certificate.isPresent() && isProvable);
+        Statistics.coverage(coverage -> coverage.check(true).percentage(percentage -> percentage > 20));
+        if (certificate.isEmpty()) {
+            assertThat(bound < 2 || !isProvable).isTrue();
+            return;
+        }
+        List<Integer> order = certificate.get().getPrices().getOrderList();
+        PricingTree tree = new PricingTree(knapsack.node, certificate.get());
+        Deque<Subtree> frontier = new ArrayDeque<>(List.of(tree.getRootChildren()));
+        boolean isRefuted = false;
+        while (!frontier.isEmpty()) {
+            Subtree subtree = frontier.pop();
+            List<Pattern> counterexamples = new ArrayList<>();
+            WorkBudget budget = new WorkBudget((long) random.nextInt(3) * random.nextInt(200));
+            if (!(tree.search(subtree, budget, counterexamples::add) instanceof BoundTreeResult.Searched searched)) {
+                assertThat(counterexamples)
+                        .isNotEmpty()
+                        .allMatch(knapsack.node::isFeasible)
+                        .allMatch(load -> knapsack.computeWorth(load) * (bound - 1) >= total);
+                isRefuted = true;
+                continue;
+            }
+            assertThat(counterexamples).isEmpty();
+            assertThat(searched.open()).doesNotContain(subtree);
+            for (Pattern load : knapsack.loads) {
+                int[] positions = Arrays.stream(load.toArray())
+                        .map(order::indexOf)
+                        .sorted()
+                        .toArray();
+                assertThat(Stream.concat(searched.closed().stream(), searched.open().stream())
+                                .filter(part -> containsLoad(part, positions))
+                                .count())
+                        .isEqualTo(containsLoad(subtree, positions) ? 1 : 0);
+                if (knapsack.computeWorth(load) * (bound - 1) >= total) {
+                    assertThat(searched.closed()).noneMatch(part -> containsLoad(part, positions));
+                }
+            }
+            frontier.addAll(searched.open());
+        }
+        assertThat(isRefuted).isEqualTo(!isProvable);
+    }
+
+    private static boolean containsLoad(Subtree subtree, int[] positions) {
+        int last = subtree.path().size() - 1;
+        int firstSibling = subtree.path().get(last).childIndex();
+        return positions.length > last
+                && IntStream.range(0, last)
+                        .allMatch(index ->
+                                positions[index] == subtree.path().get(index).childIndex())
+                && positions[last] >= firstSibling
+                && positions[last] < firstSibling + subtree.siblingCount();
+    }
+}
