@@ -2,6 +2,8 @@ package io.roundpack.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.ByteString;
+import io.roundpack.store.proto.CommitRecord;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,5 +28,22 @@ public record Commit(int round, @Nullable BlobId parentManifestId, BlobId manife
                 .sorted()
                 .distinct()
                 .toList();
+    }
+
+    public static Commit fromRecord(CommitRecord record) {
+        return new Commit(
+                record.getRound(),
+                record.getParentManifestId().isEmpty() ? null : new BlobId(record.getParentManifestId()),
+                new BlobId(record.getManifestId()),
+                record.getBlobIdsList().stream().map(BlobId::new).toList());
+    }
+
+    public CommitRecord toRecord() {
+        return CommitRecord.newBuilder()
+                .setRound(round)
+                .setParentManifestId(parentManifestId == null ? ByteString.EMPTY : parentManifestId.bytes())
+                .setManifestId(manifestId.bytes())
+                .addAllBlobIds(blobIds.stream().map(BlobId::bytes).toList())
+                .build();
     }
 }

@@ -1,0 +1,200 @@
+package io.roundpack.store;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.store.CrashPoints.Point;
+import io.roundpack.store.proto.LogEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A run's store in a directory, which several processes may share, also over NFS. It holds a {@code format} file,
+ * {@code packs/} and {@code log/}. Each log entry is one file, published by a hard link under the next index: the
+ * writer that creates the link has seen every earlier entry, so no lock is needed.
+ */
+public final class DirectoryRunStore implements RunStore {
+    private static final ByteString FORMAT = ByteString.copyFromUtf8("roundpack-store 1\n");
+
+    private final Path logDirectory;
+    private final PackDirectory packs;
+    private final CrashPoints crashPoints;
+
+    // The state after the first entryCount log entries; guarded by this.
+    private int entryCount;
+    private long currentEpoch;
+    private final List<BlobId> manifestIds = new ArrayList<>();
+    private final List<Integer> entryIndexByRound = new ArrayList<>();
+    private final Set<PackId> retainedPacks = new HashSet<>();
+
+    private DirectoryRunStore(Path directory, CrashPoints crashPoints) {
+        this.logDirectory = directory.resolve("log");
+        this.packs = new PackDirectory(directory.resolve("packs"));
+        this.crashPoints = crashPoints;
+    }
+
+    /** Opens the store in {@code directory}, and creates it if there is none. */
+    public static DirectoryRunStore open(Path directory) throws IOException {
+        return open(directory, CrashPoints.NONE);
+    }
+
+    public static DirectoryRunStore open(Path directory, CrashPoints crashPoints) throws IOException {
+        if (Files.notExists(directory.resolve("format")) && Files.notExists(directory.resolve("packs"))) {
+            AtomicFiles.createDirectories(directory.resolve("log"));
+            AtomicFiles.createFile(directory.resolve("format"), FORMAT);
+        }
+        return loadStore(directory, crashPoints);
+    }
+
+    /** Opens an existing store without writing to it. The reader sees commits that other processes add later. */
+    public static RunReader openReadOnly(Path directory) throws IOException {
+        return loadStore(directory, CrashPoints.NONE);
+    }
+
+    private static DirectoryRunStore loadStore(Path directory, CrashPoints crashPoints) throws IOException {
+        try {
+            Path formatFile = directory.resolve("format");
+            ByteString format = ByteString.copyFrom(Files.readAllBytes(formatFile));
+            if (!format.equals(FORMAT)) {
+                throw new IOException("%s holds format \"%s\", expected \"%s\""
+                        .formatted(
+                                formatFile,
+                                format.toStringUtf8().strip(),
+                                FORMAT.toStringUtf8().strip()));
+            }
+            DirectoryRunStore store = new DirectoryRunStore(directory, crashPoints);
+            store.readWholeLog();
+            return store;
+        } catch (NoSuchFileException e) {
+            throw new IOException("Cannot open the store: " + e.getFile() + " is missing", e);
+        }
+    }
+
+    @Override
+    public synchronized long acquireEpoch() throws IOException {
+        LogEntry entry;
+        do {
+            readNewEntries();
+            entry = LogEntry.newBuilder()
+                    .setIndex(entryCount)
+                    .setEpoch(currentEpoch + 1)
+                    .build();
+            crashPoints.reachPoint(Point.EPOCH_BEFORE_PUBLISH);
+        } while (!publishEntry(entry));
+        AtomicFiles.syncPath(logDirectory);
+        crashPoints.reachPoint(Point.EPOCH_DURABLE);
+        packs.collectPacks(entry.getEpoch(), retainedPacks);
+        packs.deleteTemporaryFiles();
+        return entry.getEpoch();
+    }
+
+    @Override
+    public void putBlobs(long epoch, Collection<Blob> blobs) throws IOException {
+        checkEpoch(epoch);
+        crashPoints.reachPoint(Point.BLOBS_BEFORE_WRITE);
+        for (Pack pack : Pack.buildPacks(epoch, blobs)) {
+            packs.writePack(pack);
+            crashPoints.reachPoint(Point.BLOBS_WRITTEN);
+        }
+        crashPoints.reachPoint(Point.BLOBS_DURABLE);
+    }
+
+    @Override
+    public synchronized void commitRound(long epoch, Commit commit) throws IOException {
+        checkEpoch(epoch);
+        while (CommitRules.extendsLog(commit, manifestIds)) {
+            LogEntry.Builder entry =
+                    LogEntry.newBuilder().setIndex(entryCount).setEpoch(epoch).setCommit(commit.toRecord());
+            packs.selectPacks(epoch, commit, retainedPacks, id -> true)
+                    .forEach(id -> entry.addPackNames(id.toString()));
+            crashPoints.reachPoint(Point.COMMIT_BEFORE_PUBLISH);
+            if (!publishEntry(entry.build())) {
+                checkEpoch(epoch);
+            }
+        }
+        crashPoints.reachPoint(Point.COMMIT_PUBLISHED);
+        AtomicFiles.syncPath(logDirectory);
+        crashPoints.reachPoint(Point.COMMIT_DURABLE);
+    }
+
+    @Override
+    public synchronized int countCommits() throws IOException {
+        readNewEntries();
+        return manifestIds.size();
+    }
+
+    @Override
+    public synchronized Commit readCommit(int round) throws IOException {
+        if (round >= manifestIds.size()) {
+            readNewEntries();
+        }
+        return Commit.fromRecord(readEntry(entryIndexByRound.get(round)).getCommit());
+    }
+
+    @Override
+    public ByteString readBlob(BlobId id) throws IOException {
+        return packs.readBlob(id);
+    }
+
+    private synchronized void checkEpoch(long epoch) throws IOException {
+        readNewEntries();
+        CommitRules.checkEpoch(epoch, currentEpoch);
+    }
+
+    /** Returns false if another writer took the entry's index first. */
+    private boolean publishEntry(LogEntry entry) throws IOException {
+        boolean published =
+                AtomicFiles.linkFile(getEntryFile(entry.getIndex()), ChecksummedFiles.encodeMessage(entry)::writeTo);
+        if (published) {
+            applyEntry(entry);
+        }
+        return published;
+    }
+
+    /** A missing file in the middle of the log must not be read as its end. */
+    private synchronized void readWholeLog() throws IOException {
+        long fileCount;
+        try (Stream<Path> files = Files.list(logDirectory)) {
+            fileCount = files.filter(file -> file.toString().endsWith(".entry")).count();
+        }
+        while (entryCount < fileCount) {
+            applyEntry(readEntry(entryCount));
+        }
+    }
+
+    private void readNewEntries() throws IOException {
+        // Files.exists would also return false after an I/O error.
+        while (!Files.notExists(getEntryFile(entryCount))) {
+            applyEntry(readEntry(entryCount));
+        }
+    }
+
+    private void applyEntry(LogEntry entry) {
+        currentEpoch = entry.getEpoch();
+        if (entry.hasCommit()) {
+            manifestIds.add(new BlobId(entry.getCommit().getManifestId()));
+            entryIndexByRound.add(entryCount);
+            entry.getPackNamesList().forEach(name -> retainedPacks.add(PackId.parseName(name)));
+        }
+        entryCount++;
+    }
+
+    private LogEntry readEntry(int index) throws IOException {
+        LogEntry entry = ChecksummedFiles.readMessage(getEntryFile(index), LogEntry.parser());
+        if (entry.getIndex() != index) {
+            throw new IOException(getEntryFile(index) + " holds log entry " + entry.getIndex() + ", expected " + index);
+        }
+        return entry;
+    }
+
+    private Path getEntryFile(int index) {
+        return logDirectory.resolve(String.format(Locale.ROOT, "%08d.entry", index));
+    }
+}

@@ -1,0 +1,38 @@
+package io.roundpack.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Copies a run into another store, round by round. After any failure the target holds a prefix of the run. */
+public final class RunMirror {
+    private final RunStore target;
+    private final long epoch;
+    /** The blobs of the last copied commit. The next one often names them again, and they are not fetched twice. */
+    private Set<BlobId> previousBlobIds = Set.of();
+
+    /** Becomes the only writer of {@code target}. */
+    public RunMirror(RunStore target) throws IOException {
+        this.target = target;
+        this.epoch = target.acquireEpoch();
+    }
+
+    /** Copies the commits of {@code source} that the target lacks, and returns them. */
+    public synchronized List<Commit> copyNewCommits(RunReader source) throws IOException {
+        List<Commit> commits = source.listCommits(target.countCommits());
+        for (Commit commit : commits) {
+            copyCommit(commit, source);
+        }
+        return commits;
+    }
+
+    /** Copies {@code commit}, which must be the target's next round, with its blobs. */
+    public synchronized void copyCommit(Commit commit, BlobReader source) throws IOException {
+        List<BlobId> newBlobIds = new ArrayList<>(commit.blobIds());
+        newBlobIds.removeAll(previousBlobIds);
+        target.putBlobs(epoch, source.readBlobs(newBlobIds));
+        target.commitRound(epoch, commit);
+        previousBlobIds = Set.copyOf(commit.blobIds());
+    }
+}
