@@ -1,0 +1,39 @@
+package io.roundpack.model;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.util.List;
+
+/** An input file or option that its user must correct. The message is complete: commands print it and exit with 2. */
+public final class BadInputException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+    private static final int MAX_QUOTED_LENGTH = 120;
+    private static final int MAX_LISTED_COUNT = 20;
+
+    public BadInputException(String message) {
+        super(message);
+    }
+
+    public BadInputException(String message, Throwable cause) {
+        super(message, cause);
+    }
+
+    /** Creates an exception for a row, numbered from 1 as in a spreadsheet. */
+    public static BadInputException forRow(long row, String message) {
+        return new BadInputException("row " + row + ": " + message);
+    }
+
+    /** Quotes a user's text for a terminal, with a bounded length and without control characters. */
+    public static String quoteText(String text) {
+        String shortened = Ascii.truncate(text, MAX_QUOTED_LENGTH, "...");
+        return '"' + CharMatcher.javaIsoControl().replaceFrom(shortened, '?') + '"';
+    }
+
+    /** Joins the first entries of a list and counts the rest. */
+    public static String joinEntries(List<String> entries) {
+        return entries.size() <= MAX_LISTED_COUNT
+                ? String.join(", ", entries)
+                : joinEntries(entries.subList(0, MAX_LISTED_COUNT)) + " and " + (entries.size() - MAX_LISTED_COUNT)
+                        + " more";
+    }
+}

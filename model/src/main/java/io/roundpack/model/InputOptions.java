@@ -1,0 +1,74 @@
+package io.roundpack.model;
+
+import com.google.common.collect.ImmutableMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options that define a workload together with its file. Each map is keyed by resource name and holds the text of
+ * the command-line option of the same name. Resources are ordered as in {@code host}.
+ *
+ * @param host capacities such as {@code 512GiB}; empty for a .vbp file
+ * @param columns the header of each resource or special column that the file names differently
+ * @param units the unit of a column's plain numbers
+ * @param overcommit factors such as {@code 4}
+ * @param headroom fractions such as {@code 10%}
+ * @param decimalMark null to derive it from the file's numbers
+ */
+public record InputOptions(
+        Map<String, String> host,
+        Map<String, String> columns,
+        Map<String, String> units,
+        Map<String, String> overcommit,
+        Map<String, String> headroom,
+        int spareHosts,
+        @Nullable DecimalMark decimalMark) {
+
+    /** No options, which suits a .vbp file. */
+    public static final InputOptions NONE = forHost(Map.of());
+
+    /** The character before a number's fraction. The other one separates thousands. */
+    public enum DecimalMark {
+        POINT,
+        COMMA
+    }
+
+    public InputOptions {
+        host = ImmutableMap.copyOf(host);
+        columns = ImmutableMap.copyOf(columns);
+        units = ImmutableMap.copyOf(units);
+        overcommit = ImmutableMap.copyOf(overcommit);
+        headroom = ImmutableMap.copyOf(headroom);
+        if (spareHosts < 0) {
+            throw new BadInputException("--spare-hosts (" + spareHosts + ") must not be negative.");
+        }
+    }
+
+    public static InputOptions forHost(Map<String, String> host) {
+        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, null);
+    }
+
+    public InputOptions withColumns(Map<String, String> newColumns) {
+        return new InputOptions(host, newColumns, units, overcommit, headroom, spareHosts, decimalMark);
+    }
+
+    public InputOptions withUnits(Map<String, String> newUnits) {
+        return new InputOptions(host, columns, newUnits, overcommit, headroom, spareHosts, decimalMark);
+    }
+
+    public InputOptions withOvercommit(Map<String, String> newOvercommit) {
+        return new InputOptions(host, columns, units, newOvercommit, headroom, spareHosts, decimalMark);
+    }
+
+    public InputOptions withHeadroom(Map<String, String> newHeadroom) {
+        return new InputOptions(host, columns, units, overcommit, newHeadroom, spareHosts, decimalMark);
+    }
+
+    public InputOptions withSpareHosts(int newSpareHosts) {
+        return new InputOptions(host, columns, units, overcommit, headroom, newSpareHosts, decimalMark);
+    }
+
+    public InputOptions withDecimalMark(DecimalMark newDecimalMark) {
+        return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, newDecimalMark);
+    }
+}

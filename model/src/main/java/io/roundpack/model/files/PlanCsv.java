@@ -1,0 +1,131 @@
+package io.roundpack.model.files;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * The CSV files of a plan. An apostrophe precedes any text that a spreadsheet would evaluate as a formula, also after
+ * a character that another locale takes for the delimiter. An apostrophe there is doubled, so escaping is reversible.
+ */
+public final class PlanCsv {
+    public static final String PLACEMENT_FILE_NAME = "placement.csv";
+    public static final String MIGRATIONS_FILE_NAME = "migrations.csv";
+    public static final String HOSTS_FILE_NAME = "hosts.csv";
+
+    private static final CSVFormat FORMAT =
+            CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
+    private static final List<String> PLACEMENT_HEADER = List.of("name", "host");
+    private static final String CELL_START = "(?<![^;\\t\\r\\n])";
+    private static final Pattern FORMULA_START = Pattern.compile(CELL_START + "(?=[=+\\-@'])");
+    private static final Pattern ESCAPE = Pattern.compile(CELL_START + "'");
+
+    private PlanCsv() {}
+
+    public static byte[] formatPlacement(Plan plan) {
+        List<Vm> vms = plan.getWorkload().getVms();
+        return formatTable(
+                PLACEMENT_HEADER,
+                IntStream.range(0, vms.size())
+                        .mapToObj(vmIndex -> List.of(vms.get(vmIndex).name(), plan.getHostOfVm(vmIndex)))
+                        .toList());
+    }
+
+    public static byte[] formatMigrations(Plan plan) {
+        return formatTable(
+                List.of("name", "from_host", "to_host"),
+                plan.listMigrations().stream()
+                        .map(move -> List.of(move.vmName(), move.fromHost(), move.toHost()))
+                        .toList());
+    }
+
+    /** Lists every current or new host with its action: keep, add, spare or power_off. */
+    public static byte[] formatHosts(Plan plan) {
+        Set<String> newHosts = Set.copyOf(plan.listNewHosts());
+        List<List<String>> rows = new ArrayList<>();
+        plan.getHostNames().forEach(host -> rows.add(List.of(host, newHosts.contains(host) ? "add" : "keep")));
+        plan.listSpareHosts().forEach(host -> rows.add(List.of(host, "spare")));
+        plan.listHostsToPowerOff().forEach(host -> rows.add(List.of(host, "power_off")));
+        return formatTable(List.of("host", "action"), rows);
+    }
+
+    private static byte[] formatTable(List<String> header, List<List<String>> rows) {
+        StringBuilder text = new StringBuilder();
+        try (CSVPrinter printer = new CSVPrinter(text, FORMAT)) {
+            printer.printRecord(header);
+            for (List<String> row : rows) {
+                for (String field : row) {
+                    printer.print(FORMULA_START.matcher(field).replaceAll("'"));
+                }
+                printer.println();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toString().getBytes(UTF_8);
+    }
+
+    /**
+     * Parses the content of placement.csv.
+     *
+     * @throws BadInputException unless it assigns each VM of {@code workload} exactly once and is feasible
+     */
+    public static Plan parsePlacement(byte[] content, Workload workload) {
+        try (CSVParser parser = CSVParser.parse(new String(content, UTF_8), FORMAT)) {
+            Map<String, String> hostByName = parseAssignments(parser.getRecords());
+            List<String> hostByVm = new ArrayList<>();
+            for (Vm vm : workload.getVms()) {
+                String host = hostByName.remove(vm.name());
+                if (host == null) {
+                    throw new BadInputException("VM " + quoteText(vm.name()) + " is missing.");
+                }
+                hostByVm.add(host);
+            }
+            if (!hostByName.isEmpty()) {
+                throw new BadInputException(
+                        "VM " + quoteText(hostByName.keySet().iterator().next()) + " is not in the instance.");
+            }
+            return new Plan(workload, hostByVm);
+        } catch (IOException | UncheckedIOException | BadInputException e) {
+            throw new BadInputException(PLACEMENT_FILE_NAME + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static Map<String, String> parseAssignments(List<CSVRecord> records) {
+        if (records.isEmpty() || !records.get(0).toList().equals(PLACEMENT_HEADER)) {
+            throw BadInputException.forRow(1, "the header must be \"name,host\".");
+        }
+        Map<String, String> hostByName = new LinkedHashMap<>();
+        for (CSVRecord record : records.subList(1, records.size())) {
+            List<String> fields = record.stream()
+                    .map(field -> ESCAPE.matcher(field).replaceAll(""))
+                    .toList();
+            if (fields.size() != PLACEMENT_HEADER.size() || fields.get(1).isEmpty()) {
+                throw BadInputException.forRow(
+                        record.getRecordNumber(), quoteText(String.join(",", fields)) + " must be a name and a host.");
+            }
+            if (hostByName.put(fields.get(0), fields.get(1)) != null) {
+                throw BadInputException.forRow(
+                        record.getRecordNumber(), "VM " + quoteText(fields.get(0)) + " is assigned twice.");
+            }
+        }
+        return hostByName;
+    }
+}

@@ -1,0 +1,97 @@
+package io.roundpack.model.input;
+
+import com.google.common.base.CharMatcher;
+import io.roundpack.model.InputOptions.DecimalMark;
+import java.math.BigDecimal;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses the non-negative numbers of one file exactly. "1,024" and "1.024" each have two readings, so they need the
+ * file's decimal mark.
+ */
+final class NumberParser {
+    // The bounds on length and exponent bound the cost of exact arithmetic.
+    private static final int MAX_NUMBER_LENGTH = 64;
+    private static final String EXPONENT = "([eE][+-]?0?\\d{1,2})?";
+    private static final String NEUTRAL_SEPARATORS = " '\u00A0\u202F\u2009\u2019";
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    private static final Notation POINT_NOTATION = new Notation('.', ',');
+    private static final Notation COMMA_NOTATION = new Notation(',', '.');
+
+    private final @Nullable DecimalMark decimalMark;
+
+    private static final class Notation {
+        private final char mark;
+        private final CharMatcher separators;
+        private final Pattern pattern;
+
+        Notation(char mark, char thousandsSeparator) {
+            this.mark = mark;
+            separators = CharMatcher.anyOf(NEUTRAL_SEPARATORS + thousandsSeparator);
+            String integer = "(\\d*|[1-9]\\d{0,2}([" + NEUTRAL_SEPARATORS + thousandsSeparator + "]\\d{3})+)";
+            pattern = Pattern.compile("\\+?(?=[" + mark + "\\d])" + integer + "([" + mark + "]\\d+)?" + EXPONENT);
+        }
+
+        @Nullable
+        BigDecimal parseNumber(String text) {
+            return text.length() <= MAX_NUMBER_LENGTH
+                            && (isInteger(text) || pattern.matcher(text).matches())
+                    ? new BigDecimal(separators.removeFrom(text).replace(mark, '.'))
+                    : null;
+        }
+    }
+
+    /** With a null {@code decimalMark}, only numbers with a single reading are accepted. */
+    NumberParser(@Nullable DecimalMark decimalMark) {
+        this.decimalMark = decimalMark;
+    }
+
+    /** Returns the decimal mark that all numbers with a single reading agree on, or null. */
+    static @Nullable DecimalMark inferDecimalMark(Iterable<Cell> cells, char delimiter) {
+        Set<DecimalMark> marks = EnumSet.noneOf(DecimalMark.class);
+        boolean hasComma = false;
+        for (Cell cell : cells) {
+            String number = QuantityText.splitQuantity(cell.text()).number();
+            if (!isInteger(number)) {
+                hasComma |= number.contains(",");
+                boolean fitsPoint = POINT_NOTATION.parseNumber(number) != null;
+                if (fitsPoint != (COMMA_NOTATION.parseNumber(number) != null)) {
+                    marks.add(fitsPoint ? DecimalMark.POINT : DecimalMark.COMMA);
+                }
+            }
+        }
+        if (delimiter == ',' && !hasComma) {
+            marks.add(DecimalMark.POINT);
+        }
+        return marks.size() == 1 ? marks.iterator().next() : null;
+    }
+
+    /** Parses a number of a command-line option, which has a decimal point and no comma. Returns null if invalid. */
+    static @Nullable BigDecimal parseOptionNumber(String text) {
+        return text.contains(",") ? null : POINT_NOTATION.parseNumber(text);
+    }
+
+    BigDecimal parseNumber(Cell cell, String number) {
+        BigDecimal withPoint = decimalMark == DecimalMark.COMMA ? null : POINT_NOTATION.parseNumber(number);
+        BigDecimal withComma = decimalMark == DecimalMark.POINT ? null : COMMA_NOTATION.parseNumber(number);
+        if (withPoint != null && withComma != null && withPoint.compareTo(withComma) != 0) {
+            throw cell.createError("is ambiguous. Pass --decimal-mark point to read it as " + withPoint.toPlainString()
+                    + ", or --decimal-mark comma to read it as " + withComma.toPlainString() + ".");
+        }
+        BigDecimal value = withPoint != null ? withPoint : withComma;
+        if (value != null) {
+            return value;
+        }
+        if (cell.text().isEmpty()) {
+            throw cell.createError("is missing. Write 0 for no demand.");
+        }
+        throw cell.createError(number.startsWith("-") ? "must not be negative." : "is not a valid number.");
+    }
+
+    private static boolean isInteger(String text) {
+        return !text.isEmpty() && DIGITS.matchesAllOf(text);
+    }
+}
