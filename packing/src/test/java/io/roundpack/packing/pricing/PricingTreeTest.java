@@ -77,14 +77,13 @@ class PricingTreeTest {
         assertThat(isRefuted).isEqualTo(!isProvable);
     }
 
+    /** A load at a node that was split counts toward the descendants that repeat its last position. */
     private static boolean containsLoad(Subtree subtree, int[] positions) {
         int last = subtree.path().size() - 1;
-        int firstSibling = subtree.path().get(last).childIndex();
-        return positions.length > last
-                && IntStream.range(0, last)
-                        .allMatch(index ->
-                                positions[index] == subtree.path().get(index).childIndex())
-                && positions[last] >= firstSibling
-                && positions[last] < firstSibling + subtree.siblingCount();
+        return IntStream.rangeClosed(0, last).allMatch(index -> {
+            int offset = positions[Math.min(index, positions.length - 1)]
+                    - subtree.path().get(index).childIndex();
+            return offset >= 0 && offset < (index == last ? subtree.siblingCount() : 1);
+        });
     }
 }
