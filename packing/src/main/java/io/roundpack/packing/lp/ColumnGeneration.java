@@ -1,0 +1,108 @@
+package io.roundpack.packing.lp;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+
+/** Alternates heuristic pricing and the proximal master on one node. */
+public final class ColumnGeneration {
+    private static final int MAX_COLUMNS_PER_TYPE = 12;
+    private static final int KEPT_COLUMNS_PER_TYPE = 8;
+    private static final double MIN_COLUMN_WORTH = 0.99;
+    private static final int CENTER_UPDATE_COUNT = 12;
+    private static final int COLUMN_COPY_WORK = 100;
+
+    private final PackingNode node;
+    private final SeededRandom random;
+    private final ColumnPool pool = new ColumnPool();
+    private final double[] prices;
+    private final ProximalMaster master;
+    private double maxWorth = Double.POSITIVE_INFINITY;
+
+    /** Starts from {@code start}, whose columns must be feasible at {@code node}. */
+    public ColumnGeneration(PackingNode node, WarmStart start, SeededRandom random) {
+        this.node = node;
+        this.random = random;
+        prices = start.copyPrices();
+        pool.replaceColumns(start.getColumns());
+        master = new ProximalMaster(node, pool, prices, random);
+    }
+
+    /** Adds a feasible load and returns whether it is new. */
+    public boolean addColumn(Pattern pattern) {
+        return pool.add(pattern, 0);
+    }
+
+    /**
+     * Runs one pricing pass and one master solve.
+     *
+     * @param stepSize the relative price change of an uncovered type per center update
+     * @param moveCount the length of the pricing walk for each type
+     */
+    public void iterate(double stepSize, int moveCount, WorkBudget budget) {
+        generateColumns(moveCount, budget);
+        solveMaster(stepSize, CENTER_UPDATE_COUNT, budget);
+    }
+
+    /** Walks once for each type, from one of its columns drawn in proportion to their values. */
+    public void generateColumns(int moveCount, WorkBudget budget) {
+        int[] startColumns = new int[prices.length];
+        double[] coverage = new double[prices.length];
+        for (int column = 0; column < pool.size(); column++) {
+            double value = pool.values[column];
+            for (int entry = pool.offsets[column]; value > 0 && entry < pool.offsets[column + 1]; entry++) {
+                int type = pool.entries[entry];
+                coverage[type] += value;
+                if (random.nextDouble() * coverage[type] <= value) {
+                    startColumns[type] = column;
+                }
+            }
+        }
+        HeuristicPricer pricer = new HeuristicPricer(node, prices, random);
+        maxWorth = 0;
+        for (int type = 0; type < prices.length; type++) {
+            if (node.getCount(type) > 0) {
+                boolean isCovered = coverage[type] > 0;
+                Pattern start = isCovered ? pool.getPattern(startColumns[type]) : Pattern.of(type);
+                if (!isCovered) {
+                    addColumn(start);
+                }
+                double minWorth = isCovered ? MIN_COLUMN_WORTH : 0;
+                maxWorth = Math.max(maxWorth, pricer.walk(start, type, moveCount, minWorth, budget, this::addColumn));
+            }
+        }
+    }
+
+    /** Runs {@code updateCount} center updates of the master on the columns so far. */
+    public void solveMaster(double stepSize, int updateCount, WorkBudget budget) {
+        master.solve(stepSize, updateCount, budget);
+        if (pool.size() > MAX_COLUMNS_PER_TYPE * prices.length) {
+            budget.charge((long) COLUMN_COPY_WORK * pool.size());
+            pool.replaceColumns(pool.selectBest(prices, KEPT_COLUMNS_PER_TYPE * prices.length));
+        }
+    }
+
+    /** Returns the total price of the node's items: an estimate of the LP value, not a bound. */
+    public double getObjective() {
+        double objective = 0;
+        for (int type = 0; type < prices.length; type++) {
+            objective += prices[type] * node.getCount(type);
+        }
+        return objective;
+    }
+
+    /** Returns the highest worth that the last pricing pass found. */
+    public double getMaxWorth() {
+        return maxWorth;
+    }
+
+    public double[] copyPrices() {
+        return prices.clone();
+    }
+
+    /** Returns the prices, the columns with a positive value and the best {@code columnsPerType} times the type count. */
+    public WarmStart createSnapshot(int columnsPerType) {
+        return new WarmStart(pool.selectBest(prices, columnsPerType * prices.length), prices);
+    }
+}

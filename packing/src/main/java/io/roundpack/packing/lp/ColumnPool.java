@@ -1,0 +1,86 @@
+package io.roundpack.packing.lp;
+
+import io.roundpack.packing.node.Pattern;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The distinct columns of a master LP in compressed sparse form, with their values. */
+final class ColumnPool {
+    private final List<Pattern> patterns = new ArrayList<>();
+    private final Map<Pattern, Integer> indexByPattern = new HashMap<>();
+
+    /** Column {@code c} holds the types {@code entries[offsets[c]]} up to {@code entries[offsets[c + 1] - 1]}. */
+    int[] offsets = new int[65];
+
+    int[] entries = new int[256];
+    double[] values = new double[64];
+
+    int size() {
+        return patterns.size();
+    }
+
+    Pattern getPattern(int column) {
+        return patterns.get(column);
+    }
+
+    /** Adds {@code value} to the column of {@code pattern}, and returns whether that column is new. */
+    boolean add(Pattern pattern, double value) {
+        int column = size();
+        Integer existing = indexByPattern.putIfAbsent(pattern, column);
+        if (existing != null) {
+            values[existing] += value;
+            return false;
+        }
+        if (column == values.length) {
+            values = Arrays.copyOf(values, 2 * column);
+            offsets = Arrays.copyOf(offsets, 2 * column + 1);
+        }
+        int end = offsets[column] + pattern.size();
+        if (end > entries.length) {
+            entries = Arrays.copyOf(entries, 2 * end);
+        }
+        for (int index = 0; index < pattern.size(); index++) {
+            entries[offsets[column] + index] = pattern.getType(index);
+        }
+        offsets[column + 1] = end;
+        values[column] = value;
+        patterns.add(pattern);
+        return true;
+    }
+
+    double computeWorth(int column, double[] prices) {
+        double worth = 0;
+        for (int entry = offsets[column]; entry < offsets[column + 1]; entry++) {
+            worth += prices[entries[entry]];
+        }
+        return worth;
+    }
+
+    /** Returns the columns that have a positive value or are among the {@code count} of highest worth. */
+    List<WarmStart.Column> selectBest(double[] prices, int count) {
+        double[] worths = new double[size()];
+        Arrays.setAll(worths, column -> computeWorth(column, prices));
+        double minWorth = Double.NEGATIVE_INFINITY;
+        if (count < worths.length) {
+            double[] sortedWorths = worths.clone();
+            Arrays.sort(sortedWorths);
+            minWorth = sortedWorths[worths.length - count - 1];
+        }
+        List<WarmStart.Column> selected = new ArrayList<>();
+        for (int column = 0; column < worths.length; column++) {
+            if (values[column] > 0 || worths[column] > minWorth) {
+                selected.add(new WarmStart.Column(patterns.get(column), values[column]));
+            }
+        }
+        return selected;
+    }
+
+    void replaceColumns(List<WarmStart.Column> columns) {
+        patterns.clear();
+        indexByPattern.clear();
+        columns.forEach(column -> add(column.pattern(), column.value()));
+    }
+}

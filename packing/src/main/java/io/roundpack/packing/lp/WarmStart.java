@@ -1,0 +1,69 @@
+package io.roundpack.packing.lp;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** An immutable snapshot of a pattern LP: its columns and the price of each type. */
+public final class WarmStart {
+    /** A load and the fractional number of hosts that hold it. */
+    public record Column(Pattern pattern, double value) {}
+
+    private final List<Column> columns;
+    private final double[] prices;
+
+    public WarmStart(List<Column> columns, double[] prices) {
+        this.columns = List.copyOf(columns);
+        this.prices = prices.clone();
+    }
+
+    /** Returns a start without columns that prices each type by its mean relative demand. */
+    public static WarmStart createCold(PackingNode node) {
+        double[] prices = new double[node.getTypeCount()];
+        for (int type = 0; type < prices.length; type++) {
+            for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
+                prices[type] += node.getRelativeDemand(type, dimension) / node.getDimensionCount();
+            }
+        }
+        return new WarmStart(List.of(), prices);
+    }
+
+    public List<Column> getColumns() {
+        return columns;
+    }
+
+    public double[] copyPrices() {
+        return prices.clone();
+    }
+
+    /**
+     * Returns the start for {@link PackingNode#selectTypes}; {@code types} must be ascending. A column that loses
+     * entries is kept only if its value is positive.
+     */
+    public WarmStart selectTypes(int[] types, int[] typeCounts) {
+        int[] selectedIds = new int[prices.length];
+        Arrays.fill(selectedIds, -1);
+        double[] selectedPrices = new double[types.length];
+        for (int index = 0; index < types.length; index++) {
+            selectedIds[types[index]] = index;
+            selectedPrices[index] = prices[types[index]];
+        }
+        List<Column> selectedColumns = new ArrayList<>();
+        for (Column column : columns) {
+            int[] entries = column.pattern().toArray();
+            int size = 0;
+            for (int index = 0; index < entries.length; index++) {
+                int id = selectedIds[entries[index]];
+                if (id >= 0 && (size < typeCounts[id] || entries[size - typeCounts[id]] != id)) {
+                    entries[size++] = id;
+                }
+            }
+            if (size == entries.length || (size > 0 && column.value() > 0)) {
+                selectedColumns.add(new Column(Pattern.copyOf(entries, size), column.value()));
+            }
+        }
+        return new WarmStart(selectedColumns, selectedPrices);
+    }
+}
