@@ -47,7 +47,11 @@ public record Resource(
 
     /** Formats a quantity exactly, with the unit. */
     public String formatQuantity(BigDecimal quantity) {
-        return (quantity.stripTrailingZeros().toPlainString() + " " + unit).strip();
+        return (formatNumber(quantity) + " " + unit).strip();
+    }
+
+    public static String formatNumber(BigDecimal quantity) {
+        return quantity.stripTrailingZeros().toPlainString();
     }
 
     public Resource withScale(BigInteger newScale) {

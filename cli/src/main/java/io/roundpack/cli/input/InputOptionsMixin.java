@@ -1,0 +1,112 @@
+package io.roundpack.cli.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.base.Splitter;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputOptions.DecimalMark;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The picocli mixin for {@link InputOptions}. */
+public final class InputOptionsMixin {
+    /** A comma separates two pairs only before another NAME=, so a header may contain one. */
+    private static final Splitter PAIR_SPLITTER = Splitter.onPattern(",(?=[^,=]*=)");
+
+    private static final Splitter NAME_SPLITTER = Splitter.on('=').limit(2).trimResults();
+
+    @Option(
+            names = "--host",
+            paramLabel = "RESOURCE=CAPACITY,...",
+            description =
+                    "The capacities of one host, such as cpu=64,memory=512GiB. Required for CSV, where each resource is a column.")
+    private List<String> host = new ArrayList<>();
+
+    @Option(
+            names = "--column",
+            paramLabel = "NAME=HEADER",
+            description =
+                    "Reads a resource, name, current_host, affinity_group or anti_affinity_group from the column with this header.")
+    private List<String> columns = new ArrayList<>();
+
+    @Option(
+            names = "--unit",
+            paramLabel = "RESOURCE=UNIT",
+            description = "The unit of a column's plain numbers, such as memory=MiB.")
+    private List<String> units = new ArrayList<>();
+
+    @Option(
+            names = "--decimal-mark",
+            paramLabel = "point|comma",
+            converter = DecimalMarkConverter.class,
+            description = "How to read 1,024 and 1.024. Needed only if the file's other numbers do not show it.")
+    private @Nullable DecimalMark decimalMark;
+
+    @Option(
+            names = "--overcommit",
+            paramLabel = "RESOURCE=FACTOR",
+            description = "Multiplies a capacity, such as cpu=4.")
+    private List<String> overcommit = new ArrayList<>();
+
+    @Option(
+            names = "--headroom",
+            paramLabel = "RESOURCE=PERCENT",
+            description = "Keeps part of a capacity free on every host, such as memory=10%%.")
+    private List<String> headroom = new ArrayList<>();
+
+    @Option(
+            names = "--spare-hosts",
+            paramLabel = "N",
+            description = "Empty hosts to keep powered on, in addition to the proven count (default: 0).")
+    private int spareHostCount;
+
+    /**
+     * Returns the parsed options.
+     *
+     * @throws BadInputException if a value is not a list of NAME=VALUE pairs with distinct names
+     */
+    public InputOptions toInputOptions() {
+        return new InputOptions(
+                parsePairs("--host", host),
+                parsePairs("--column", columns),
+                parsePairs("--unit", units),
+                parsePairs("--overcommit", overcommit),
+                parsePairs("--headroom", headroom),
+                spareHostCount,
+                decimalMark);
+    }
+
+    /** Unlike picocli's map options, refuses a repeated name instead of keeping its last value. */
+    private static Map<String, String> parsePairs(String option, List<String> arguments) {
+        Map<String, String> values = new LinkedHashMap<>();
+        for (String pair :
+                arguments.stream().flatMap(PAIR_SPLITTER::splitToStream).toList()) {
+            List<String> parts = NAME_SPLITTER.splitToList(pair);
+            if (parts.size() != 2 || parts.contains("")) {
+                throw new BadInputException(option + " " + quoteText(pair) + " must have the form NAME=VALUE.");
+            }
+            if (values.put(parts.get(0), parts.get(1)) != null) {
+                throw new BadInputException(option + " names " + quoteText(parts.get(0)) + " twice.");
+            }
+        }
+        return values;
+    }
+
+    static final class DecimalMarkConverter implements ITypeConverter<DecimalMark> {
+        @Override
+        public DecimalMark convert(String value) {
+            return switch (value) {
+                case "point", "." -> DecimalMark.POINT;
+                case "comma", "," -> DecimalMark.COMMA;
+                default -> throw new TypeConversionException("expected point or comma but found " + quoteText(value));
+            };
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.roundpack.planning;
+
+import com.google.common.base.Strings;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.PlanCsv;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The lines of a command's summary that describe the input and the plan. */
+public final class PlanSummary {
+    private PlanSummary() {}
+
+    /** Returns the resource table and the unused columns, from which a planner can see how the file was read. */
+    public static List<String> describeWorkload(Workload workload) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("Resource", "Unit", "Total demand", "Host capacity", "Usable capacity"));
+        for (int dimension = 0; dimension < workload.getResources().size(); dimension++) {
+            Resource resource = workload.getResources().get(dimension);
+            rows.add(List.of(
+                    resource.name(),
+                    resource.unit().isEmpty() ? "none" : resource.unit(),
+                    Resource.formatNumber(workload.computeTotalDemand(dimension)),
+                    Resource.formatNumber(resource.hostCapacity()),
+                    Resource.formatNumber(resource.computeUsableQuantity())));
+        }
+        List<String> lines = new ArrayList<>(alignColumns(rows));
+        List<String> unusedColumns = workload.getSource().unusedColumns();
+        if (!unusedColumns.isEmpty()) {
+            lines.add("Unused columns: " + String.join(", ", quoteNames(unusedColumns)));
+        }
+        return lines;
+    }
+
+    /** Returns the spare hosts, the migrations and the hosts to power off; no lines if the run has none of them. */
+    public static List<String> describePlan(Plan plan) {
+        Workload workload = plan.getWorkload();
+        List<String> lines = new ArrayList<>();
+        int spareCount = workload.getSpareHostCount();
+        if (spareCount > 0) {
+            lines.add("Spare hosts: " + spareCount + ", in addition to the " + plan.getHostCount() + " that run VMs ("
+                    + ((long) spareCount + plan.getHostCount()) + " in all)");
+        }
+        if (!workload.hasCurrentHosts()) {
+            return lines;
+        }
+        if (spareCount > 0) {
+            int missingCount = spareCount - plan.listSpareHosts().size();
+            lines.add("Hosts to keep on as spares: " + describeHosts(plan.listSpareHosts())
+                    + (missingCount > 0 ? "; " + missingCount + " more must be added" : ""));
+        }
+        if (!plan.listNewHosts().isEmpty()) {
+            lines.add("Hosts to add: " + describeHosts(plan.listNewHosts()));
+        }
+        lines.add("Hosts to power off: " + describeHosts(plan.listHostsToPowerOff()) + "; " + PlanCsv.HOSTS_FILE_NAME
+                + " lists every host");
+        int moveCount = plan.listMigrations().size();
+        lines.add("Migrations: " + moveCount + " of " + workload.getVms().size() + " VMs, in "
+                + PlanCsv.MIGRATIONS_FILE_NAME
+                + (moveCount > 0 ? ". The moves are not ordered, and their count is not proven minimal." : ""));
+        return lines;
+    }
+
+    private static String describeHosts(List<String> hosts) {
+        return hosts.isEmpty() ? "none" : hosts.size() + " (" + BadInputException.joinEntries(quoteNames(hosts)) + ")";
+    }
+
+    private static List<String> quoteNames(List<String> names) {
+        return names.stream().map(BadInputException::quoteText).toList();
+    }
+
+    private static List<String> alignColumns(List<List<String>> rows) {
+        int[] widths = IntStream.range(0, rows.get(0).size())
+                .map(column -> rows.stream()
+                        .mapToInt(row -> row.get(column).length())
+                        .max()
+                        .orElseThrow())
+                .toArray();
+        return rows.stream()
+                .map(row -> IntStream.range(0, widths.length)
+                        .mapToObj(column -> Strings.padEnd(row.get(column), widths[column], ' '))
+                        .collect(Collectors.joining("  "))
+                        .stripTrailing())
+                .toList();
+    }
+}
