@@ -36,6 +36,7 @@
     <maven.compiler.target>17</maven.compiler.target>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <zstd.version>1.6.0-1</zstd.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
   </properties>
 
@@ -155,7 +156,7 @@
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
-        <version>1.6.0-1</version>
+        <version>${zstd.version}</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -1,0 +1,48 @@
+package io.roundpack.cli;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.JsonEncoder;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.OutputStreamAppender;
+import java.io.OutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
+
+/** The process's log: one JSON object per line. It is configured in code because parsing XML slows start-up. */
+final class Logging {
+    private Logging() {}
+
+    /** Sends all later log records to {@code output}. ROUNDPACK_LOG_LEVEL sets the level of Roundpack's loggers. */
+    static void redirectLog(OutputStream output) {
+        LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+        OutputStreamAppender<ILoggingEvent> appender = new OutputStreamAppender<>();
+        appender.setContext(context);
+        appender.setEncoder(createEncoder(context));
+        appender.setOutputStream(output);
+        appender.start();
+
+        var rootLogger = context.getLogger(Logger.ROOT_LOGGER_NAME);
+        rootLogger.detachAndStopAllAppenders();
+        rootLogger.addAppender(appender);
+        rootLogger.setLevel(Level.WARN);
+        context.getLogger("io.roundpack").setLevel(Level.toLevel(System.getenv("ROUNDPACK_LOG_LEVEL"), Level.INFO));
+        // gRPC uses java.util.logging.
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
+    }
+
+    private static JsonEncoder createEncoder(LoggerContext context) {
+        JsonEncoder encoder = new JsonEncoder();
+        encoder.setContext(context);
+        encoder.setWithFormattedMessage(true);
+        encoder.setWithMessage(false);
+        encoder.setWithArguments(false);
+        encoder.setWithContext(false);
+        encoder.setWithNanoseconds(false);
+        encoder.setWithSequenceNumber(false);
+        encoder.start();
+        return encoder;
+    }
+}

@@ -1,0 +1,99 @@
+package io.roundpack.cli;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.runtime.TaskCode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point of all commands. */
+@Command(
+        name = "roundpack",
+        description = "Places VMs on the fewest hosts and proves how close the placement is to optimal.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.VersionProvider.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        usageHelpWidth = 100,
+        exitCodeListHeading = "%nExit status:%n",
+        exitCodeList = {"0:Success", "1:Any failure other than bad input", "2:Bad input"},
+        footerHeading = "%nExamples:%n",
+        footer = {
+            "  roundpack solve vms.csv --host cpu=64,memory=512 --output runs/tonight",
+            "  roundpack verify runs/tonight",
+            "  roundpack solve --help"
+        })
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of();
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        Logging.redirectLog(OutputStream.nullOutputStream());
+        System.exit(createCommandLine(arguments).execute(arguments));
+    }
+
+    /** Returns a parser for {@code arguments}. It has only the subcommand that they name: each costs start-up time. */
+    static CommandLine createCommandLine(String... arguments) {
+        List<Class<?>> selected = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine commandLine = new CommandLine(new Main());
+        (selected.isEmpty() ? SUBCOMMANDS : selected).forEach(commandLine::addSubcommand);
+        return commandLine
+                .registerConverter(Duration.class, Durations::parseDuration)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((exception, unused) -> reportUsageError(exception))
+                .setExecutionExceptionHandler(
+                        (exception, command, unused) -> reportFailure(exception, command.getErr()));
+    }
+
+    private static int reportUsageError(ParameterException exception) {
+        CommandLine command = exception.getCommandLine();
+        command.getErr().println("error: " + exception.getMessage());
+        UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+        command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Throwable failure, PrintWriter errors) {
+        if (failure instanceof UncheckedIOException && failure.getCause() != null) {
+            return reportFailure(failure.getCause(), errors);
+        }
+        if (failure instanceof FileSystemException) {
+            // The message may be only a path, and the class name is the cause.
+            errors.println(
+                    "error: " + failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")");
+        } else if (failure instanceof IOException || failure instanceof BadInputException) {
+            errors.println("error: " + failure.getMessage());
+        } else {
+            errors.print("internal error: ");
+            failure.printStackTrace(errors);
+        }
+        return failure instanceof BadInputException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+    }
+
+    static final class VersionProvider implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "roundpack " + Main.class.getPackage().getImplementationVersion() + ", code version "
+                        + TaskCode.getVersion()
+            };
+        }
+    }
+}

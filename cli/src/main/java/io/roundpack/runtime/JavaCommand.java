@@ -1,0 +1,30 @@
+package io.roundpack.runtime;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The command line of a child JVM, which runs the same code on the same runtime as this one. */
+public final class JavaCommand {
+    /** bin/roundpack passes the same options. */
+    private static final List<String> REQUIRED_OPTIONS = List.of(
+            "--add-modules=jdk.incubator.vector",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dsun.misc.unsafe.memory.access=allow");
+
+    private JavaCommand() {}
+
+    /** Returns the command line up to the arguments of {@code mainClass}. */
+    public static List<String> createCommand(Class<?> mainClass, List<String> jvmOptions) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(REQUIRED_OPTIONS);
+        String classArchive = System.getProperty("roundpack.class.archive");
+        if (classArchive != null) {
+            command.add("-XX:SharedArchiveFile=" + classArchive);
+        }
+        command.addAll(jvmOptions);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+        return List.copyOf(command);
+    }
+}

@@ -1,0 +1,31 @@
+package io.roundpack.runtime;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Binds the generic round engine to the packing problem. */
+public final class TaskCode {
+    private static final int VERSION_LENGTH = 16;
+    private static final String VERSION = computeVersion();
+
+    private TaskCode() {}
+
+    /** Returns a hash of all sources and serialization libraries that a task's output depends on. */
+    public static String getVersion() {
+        return VERSION;
+    }
+
+    private static String computeVersion() {
+        try {
+            // The build writes this resource.
+            return Resources.asByteSource(Resources.getResource(TaskCode.class, "task-code.txt"))
+                    .hash(Hashing.sha256())
+                    .toString()
+                    .substring(0, VERSION_LENGTH);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
