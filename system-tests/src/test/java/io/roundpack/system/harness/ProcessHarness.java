@@ -1,0 +1,86 @@
+package io.roundpack.system.harness;
+
+import io.roundpack.cli.Main;
+import io.roundpack.runtime.JavaCommand;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs commands as separate processes with a private ROUNDPACK_HOME, and kills those that remain when it is closed. */
+public final class ProcessHarness implements AutoCloseable {
+    private final Path directory;
+    private final List<RoundpackProcess> processes = new ArrayList<>();
+
+    /** Keeps all files under {@code directory}, which is also the working directory of each command. */
+    public ProcessHarness(Path directory) {
+        this.directory = directory;
+    }
+
+    public Path resolvePath(String name) {
+        return directory.resolve(name);
+    }
+
+    /** Runs a command and asserts that it succeeds. */
+    public RoundpackProcess runCommand(Object... arguments) {
+        return startCommand(arguments).expectExit(0);
+    }
+
+    /** Starts a command. Each argument is converted to a string, and a list to one argument per element. */
+    public RoundpackProcess startCommand(Object... arguments) {
+        return startProcess(createLauncher(), arguments);
+    }
+
+    /** Starts a command from a build that differs from this one in its code version. */
+    public RoundpackProcess startOtherVersion(Object... arguments) throws IOException {
+        Path classes = directory.resolve("other-version");
+        Path resources = Files.createDirectories(classes.resolve("io/roundpack/runtime"));
+        if (Files.notExists(resources.resolve("task-code.txt"))) {
+            Files.writeString(resources.resolve("task-code.txt"), "other sources");
+        }
+        List<String> launcher = new ArrayList<>(createLauncher());
+        int classPathIndex = launcher.indexOf("-cp") + 1;
+        launcher.set(classPathIndex, classes + File.pathSeparator + launcher.get(classPathIndex));
+        return startProcess(launcher, arguments);
+    }
+
+    /** Starts {@code launcher} with {@code arguments}. */
+    public synchronized RoundpackProcess startProcess(List<String> launcher, Object... arguments) {
+        List<String> words = flattenArguments(Arrays.asList(arguments)).toList();
+        Path stdoutFile = directory.resolve("process-" + processes.size() + ".stdout");
+        Path stderrFile = directory.resolve("process-" + processes.size() + ".stderr");
+        ProcessBuilder builder = new ProcessBuilder(
+                        Stream.concat(launcher.stream(), words.stream()).toList())
+                .directory(directory.toFile())
+                .redirectOutput(stdoutFile.toFile())
+                .redirectError(stderrFile.toFile());
+        builder.environment().put("ROUNDPACK_HOME", directory.resolve("home").toString());
+        try {
+            RoundpackProcess process = new RoundpackProcess(words, builder.start(), stdoutFile, stderrFile);
+            processes.add(process);
+            return process;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        processes.forEach(RoundpackProcess::killProcessTree);
+    }
+
+    private static List<String> createLauncher() {
+        return JavaCommand.createCommand(Main.class, List.of("-XX:+UseSerialGC"));
+    }
+
+    private static Stream<String> flattenArguments(List<?> arguments) {
+        return arguments.stream()
+                .flatMap(argument ->
+                        argument instanceof List<?> list ? flattenArguments(list) : Stream.of(argument.toString()));
+    }
+}
