@@ -1,15 +1,9 @@
 package io.roundpack.model.files;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
+import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Resource;
@@ -17,40 +11,55 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The format of instance.json, which docs/input.md specifies. */
+/**
+ * The format of instance.json, which docs/input.md specifies. Fields are mapped explicitly because loading
+ * jackson-databind would add 0.4 s to every command (journal/input.md).
+ */
 public final class InstanceJson {
     public static final String FILE_NAME = "instance.json";
 
     private static final int FORMAT_VERSION = 1;
-    private static final JsonMapper MAPPER = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .defaultPropertyInclusion(JsonInclude.Value.ALL_NON_NULL)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .build();
-
-    /** The last three components derive from the others. They spare an outside checker that derivation. */
-    record Document(
-            int formatVersion,
-            InputSource source,
-            List<Resource> resources,
-            List<Vm> vms,
-            List<Integer> vmItems,
-            List<Long> capacities,
-            List<Item> items) {}
-
-    record Item(List<Long> demands, List<Integer> conflictGroups) {}
+    private static final JSON CODEC =
+            JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS).without(JSON.Feature.USE_DEFERRED_MAPS);
 
     private InstanceJson() {}
 
     public static byte[] formatWorkload(Workload workload) {
+        Instance instance = workload.getInstance();
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("format_version", FORMAT_VERSION);
+        fields.put("source", formatSource(workload.getSource()));
+        fields.put(
+                "resources",
+                workload.getResources().stream()
+                        .map(InstanceJson::formatResource)
+                        .toList());
+        fields.put("vms", workload.getVms().stream().map(InstanceJson::formatVm).toList());
+        // The remaining fields derive from those above. They spare an outside checker that derivation.
+        fields.put(
+                "vm_items",
+                IntStream.range(0, workload.getVms().size())
+                        .map(workload::getItemOfVm)
+                        .toArray());
+        fields.put("capacities", instance.copyCapacities());
+        fields.put(
+                "items",
+                IntStream.range(0, instance.getItemCount())
+                        .mapToObj(item -> ImmutableMap.of(
+                                "demands",
+                                instance.copyDemands(item),
+                                "conflict_groups",
+                                instance.copyConflictGroups(item)))
+                        .toList());
         try {
-            return MAPPER.writeValueAsBytes(createDocument(workload));
-        } catch (JsonProcessingException e) {
+            return CODEC.asBytes(fields);
+        } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
@@ -62,13 +71,21 @@ public final class InstanceJson {
      */
     public static Workload parseWorkload(byte[] content) {
         try {
-            JsonNode version = MAPPER.readTree(content).path("format_version");
-            if (version.intValue() != FORMAT_VERSION) {
+            JsonFields document = new JsonFields(CODEC.mapFrom(content));
+            int version = document.getNumber("format_version").intValueExact();
+            if (version != FORMAT_VERSION) {
                 throw new BadInputException("format_version (" + version + ") must be " + FORMAT_VERSION + ".");
             }
-            Document document = MAPPER.readValue(content, Document.class);
-            Workload workload = new Workload(document.source(), document.resources(), document.vms());
-            if (!createDocument(workload).equals(document)) {
+            Workload workload = new Workload(
+                    parseSource(document.getObject("source")),
+                    document.getObjects("resources").stream()
+                            .map(InstanceJson::parseResource)
+                            .toList(),
+                    document.getObjects("vms").stream()
+                            .map(InstanceJson::parseVm)
+                            .toList());
+            byte[] expected = formatWorkload(workload);
+            if (!Arrays.equals(expected, content) && !CODEC.mapFrom(expected).equals(document.values())) {
                 throw new BadInputException("capacities, items or vm_items do not derive from resources and vms.");
             }
             return workload;
@@ -77,21 +94,73 @@ public final class InstanceJson {
         }
     }
 
-    private static Document createDocument(Workload workload) {
-        Instance instance = workload.getInstance();
-        return new Document(
-                FORMAT_VERSION,
-                workload.getSource(),
-                workload.getResources(),
-                workload.getVms(),
-                IntStream.range(0, workload.getVms().size())
-                        .mapToObj(workload::getItemOfVm)
+    private static Map<String, Object> formatSource(InputSource source) {
+        InputOptions options = source.options();
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("host", options.host());
+        fields.put("columns", options.columns());
+        fields.put("units", options.units());
+        fields.put("overcommit", options.overcommit());
+        fields.put("headroom", options.headroom());
+        fields.put("spare_hosts", options.spareHosts());
+        fields.put("decimal_mark", options.decimalMark());
+        return ImmutableMap.of("sha256", source.sha256(), "options", fields, "unused_columns", source.unusedColumns());
+    }
+
+    private static InputSource parseSource(JsonFields source) {
+        JsonFields fields = source.getObject("options");
+        String decimalMark = fields.findText("decimal_mark");
+        InputOptions options = new InputOptions(
+                fields.getTextMap("host"),
+                fields.getTextMap("columns"),
+                fields.getTextMap("units"),
+                fields.getTextMap("overcommit"),
+                fields.getTextMap("headroom"),
+                fields.getNumber("spare_hosts").intValueExact(),
+                decimalMark == null ? null : InputOptions.DecimalMark.valueOf(decimalMark));
+        return new InputSource(source.getText("sha256"), options, source.getList("unused_columns", String.class));
+    }
+
+    private static Map<String, Object> formatResource(Resource resource) {
+        return ImmutableMap.of(
+                "name", resource.name(),
+                "unit", resource.unit(),
+                "scale", resource.scale(),
+                "host_capacity", resource.hostCapacity(),
+                "overcommit", resource.overcommit(),
+                "headroom", resource.headroom());
+    }
+
+    private static Resource parseResource(JsonFields fields) {
+        return new Resource(
+                fields.getText("name"),
+                fields.getText("unit"),
+                fields.getNumber("scale").toBigIntegerExact(),
+                fields.getNumber("host_capacity"),
+                fields.getNumber("overcommit"),
+                fields.getNumber("headroom"));
+    }
+
+    private static Map<String, @Nullable Object> formatVm(Vm vm) {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("name", vm.name());
+        fields.put("row", vm.row());
+        fields.put("demands", vm.demands());
+        fields.put("affinity_group", vm.affinityGroup());
+        fields.put("anti_affinity_groups", vm.antiAffinityGroups());
+        fields.put("current_host", vm.currentHost());
+        return fields;
+    }
+
+    private static Vm parseVm(JsonFields fields) {
+        return new Vm(
+                fields.getText("name"),
+                fields.getNumber("row").intValueExact(),
+                fields.getList("demands", Number.class).stream()
+                        .map(Number::longValue)
                         .toList(),
-                Longs.asList(instance.copyCapacities()),
-                IntStream.range(0, instance.getItemCount())
-                        .mapToObj(item -> new Item(
-                                Longs.asList(instance.copyDemands(item)),
-                                Ints.asList(instance.copyConflictGroups(item))))
-                        .toList());
+                fields.findText("affinity_group"),
+                fields.getList("anti_affinity_groups", String.class),
+                fields.findText("current_host"));
     }
 }

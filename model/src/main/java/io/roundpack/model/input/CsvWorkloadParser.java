@@ -16,7 +16,11 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Builds a workload from the columns of a CSV file that the options select. */
@@ -27,9 +31,10 @@ final class CsvWorkloadParser {
     private static final String CURRENT_HOST = "current_host";
     private static final List<String> SPECIAL_COLUMNS =
             List.of(NAME, AFFINITY_GROUP, ANTI_AFFINITY_GROUP, CURRENT_HOST);
-    private static final CharMatcher GROUP_SEPARATORS = CharMatcher.anyOf(",;|\n");
+    private static final Pattern TOTAL_LABEL = Pattern.compile(
+            "(grand )?(totals?|totale|totaal|sum|summe|somme|suma|gesamt|ergebnis):?", Pattern.CASE_INSENSITIVE);
     private static final Splitter GROUP_SPLITTER =
-            Splitter.on(GROUP_SEPARATORS).trimResults().omitEmptyStrings();
+            Splitter.on(CharMatcher.anyOf(",;|\n")).trimResults();
 
     private final InputOptions options;
     private final List<String> resourceNames;
@@ -123,20 +128,19 @@ final class CsvWorkloadParser {
 
     private List<Vm> readVms(CsvTable table, List<ResourceColumn> columns) {
         List<Cell> names = readTextColumn(table, NAME);
-        List<Cell> affinityGroups = readTextColumn(table, AFFINITY_GROUP);
-        List<Cell> antiAffinityGroups = readTextColumn(table, ANTI_AFFINITY_GROUP);
-        List<Cell> currentHosts = readTextColumn(table, CURRENT_HOST);
-        for (Cell cell : affinityGroups) {
-            if (GROUP_SEPARATORS.matchesAnyOf(cell.text())) {
-                throw cell.createError("lists several groups. Give all VMs that must share a host one group.");
-            }
-        }
+        List<List<String>> affinityGroups = readLabels(table, AFFINITY_GROUP, names.size());
+        List<List<String>> antiAffinityGroups = readLabels(table, ANTI_AFFINITY_GROUP, names.size());
+        List<List<String>> currentHosts = readLabels(table, CURRENT_HOST, names.size());
         List<Vm> vms = new ArrayList<>();
         for (Cell name : names) {
+            int vmIndex = vms.size();
             if (name.text().isEmpty()) {
                 throw name.createError("is missing.");
             }
-            int vmIndex = vms.size();
+            if (TOTAL_LABEL.matcher(name.text()).matches()
+                    && columns.stream().anyMatch(column -> column.isSumOfOtherRows(vmIndex))) {
+                throw name.createError("is the sum of the other rows, not a VM. Delete the row.");
+            }
             List<Long> demands = new ArrayList<>();
             for (ResourceColumn column : columns) {
                 demands.add(column.getScaledDemand(vmIndex));
@@ -145,28 +149,43 @@ final class CsvWorkloadParser {
                     name.text(),
                     name.row(),
                     demands,
-                    Strings.emptyToNull(getText(affinityGroups, vmIndex)),
-                    GROUP_SPLITTER
-                            .splitToStream(getText(antiAffinityGroups, vmIndex))
-                            .distinct()
-                            .toList(),
-                    Strings.emptyToNull(getText(currentHosts, vmIndex))));
+                    Iterables.getOnlyElement(affinityGroups.get(vmIndex), null),
+                    antiAffinityGroups.get(vmIndex),
+                    Iterables.getOnlyElement(currentHosts.get(vmIndex), null)));
         }
         return vms;
     }
 
-    /** Returns no cells if the file lacks the column. */
+    /** Returns the group or host names of each VM in an optional column. Only anti-affinity allows several. */
+    private List<List<String>> readLabels(CsvTable table, String column, int vmCount) {
+        if (!table.hasColumn(getHeader(column))) {
+            return Collections.nCopies(vmCount, List.of());
+        }
+        LabelChecker checker = new LabelChecker();
+        List<List<String>> labelsByVm = new ArrayList<>();
+        for (Cell cell : readTextColumn(table, column)) {
+            Set<String> labels = new LinkedHashSet<>();
+            for (String label :
+                    column.equals(CURRENT_HOST) ? List.of(cell.text()) : GROUP_SPLITTER.split(cell.text())) {
+                if (!label.isEmpty()) {
+                    labels.add(checker.checkLabel(cell, label));
+                }
+            }
+            if (labels.size() > 1 && column.equals(AFFINITY_GROUP)) {
+                throw cell.createError("lists several groups. Give all VMs that must share a host one group.");
+            }
+            labelsByVm.add(List.copyOf(labels));
+        }
+        return labelsByVm;
+    }
+
     private List<Cell> readTextColumn(CsvTable table, String column) {
-        List<Cell> cells = table.hasColumn(getHeader(column)) ? table.readColumn(getHeader(column), column) : List.of();
+        List<Cell> cells = table.readColumn(getHeader(column), column);
         for (Cell cell : cells) {
             if (cell.text().length() > SizeLimits.MAX_NAME_LENGTH) {
                 throw cell.createError("exceeds the limit of " + SizeLimits.MAX_NAME_LENGTH + " characters.");
             }
         }
         return cells;
-    }
-
-    private static String getText(List<Cell> optionalColumn, int vmIndex) {
-        return optionalColumn.isEmpty() ? "" : optionalColumn.get(vmIndex).text();
     }
 }

@@ -80,6 +80,11 @@ record ResourceColumn(Resource resource, List<BigDecimal> quantities) {
         return "has a unit (" + cellUnit.symbol() + ") that does not convert to the unit of " + capacity + ".";
     }
 
+    boolean isSumOfOtherRows(int vmIndex) {
+        BigDecimal quantity = quantities.get(vmIndex);
+        return quantities.stream().reduce(quantity.negate(), BigDecimal::add).compareTo(quantity) == 0;
+    }
+
     long getScaledDemand(int vmIndex) {
         return resource.scaleQuantity(quantities.get(vmIndex)).longValueExact();
     }

@@ -1,0 +1,53 @@
+package io.roundpack.model.files;
+
+import io.roundpack.model.BadInputException;
+import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Typed access to a parsed JSON object. A missing or mistyped field is a {@link BadInputException} that names it. */
+record JsonFields(Map<?, ?> values) {
+    String getText(String name) {
+        return castValue(name, values.get(name), String.class);
+    }
+
+    @Nullable
+    String findText(String name) {
+        return values.get(name) == null ? null : getText(name);
+    }
+
+    BigDecimal getNumber(String name) {
+        return new BigDecimal(castValue(name, values.get(name), Number.class).toString());
+    }
+
+    JsonFields getObject(String name) {
+        return new JsonFields(castValue(name, values.get(name), Map.class));
+    }
+
+    <T> List<T> getList(String name, Class<T> elementType) {
+        List<?> elements = castValue(name, values.get(name), List.class);
+        return elements.stream()
+                .map(element -> castValue(name, element, elementType))
+                .toList();
+    }
+
+    List<JsonFields> getObjects(String name) {
+        return getList(name, Map.class).stream().map(JsonFields::new).toList();
+    }
+
+    Map<String, String> getTextMap(String name) {
+        Map<String, String> texts = new LinkedHashMap<>();
+        getObject(name).values.forEach((key, value) -> texts.put(key.toString(), castValue(name, value, String.class)));
+        return texts;
+    }
+
+    private static <T> T castValue(String name, @Nullable Object value, Class<T> type) {
+        if (!type.isInstance(value)) {
+            throw new BadInputException(
+                    "the field " + name + " is missing or does not hold a " + type.getSimpleName() + ".");
+        }
+        return type.cast(value);
+    }
+}

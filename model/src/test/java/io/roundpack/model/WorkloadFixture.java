@@ -1,0 +1,38 @@
+package io.roundpack.model;
+
+import com.google.common.base.Splitter;
+import io.roundpack.model.input.WorkloadReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Reads workloads from text, through a temporary file. */
+public final class WorkloadFixture {
+    private WorkloadFixture() {}
+
+    public static InputOptions createOptions(String host) {
+        return InputOptions.forHost(Splitter.on(',').withKeyValueSeparator('=').split(host));
+    }
+
+    public static Workload readCsv(String text, String host) {
+        return readCsv(text, createOptions(host));
+    }
+
+    public static Workload readCsv(String text, InputOptions options) {
+        return readText(".csv", text, options);
+    }
+
+    public static Workload readText(String suffix, String text, InputOptions options) {
+        try {
+            Path file = Files.writeString(Files.createTempFile("vms", suffix), text);
+            try {
+                return WorkloadReader.readWorkload(file, options);
+            } finally {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static io.roundpack.model.WorkloadFixture.readCsv;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvDialectTest {
+    private static final String HOST = "cpu=8,memory=4096";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,cpu,memory\na,1.5,2048\nb,2,512\n",
+                "name,cpu,memory\na,1.5,2048\nb,2,512",
+                "\uFEFF\"name\",cpu,memory\r\na,1.5,2048\r\nb,2,512\r\n",
+                "name;cpu;memory\na;1,5;2.048\nb;2;512\n",
+                "sep=;\n\"name\";\"cpu\";\"memory\"\n\"a\";\"1,50\";\"2 048\"\n\"b\";\"2\";\"512\"\n",
+                "name\tnote\tcpu\tmemory\na\t\t1.5\t2,048\nb\t\t2\t5.12E+02\n",
+                "VM export, January\n,,\nNAME, Cpu ,Memory\n\na , 1.5, 2048\n,,\nb,2,512\n\n",
+                "memory,note,name,cpu,\n2048,\"two\nlines\",a,1.5,\n512,,b,2\n",
+                "name|cpu|memory\ra|1.5|2048|\rb|2|512|\r",
+            })
+    void spreadsheetDialectsGiveTheSameInstance(String text) {
+        Workload workload = readCsv(text, HOST);
+
+        assertThat(workload.getInstance().copyCapacities()).containsExactly(16, 4096);
+        assertThat(workload.getVms())
+                .extracting(Vm::name, Vm::demands)
+                .containsExactly(tuple("a", List.of(3L, 2048L)), tuple("b", List.of(4L, 512L)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            a,1,1/b,9,1 => row 3: cpu "9" exceeds the usable host capacity (8)
+            a,-1,1 => row 2: cpu "-1" must not be negative
+            a,1,1//b,,1 => row 4: cpu "" is missing
+            a,n.a.,1 => row 2: cpu "n.a." is not a valid number
+            a,1e999999999,1 => row 2: cpu "1e999999999" is not a valid number
+            a,1,1/a,2,2 => row 3: duplicate name "a", first used in row 2
+            ,1,1 => row 2: name "" is missing
+            a,1,1/b,1 => row 3: "b,1" has 2 fields, but the header has 3
+            a,1,5,1 => row 2: "a,1,5,1" has 4 fields, but the header has 3
+            a,1,1/"b,1 => row 3: a quoted field is malformed or truncated
+            a,1,1/b,2,2/Total,3,3 => row 4: name "Total" is the sum of the other rows
+            / => the file has no VMs
+            """)
+    void badRowsAreRefusedByFileRowAndValue(String rows, String expectedMessage) {
+        assertThatThrownBy(() -> readCsv("name,cpu,memory\n" + rows.replace('/', '\n'), HOST))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining(".csv: " + expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            title/name;cpu;ram/a;1;1 => row 2: the header has no column "memory". Its columns are "name", "cpu", "ram"
+            name,cpu,CPU,memory/a,1,2,1 => row 1: the column "cpu" is ambiguous
+            / => the file is empty
+            """)
+    void badHeadersAreRefused(String rows, String expectedMessage) {
+        assertThatThrownBy(() -> readCsv(rows.replace('/', '\n'), HOST)).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void columnOptionsMapAnInventoryExportAndUnusedColumnsAreListed() {
+        InputOptions options = createOptions("cpu=64,memory=512GiB,disk=1TiB")
+                .withColumns(Map.of("name", "VM", "cpu", "CPUs", "disk", "Provisioned MiB", "current_host", "Host"))
+                .withUnits(Map.of("memory", "MiB"));
+
+        Workload workload = readCsv("""
+                VM,Powerstate,CPUs,Memory,Provisioned MiB,In Use MiB,Host
+                db,poweredOn,4,"8,192","1,048,576",7,esx-1
+                """, options);
+
+        assertThat(workload.computeTotalDemand(1)).isEqualByComparingTo("8");
+        assertThat(workload.computeTotalDemand(2)).isEqualByComparingTo("1");
+        assertThat(workload.getCurrentHostNames()).containsExactly("esx-1");
+        assertThat(workload.getSource().unusedColumns()).containsExactly("Powerstate", "In Use MiB");
+    }
+
+    @Test
+    void mappedOptionalColumnMustExist() {
+        InputOptions options = createOptions("cpu=8").withColumns(Map.of("anti_affinity_group", "Rule"));
+
+        assertThatThrownBy(() -> readCsv("name,cpu\na,1\n", options)).hasMessageContaining("no column \"Rule\"");
+    }
+
+    @Test
+    void readingStopsAtTheVmLimit() {
+        assertThatThrownBy(() -> readCsv("name,cpu\n" + "a,1\n".repeat(2 * SizeLimits.MAX_VM_COUNT), "cpu=8"))
+                .hasMessageContaining("row 20002: the VM count (20001) exceeds the limit of 20000");
+    }
+
+    @Test
+    void unreadableFilesAreBadInput(@TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve("utf16.csv"), "name,cpu\na,1\n", UTF_16);
+        try (RandomAccessFile file =
+                new RandomAccessFile(directory.resolve("huge.csv").toFile(), "rw")) {
+            file.setLength(1L << 30);
+        }
+
+        Map.of("utf16.csv", "is not UTF-8", "huge.csv", "exceeds the limit of 64 MiB", "absent.csv", "cannot read")
+                .forEach((name, expectedMessage) -> assertThatThrownBy(
+                                () -> WorkloadReader.readWorkload(directory.resolve(name), createOptions(HOST)))
+                        .isInstanceOf(BadInputException.class)
+                        .hasMessageContainingAll(name, expectedMessage));
+    }
+}
