@@ -85,11 +85,7 @@ public final class ColumnGeneration {
 
     /** Returns the total price of the node's items: an estimate of the LP value, not a bound. */
     public double getObjective() {
-        double objective = 0;
-        for (int type = 0; type < prices.length; type++) {
-            objective += prices[type] * node.getCount(type);
-        }
-        return objective;
+        return WarmStart.computeObjective(node, prices);
     }
 
     /** Returns the highest worth that the last pricing pass found. */
@@ -101,7 +97,7 @@ public final class ColumnGeneration {
         return prices.clone();
     }
 
-    /** Returns the prices, the columns with a positive value and the best {@code columnsPerType} times the type count. */
+    /** Returns the prices and the best columns, at most {@code columnsPerType} times the type count. */
     public WarmStart createSnapshot(int columnsPerType) {
         return new WarmStart(pool.selectBest(prices, columnsPerType * prices.length), prices);
     }

@@ -59,19 +59,23 @@ final class ColumnPool {
         return worth;
     }
 
-    /** Returns the columns that have a positive value or are among the {@code count} of highest worth. */
+    /** Returns the {@code count} columns with the highest value plus worth. */
     List<WarmStart.Column> selectBest(double[] prices, int count) {
-        double[] worths = new double[size()];
-        Arrays.setAll(worths, column -> computeWorth(column, prices));
-        double minWorth = Double.NEGATIVE_INFINITY;
-        if (count < worths.length) {
-            double[] sortedWorths = worths.clone();
-            Arrays.sort(sortedWorths);
-            minWorth = sortedWorths[worths.length - count - 1];
+        double[] scores = new double[size()];
+        Arrays.setAll(scores, column -> values[column] + computeWorth(column, prices));
+        double minScore = Double.NEGATIVE_INFINITY;
+        int tieCount = 0;
+        if (count < scores.length) {
+            double[] sortedScores = scores.clone();
+            Arrays.sort(sortedScores);
+            minScore = sortedScores[scores.length - count - 1];
+            while (tieCount < count && sortedScores[scores.length - count + tieCount] == minScore) {
+                tieCount++;
+            }
         }
         List<WarmStart.Column> selected = new ArrayList<>();
-        for (int column = 0; column < worths.length; column++) {
-            if (values[column] > 0 || worths[column] > minWorth) {
+        for (int column = 0; column < scores.length; column++) {
+            if (scores[column] > minScore || (scores[column] == minScore && tieCount-- > 0)) {
                 selected.add(new WarmStart.Column(patterns.get(column), values[column]));
             }
         }

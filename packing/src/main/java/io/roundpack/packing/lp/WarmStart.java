@@ -4,6 +4,8 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** An immutable snapshot of a pattern LP: its columns and the price of each type. */
@@ -36,6 +38,35 @@ public final class WarmStart {
 
     public double[] copyPrices() {
         return prices.clone();
+    }
+
+    /** Returns the total price of the items of {@code node}: an estimate of its LP value, not a bound. */
+    public double computeObjective(PackingNode node) {
+        return computeObjective(node, prices);
+    }
+
+    static double computeObjective(PackingNode node, double[] prices) {
+        double objective = 0;
+        for (int type = 0; type < prices.length; type++) {
+            objective += prices[type] * node.getCount(type);
+        }
+        return objective;
+    }
+
+    /** Returns each load as often as its rounded value, highest value first. The loads may overlap or omit items. */
+    public List<Pattern> roundColumns() {
+        return columns.stream()
+                .filter(column -> column.value() > 0.5)
+                .sorted(Comparator.comparingDouble(column -> -column.value()))
+                .flatMap(column -> Collections.nCopies((int) Math.round(column.value()), column.pattern()).stream())
+                .toList();
+    }
+
+    /** Sums the values of equal columns and keeps the {@code count} with the highest value plus worth. */
+    public WarmStart limitColumns(int count) {
+        ColumnPool pool = new ColumnPool();
+        pool.replaceColumns(columns);
+        return new WarmStart(pool.selectBest(prices, count), prices);
     }
 
     /**

@@ -1,0 +1,102 @@
+package io.roundpack.packing;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Placement;
+import io.roundpack.packing.hints.Findings;
+import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.local.FirstFitDecreasing;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.packing.strategy.RoundStrategy;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.InitialState;
+import io.roundpack.search.RoundConclusion;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.SearchProblem;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.SearchTask;
+import io.roundpack.search.Solution;
+import java.util.List;
+
+/** Minimizes the number of hosts for one instance. */
+public final class PackingProblem implements SearchProblem {
+    private final ProblemRecord record;
+    private final Instance instance;
+    private final RootTypes rootTypes;
+    private final RoundStrategy strategy;
+
+    public PackingProblem(ProblemRecord record) {
+        this.record = record;
+        instance = PackingRecords.toInstance(record);
+        rootTypes = new RootTypes(instance);
+        strategy = new RoundStrategy(rootTypes.getNode(), !record.getHeuristicsDisabled());
+    }
+
+    /** Creates the problem from a serialized {@link ProblemRecord}. */
+    public static PackingProblem parse(ByteString definition) {
+        return new PackingProblem(PackingRecords.parseMessage(ProblemRecord.parser(), definition));
+    }
+
+    @Override
+    public InitialState createInitialState() {
+        List<Pattern> hosts = FirstFitDecreasing.pack(rootTypes.getNode());
+        if (record.getCurrentHostsCount() > 0) {
+            int[] currentHosts = record.getCurrentHostsList().stream()
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            List<Pattern> repaired = FirstFitDecreasing.repair(rootTypes.getNode(), rootTypes.groupItems(currentHosts));
+            hosts = repaired.size() <= hosts.size() ? repaired : hosts;
+        }
+        BoundCertificate certificate = VolumeBound.createCertificate(rootTypes.getNode());
+        Solution solution = PackingRecords.toSolution(rootTypes.assignItems(hosts));
+        return new InitialState(
+                new SearchState(solution, certificate.getBound(), ByteString.EMPTY), certificate.toByteString());
+    }
+
+    @Override
+    public void checkSolution(Solution solution) {
+        Placement placement = new Placement(PackingRecords.toHosts(solution));
+        placement.findViolation(instance).ifPresent(violation -> {
+            throw new IllegalArgumentException("The placement is infeasible: " + violation + ".");
+        });
+        if (placement.getHostCount() != solution.objective()) {
+            throw new IllegalArgumentException("objective (" + solution.objective()
+                    + ") differs from the placement's host count (" + placement.getHostCount() + ").");
+        }
+    }
+
+    @Override
+    public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
+        return strategy.planRound(state, parseHints(state), frontier, limits);
+    }
+
+    @Override
+    public SearchTask createTask(SearchState state, long seed) {
+        return new PackingTask(rootTypes, state, parseHints(state), seed, !record.getHeuristicsDisabled());
+    }
+
+    @Override
+    public ByteString combineFindings(List<ByteString> findings) {
+        return strategy.combineFindings(
+                        findings.stream().map(PackingProblem::parseFindings).toList())
+                .toByteString();
+    }
+
+    @Override
+    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString findings) {
+        return strategy.concludeRound(state, parseHints(state), frontier, parseFindings(findings));
+    }
+
+    private static SearchHints parseHints(SearchState state) {
+        return PackingRecords.parseMessage(SearchHints.parser(), state.hints());
+    }
+
+    private static Findings parseFindings(ByteString findings) {
+        return PackingRecords.parseMessage(Findings.parser(), findings);
+    }
+}

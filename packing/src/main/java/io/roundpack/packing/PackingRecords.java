@@ -1,0 +1,69 @@
+package io.roundpack.packing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.roundpack.model.Instance;
+import io.roundpack.records.packing.ItemRecord;
+import io.roundpack.records.packing.PlacementRecord;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.Solution;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts instances and placements to and from their stored form. */
+public final class PackingRecords {
+    private PackingRecords() {}
+
+    public static ProblemRecord toRecord(Instance instance) {
+        ProblemRecord.Builder record = ProblemRecord.newBuilder();
+        Arrays.stream(instance.copyCapacities()).forEach(record::addCapacities);
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            ItemRecord.Builder itemRecord = record.addItemsBuilder();
+            Arrays.stream(instance.copyDemands(item)).forEach(itemRecord::addDemands);
+            Arrays.stream(instance.copyConflictGroups(item)).forEach(itemRecord::addConflictGroups);
+        }
+        return record.build();
+    }
+
+    public static Instance toInstance(ProblemRecord record) {
+        return new Instance(
+                toLongArray(record.getCapacitiesList()),
+                record.getItemsList().stream()
+                        .map(item -> toLongArray(item.getDemandsList()))
+                        .toArray(long[][]::new),
+                record.getItemsList().stream()
+                        .map(item -> toIntArray(item.getConflictGroupsList()))
+                        .toArray(int[][]::new));
+    }
+
+    /** Returns the host of each item. */
+    public static int[] toHosts(Solution solution) {
+        return toIntArray(
+                parseMessage(PlacementRecord.parser(), solution.content()).getHostsList());
+    }
+
+    static Solution toSolution(int[] hostByItem) {
+        PlacementRecord.Builder record = PlacementRecord.newBuilder();
+        Arrays.stream(hostByItem).forEach(record::addHosts);
+        return new Solution(
+                Arrays.stream(hostByItem).max().orElseThrow() + 1,
+                record.build().toByteString());
+    }
+
+    static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("A packing payload of " + bytes.size() + " bytes is malformed.", e);
+        }
+    }
+
+    private static long[] toLongArray(List<Long> values) {
+        return values.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    private static int[] toIntArray(List<Integer> values) {
+        return values.stream().mapToInt(Integer::intValue).toArray();
+    }
+}

@@ -1,0 +1,68 @@
+package io.roundpack.packing.lp;
+
+import io.roundpack.packing.hints.PatternList;
+import io.roundpack.packing.hints.WarmStartRecord;
+import io.roundpack.packing.node.Pattern;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+
+/** Converts patterns and warm starts to and from the form in which they travel between rounds. */
+public final class WarmStartRecords {
+    private WarmStartRecords() {}
+
+    public static PatternList toPatternList(Collection<Pattern> patterns) {
+        PatternList.Builder list = PatternList.newBuilder();
+        for (Pattern pattern : patterns) {
+            list.addSizes(pattern.size());
+            for (int index = 0; index < pattern.size(); index++) {
+                list.addTypes(pattern.getType(index));
+            }
+        }
+        return list.build();
+    }
+
+    public static List<Pattern> toPatterns(PatternList list) {
+        List<Pattern> patterns = new ArrayList<>(list.getSizesCount());
+        int offset = 0;
+        for (int patternIndex = 0; patternIndex < list.getSizesCount(); patternIndex++) {
+            int[] types = new int[list.getSizes(patternIndex)];
+            for (int index = 0; index < types.length; index++) {
+                types[index] = list.getTypes(offset++);
+            }
+            patterns.add(Pattern.of(types));
+        }
+        return patterns;
+    }
+
+    public static WarmStartRecord toRecord(WarmStart start) {
+        WarmStartRecord.Builder record = WarmStartRecord.newBuilder();
+        List<Pattern> patterns = new ArrayList<>();
+        List<Pattern> unusedPatterns = new ArrayList<>();
+        for (WarmStart.Column column : start.getColumns()) {
+            if (column.value() > 0) {
+                patterns.add(column.pattern());
+                record.addValues((float) column.value());
+            } else {
+                unusedPatterns.add(column.pattern());
+            }
+        }
+        patterns.addAll(unusedPatterns);
+        for (double price : start.copyPrices()) {
+            record.addPrices((float) price);
+        }
+        return record.setColumns(toPatternList(patterns)).build();
+    }
+
+    public static WarmStart toWarmStart(WarmStartRecord record) {
+        List<WarmStart.Column> columns = new ArrayList<>();
+        for (Pattern pattern : toPatterns(record.getColumns())) {
+            int index = columns.size();
+            columns.add(new WarmStart.Column(pattern, index < record.getValuesCount() ? record.getValues(index) : 0));
+        }
+        double[] prices = new double[record.getPricesCount()];
+        Arrays.setAll(prices, record::getPrices);
+        return new WarmStart(columns, prices);
+    }
+}

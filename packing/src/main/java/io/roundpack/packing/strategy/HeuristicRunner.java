@@ -1,0 +1,82 @@
+package io.roundpack.packing.strategy;
+
+import io.roundpack.packing.dive.DiveSearch;
+import io.roundpack.packing.hints.Findings;
+import io.roundpack.packing.hints.Heuristic;
+import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.local.LocalSearch;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.node.Incumbent;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the heuristics of one task and collects its findings. */
+public final class HeuristicRunner {
+    private final PackingNode root;
+    private final SearchHints hints;
+    private final Incumbent incumbent;
+    private final SeededRandom random;
+    private final Findings.Builder findings = Findings.newBuilder();
+    private final Set<Pattern> rootColumns = new LinkedHashSet<>();
+    private @Nullable WarmStart rootStart;
+
+    public HeuristicRunner(PackingNode root, SearchHints hints, Incumbent incumbent, SeededRandom random) {
+        this.root = root;
+        this.hints = hints;
+        this.incumbent = incumbent;
+        this.random = random;
+    }
+
+    public WarmStart getRootStart() {
+        if (rootStart == null) {
+            rootStart = hints.getRootLp().hasWarmStart()
+                    ? WarmStartRecords.toWarmStart(hints.getRootLp().getWarmStart())
+                    : WarmStart.createCold(root);
+        }
+        return rootStart;
+    }
+
+    public void runHeuristic(Heuristic heuristic, WorkBudget budget) {
+        switch (heuristic.getKindCase()) {
+            case LOCAL_SEARCH ->
+                LocalSearch.reduceHosts(
+                                root, incumbent.getHosts(), incumbent.getLowerBound(), random.nextLong(), budget)
+                        .ifPresent(incumbent::offer);
+            case ROOT_LP ->
+                findings.setRootLp(RootLp.improve(
+                                root, getRootStart(), hints.getRootLp().getIterationCount(), random, budget))
+                        .setRootLpWeight(1);
+            case DIVE -> DiveSearch.search(root, getRootStart(), incumbent, random, budget);
+            case BOUND ->
+                findings.setBound(new BoundStrategy(root)
+                        .runHeuristic(
+                                heuristic.getBound(),
+                                hints.getBound(),
+                                getRootStart(),
+                                random,
+                                budget,
+                                this::addRootColumn));
+            case KIND_NOT_SET -> throw new IllegalArgumentException("heuristic (" + heuristic + ") has no kind.");
+        }
+    }
+
+    /** Reports a load over root types to the shared LP. */
+    public void addRootColumn(Pattern load) {
+        if (rootColumns.size() < RoundStrategy.MAX_REPORTED_COLUMN_COUNT) {
+            rootColumns.add(load);
+        }
+    }
+
+    public Findings buildFindings() {
+        if (!rootColumns.isEmpty()) {
+            findings.setColumns(WarmStartRecords.toPatternList(rootColumns));
+        }
+        return findings.build();
+    }
+}

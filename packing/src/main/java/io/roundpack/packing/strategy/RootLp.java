@@ -1,0 +1,87 @@
+package io.roundpack.packing.strategy;
+
+import io.roundpack.packing.hints.Findings;
+import io.roundpack.packing.hints.RootLpRecord;
+import io.roundpack.packing.lp.ColumnGeneration;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Column generation at the root, spread over tasks and rounds. Each task continues from the shared warm start with its
+ * own seed, and the merge averages the solutions and unites the columns.
+ */
+final class RootLp {
+    private static final double INITIAL_STEP_SIZE = 0.04;
+    private static final double FINAL_STEP_SIZE = 0.001;
+    private static final double STEP_SIZE_DECAY = 0.92;
+    private static final int ROOT_MOVE_COUNT = 10;
+    private static final int REPORTED_COLUMNS_PER_TYPE = 2;
+    private static final int SHARED_COLUMNS_PER_TYPE = 6;
+
+    private RootLp() {}
+
+    static RootLpRecord improve(
+            PackingNode root, WarmStart start, int priorIterationCount, SeededRandom random, WorkBudget budget) {
+        ColumnGeneration lp = new ColumnGeneration(root, start, random);
+        int iterationCount = priorIterationCount;
+        do {
+            double stepSize =
+                    Math.max(FINAL_STEP_SIZE, INITIAL_STEP_SIZE * StrictMath.pow(STEP_SIZE_DECAY, iterationCount));
+            lp.iterate(stepSize, Math.min(ROOT_MOVE_COUNT, 3 + iterationCount / 4), budget);
+            iterationCount++;
+        } while (!budget.isExhausted() && iterationCount - priorIterationCount < 100 + root.getTypeCount());
+        return RootLpRecord.newBuilder()
+                .setWarmStart(WarmStartRecords.toRecord(lp.createSnapshot(REPORTED_COLUMNS_PER_TYPE)))
+                .setIterationCount(iterationCount)
+                .setObjective(lp.getObjective())
+                .build();
+    }
+
+    /** Returns the weighted mean of the root LPs in {@code findings}, which must not be empty. */
+    static RootLpRecord average(List<Findings> findings) {
+        double totalWeight =
+                findings.stream().mapToInt(Findings::getRootLpWeight).sum();
+        double[] prices = new double[findings.get(0).getRootLp().getWarmStart().getPricesCount()];
+        List<WarmStart.Column> columns = new ArrayList<>();
+        double objective = 0;
+        int iterationCount = 0;
+        for (Findings finding : findings) {
+            double share = finding.getRootLpWeight() / totalWeight;
+            WarmStart start = WarmStartRecords.toWarmStart(finding.getRootLp().getWarmStart());
+            start.getColumns()
+                    .forEach(column -> columns.add(new WarmStart.Column(column.pattern(), share * column.value())));
+            double[] startPrices = start.copyPrices();
+            for (int type = 0; type < prices.length; type++) {
+                prices[type] += share * startPrices[type];
+            }
+            objective += share * finding.getRootLp().getObjective();
+            iterationCount = Math.max(iterationCount, finding.getRootLp().getIterationCount());
+        }
+        WarmStart mean = new WarmStart(columns, prices).limitColumns(SHARED_COLUMNS_PER_TYPE * prices.length);
+        return RootLpRecord.newBuilder()
+                .setWarmStart(WarmStartRecords.toRecord(mean))
+                .setIterationCount(iterationCount)
+                .setObjective(objective)
+                .build();
+    }
+
+    /** Returns the shared LP after a round with {@code findings}. */
+    static RootLpRecord update(RootLpRecord previous, Findings findings) {
+        RootLpRecord.Builder next = previous.toBuilder();
+        if (findings.hasRootLp()) {
+            next = findings.getRootLp().toBuilder()
+                    .setObjectiveChange(Math.abs(findings.getRootLp().getObjective() - previous.getObjective()));
+        }
+        if (findings.getColumns().getSizesCount() > 0 && next.hasWarmStart()) {
+            WarmStart start = WarmStartRecords.toWarmStart(next.getWarmStart())
+                    .limitColumns(SHARED_COLUMNS_PER_TYPE * next.getWarmStart().getPricesCount());
+            next.setWarmStart(WarmStartRecords.toRecord(start).toBuilder().mergeColumns(findings.getColumns()));
+        }
+        return next.build();
+    }
+}

@@ -1,0 +1,63 @@
+package io.roundpack.packing.tree;
+
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Chooses the pair of types that a node branches on. */
+final class BranchingRule {
+    private static final double MIN_FRACTION = 0.01;
+
+    private BranchingRule() {}
+
+    /** Returns a pair that can share a host; empty only if there is none. */
+    static Optional<TypePair> selectPair(PackingNode problem, WarmStart solution) {
+        return selectFromLp(solution).or(() -> findCompatiblePair(problem));
+    }
+
+    /** Prefers high-priced pairs that share a fractional number of hosts. */
+    private static Optional<TypePair> selectFromLp(WarmStart solution) {
+        Map<TypePair, Double> sharedHosts = new LinkedHashMap<>();
+        for (WarmStart.Column column : solution.getColumns()) {
+            Pattern load = column.pattern();
+            for (int first = 0; column.value() > 0 && first < load.size(); first++) {
+                boolean isFirstCopy = first == 0 || load.getType(first) != load.getType(first - 1);
+                for (int second = first + 1; isFirstCopy && second < load.size(); second++) {
+                    if (second == first + 1 || load.getType(second) != load.getType(second - 1)) {
+                        sharedHosts.merge(
+                                new TypePair(load.getType(first), load.getType(second)), column.value(), Double::sum);
+                    }
+                }
+            }
+        }
+        double[] prices = solution.copyPrices();
+        TypePair bestPair = null;
+        double bestScore = -1;
+        for (Map.Entry<TypePair, Double> entry : sharedHosts.entrySet()) {
+            double fraction = entry.getValue() % 1;
+            boolean isFractional = fraction > MIN_FRACTION && fraction < 1 - MIN_FRACTION;
+            double price =
+                    prices[entry.getKey().first()] + prices[entry.getKey().second()];
+            double score = isFractional ? 4 + price : Math.min(1, entry.getValue()) * (1 + price);
+            if (score > bestScore) {
+                bestScore = score;
+                bestPair = entry.getKey();
+            }
+        }
+        return Optional.ofNullable(bestPair);
+    }
+
+    static Optional<TypePair> findCompatiblePair(PackingNode problem) {
+        for (int first = 0; first < problem.getTypeCount(); first++) {
+            for (int second = first; problem.getCount(first) > 0 && second < problem.getTypeCount(); second++) {
+                if (problem.isFeasible(Pattern.of(first, second))) {
+                    return Optional.of(new TypePair(first, second));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+}

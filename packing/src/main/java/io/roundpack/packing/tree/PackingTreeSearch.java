@@ -1,0 +1,191 @@
+package io.roundpack.packing.tree;
+
+import io.roundpack.packing.local.FirstFitDecreasing;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.Incumbent;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.packing.pricing.PriceCertificates;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.BoundTree;
+import io.roundpack.search.CertificateSink;
+import io.roundpack.search.ClosedSubtree;
+import io.roundpack.search.MainTreeResult;
+import io.roundpack.search.OpenSubtree;
+import io.roundpack.search.Step;
+import io.roundpack.search.Subtree;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Depth-first branch and price within one task. */
+public final class PackingTreeSearch {
+    /** A node branches once this many of its pricing trees have been abandoned. */
+    private static final int MAX_VISIT_COUNT = 2;
+
+    /** The work that a node may use whatever the budget, so that small budgets do not disable pruning. */
+    private static final long MIN_NODE_WORK = 20_000_000;
+
+    /** Bounds the memory of {@link #ancestors}, as the sum of their type counts. */
+    private static final int MAX_CACHED_TYPE_COUNT = 200_000;
+
+    private static final int COLUMN_ADAPTATION_WORK = 150;
+
+    private record SolvedNode(TreeNode node, WarmStart solution) {}
+
+    private final TreeNode root;
+    private final Supplier<WarmStart> rootStart;
+    private final Incumbent incumbent;
+    private final SeededRandom random;
+    private final boolean usesHeuristics;
+    /** Solved nodes on the path to the latest node, deepest first. They warm-start their descendants. */
+    private final Deque<SolvedNode> ancestors = new ArrayDeque<>();
+
+    public PackingTreeSearch(
+            TreeNode root,
+            Supplier<WarmStart> rootStart,
+            Incumbent incumbent,
+            SeededRandom random,
+            boolean usesHeuristics) {
+        this.root = root;
+        this.rootStart = rootStart;
+        this.incumbent = incumbent;
+        this.random = random;
+        this.usesHeuristics = usesHeuristics;
+    }
+
+    public MainTreeResult search(OpenSubtree input, WorkBudget budget, CertificateSink certificates) {
+        Traversal traversal = new Traversal(input, budget, certificates);
+        long nodeCount = 0;
+        do {
+            traversal.visitNode(traversal.stack.pop());
+            nodeCount++;
+        } while (!traversal.stack.isEmpty() && !budget.isExhausted() && !incumbent.isOptimal());
+        if (incumbent.isOptimal()) {
+            // The merge closes the root, so the rest of the task's budget has no use.
+            budget.charge(budget.getRemaining());
+        }
+        traversal.waiting.addAll(traversal.stack);
+        return new MainTreeResult(traversal.closed, traversal.waiting, traversal.boundTrees, nodeCount);
+    }
+
+    /** Returns the deepest solved node on {@code path}, and forgets the solved nodes that are not on it. */
+    private SolvedNode findAncestor(List<Step> path) {
+        while (!ancestors.isEmpty()) {
+            List<Step> ancestorPath = ancestors.getFirst().node().getPath();
+            if (ancestorPath.size() <= path.size()
+                    && path.subList(0, ancestorPath.size()).equals(ancestorPath)) {
+                return ancestors.getFirst();
+            }
+            ancestors.pop();
+        }
+        return new SolvedNode(root, rootStart.get());
+    }
+
+    private void offerPlacement(TreeNode node, List<Pattern> hosts) {
+        if (hosts.size() < incumbent.getHostCount()) {
+            incumbent.offer(hosts.stream().map(node::expandComposites).toList());
+        }
+    }
+
+    /** The search of one input subtree. */
+    private final class Traversal {
+        /** Single nodes, next first. */
+        final Deque<OpenSubtree> stack = new ArrayDeque<>();
+
+        final List<ClosedSubtree> closed = new ArrayList<>();
+        final List<OpenSubtree> waiting = new ArrayList<>();
+        final List<BoundTree> boundTrees = new ArrayList<>();
+        private final WorkBudget budget;
+        private final CertificateSink certificates;
+
+        Traversal(OpenSubtree input, WorkBudget budget, CertificateSink certificates) {
+            this.budget = budget;
+            this.certificates = certificates;
+            List<Step> path = input.subtree().path();
+            if (input.subtree().siblingCount() == 1) {
+                stack.push(input);
+            } else {
+                pushChildren(
+                        path.subList(0, path.size() - 1),
+                        TypePair.decode(path.get(path.size() - 1).branching()));
+            }
+        }
+
+        void visitNode(OpenSubtree open) {
+            List<Step> path = open.subtree().path();
+            SolvedNode ancestor = findAncestor(path);
+            TreeNode node = ancestor.node()
+                    .descend(path.subList(ancestor.node().getPath().size(), path.size()));
+            PackingNode problem = node.getProblem();
+            if (BranchingRule.findCompatiblePair(problem).isEmpty()) {
+                closeLeaf(node);
+                return;
+            }
+            WorkBudget nodeBudget = new WorkBudget(Math.max(MIN_NODE_WORK, budget.getRemaining()));
+            nodeBudget.charge((long) COLUMN_ADAPTATION_WORK
+                    * ancestor.solution().getColumns().size());
+            NodeSolver.Outcome outcome = NodeSolver.solve(
+                    problem, node.adaptStart(ancestor.solution()), incumbent.getHostCount(), random, nodeBudget);
+            budget.charge(nodeBudget.getUsed());
+            if (outcome instanceof NodeSolver.Proven proven) {
+                closeNode(node, proven.certificate());
+            } else if (outcome instanceof NodeSolver.Claimed claimed && open.visitCount() < MAX_VISIT_COUNT) {
+                BoundCertificate certificate = claimed.certificate();
+                boundTrees.add(new BoundTree(
+                        path, certificate.getBound(), certificate.toByteString(), claimed.rootChildren()));
+                waiting.add(new OpenSubtree(open.subtree(), open.visitCount() + 1));
+            } else if (outcome instanceof NodeSolver.Unproven unproven) {
+                branchNode(node, unproven.solution());
+            } else {
+                branchNode(node, node.adaptStart(ancestor.solution()));
+            }
+        }
+
+        /** Closes a node in which no two copies can share a host, so that each needs its own. */
+        private void closeLeaf(TreeNode node) {
+            PackingNode problem = node.getProblem();
+            offerPlacement(node, FirstFitDecreasing.pack(problem));
+            double[] prices = new double[problem.getTypeCount()];
+            Arrays.fill(prices, 1);
+            closeNode(
+                    node,
+                    problem.countItems() == 1
+                            ? VolumeBound.createCertificate(problem)
+                            : PriceCertificates.create(problem, prices, problem.countItems())
+                                    .orElseThrow());
+        }
+
+        private void closeNode(TreeNode node, BoundCertificate certificate) {
+            certificates.accept(node.getPath(), certificate.getBound(), certificate.toByteString());
+            closed.add(new ClosedSubtree(Subtree.ofNode(node.getPath()), certificate.getBound()));
+        }
+
+        private void branchNode(TreeNode node, WarmStart solution) {
+            PackingNode problem = node.getProblem();
+            if (usesHeuristics) {
+                offerPlacement(node, FirstFitDecreasing.repair(problem, solution.roundColumns()));
+            }
+            ancestors.push(new SolvedNode(node, solution));
+            if ((long) ancestors.size() * problem.getTypeCount() > MAX_CACHED_TYPE_COUNT) {
+                ancestors.removeLast();
+            }
+            pushChildren(
+                    node.getPath(), BranchingRule.selectPair(problem, solution).orElseThrow());
+        }
+
+        private void pushChildren(List<Step> parentPath, TypePair pair) {
+            for (int childIndex : new int[] {TypePair.APART, TypePair.TOGETHER}) {
+                List<Step> childPath = new ArrayList<>(parentPath);
+                childPath.add(pair.toStep(childIndex));
+                stack.push(new OpenSubtree(Subtree.ofNode(childPath), 0));
+            }
+        }
+    }
+}

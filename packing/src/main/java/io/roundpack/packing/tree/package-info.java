@@ -1,0 +1,5 @@
+/** The packing tree: Ryan-Foster branching on VM types. docs/proofs.md defines it. */
+@NullMarked
+package io.roundpack.packing.tree;
+
+import org.jspecify.annotations.NullMarked;
