@@ -1,0 +1,98 @@
+package io.roundpack.engine;
+
+import com.google.common.base.Ticker;
+import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.search.WorkBudget;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures rounds and predicts how long the next one takes. Predictions set only a job's time limit and the budgets
+ * just before the deadline, so they cannot change any earlier round.
+ */
+final class RoundClock {
+    /** A round is planned for this share of the remaining time, which leaves room for slow and retried tasks. */
+    private static final double DEADLINE_SHARE = 0.5;
+    /** A job may take this multiple of its predicted time. */
+    private static final double TIME_LIMIT_FACTOR = 10;
+    /** Covers cold JVMs, expired leases and restarted workers. */
+    private static final long TIME_LIMIT_BASE_NANOS = Duration.ofSeconds(60).toNanos();
+
+    private static final long MIN_RESERVE_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long MIN_SEARCH_NANOS = Duration.ofMillis(50).toNanos();
+
+    private final Ticker ticker;
+    private final long startNanos;
+    private final long timeLimitNanos;
+    private final long configuredLaunchNanos;
+    private long lapStartNanos;
+
+    /** The last round of this driver, which may run on other machines than the one before it. */
+    private RoundTimings last = RoundTimings.getDefaultInstance();
+
+    private long launchNanos;
+    private long finishNanos;
+    private double nanosPerUnit = 2;
+    private int timeoutCount;
+
+    RoundClock(Ticker ticker, long startNanos, Duration timeLimit, Duration launchCost) {
+        this.ticker = ticker;
+        this.startNanos = startNanos;
+        this.lapStartNanos = startNanos;
+        this.timeLimitNanos = TimeUnit.NANOSECONDS.convert(timeLimit);
+        this.configuredLaunchNanos = launchCost.toNanos();
+        this.launchNanos = configuredLaunchNanos;
+    }
+
+    /** Returns the time since the previous call, or since the start. */
+    long finishLap() {
+        long previousNanos = lapStartNanos;
+        lapStartNanos = ticker.read();
+        return lapStartNanos - previousNanos;
+    }
+
+    /** Returns the time left for a job, after a reserve for its merge and commit. */
+    private long getRemainingNanos() {
+        return timeLimitNanos - (ticker.read() - startNanos) - Math.max(MIN_RESERVE_NANOS, 2 * finishNanos);
+    }
+
+    /** Returns the time left for tasks, or zero if it is too short for another round. */
+    long getSearchNanos() {
+        long searchNanos = getRemainingNanos() - launchNanos;
+        return searchNanos < MIN_SEARCH_NANOS ? 0 : searchNanos;
+    }
+
+    /** Returns the greatest budget with which {@code slotCount} slots are expected to finish before the deadline. */
+    long getAffordableBudget(int slotCount, int workerCount) {
+        // Workers may still be starting before the first job.
+        int expectedWorkerCount = last.getWorkerCount() == 0 || workerCount == 0 ? slotCount : workerCount;
+        return Math.max(
+                1, (long) (DEADLINE_SHARE * getSearchNanos() / predictNanos(1, slotCount, expectedWorkerCount)));
+    }
+
+    /** Returns a job's time limit. It doubles with each consecutive timeout, so any healthy cluster makes progress. */
+    Duration getJobTimeLimit(long budget, int slotCount, int workerCount) {
+        double predictedNanos = launchNanos + Math.max((double) budget, predictNanos(budget, slotCount, workerCount));
+        double limitNanos = Math.scalb(TIME_LIMIT_BASE_NANOS + TIME_LIMIT_FACTOR * predictedNanos, timeoutCount);
+        return Duration.ofNanos(Math.max(1, Math.min(getRemainingNanos(), (long) limitNanos)));
+    }
+
+    private double predictNanos(long budget, int slotCount, int workerCount) {
+        return nanosPerUnit * budget * Math.ceil((double) Math.max(1, slotCount) / Math.max(1, workerCount));
+    }
+
+    /** Updates the predictions from a round whose job had {@code timedOut} or not. */
+    void recordRound(RoundTimings timings, int completeTaskCount, boolean timedOut) {
+        // One slow launch, such as the one that waited for the workers to start, predicts nothing.
+        launchNanos = Math.max(configuredLaunchNanos, Math.min(last.getLaunchNanos(), timings.getLaunchNanos()));
+        finishNanos = Math.max(finishNanos * 7 / 8, timings.getMergeNanos() + timings.getCommitNanos());
+        if (completeTaskCount > 0) {
+            // The previous estimate counts as 10 ms of work per task, which damps the fixed costs of tiny tasks.
+            double priorUnits = completeTaskCount * (WorkBudget.UNITS_PER_SECOND / 100.0);
+            nanosPerUnit = Math.max(
+                    0.5, (timings.getTaskNanos() + nanosPerUnit * priorUnits) / (timings.getWorkUnits() + priorUnits));
+        }
+        timeoutCount = timedOut ? timeoutCount + 1 : 0;
+        last = timings;
+    }
+}

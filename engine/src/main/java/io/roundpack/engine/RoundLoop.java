@@ -1,0 +1,242 @@
+package io.roundpack.engine;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.Attempt;
+import io.roundpack.batch.Job;
+import io.roundpack.batch.JobResult;
+import io.roundpack.batch.Task;
+import io.roundpack.engine.merge.MergedRound;
+import io.roundpack.engine.merge.RoundMerger;
+import io.roundpack.engine.plan.FeedbackController;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.plan.RoundPlan;
+import io.roundpack.engine.plan.RoundPlanner;
+import io.roundpack.engine.state.CommitLog;
+import io.roundpack.engine.state.RoundState;
+import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.SearchProblem;
+import io.roundpack.store.Blob;
+import io.roundpack.store.WriteRejectedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rounds of one driver epoch: plan, run one job, merge, commit. */
+final class RoundLoop {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RoundLoop.class);
+    /** Each round retries its tasks on several workers, so this many in a row indicate a deterministic error. */
+    private static final int MAX_FAILED_ROUND_COUNT = 10;
+
+    private final RunDriver.Environment environment;
+    private final RunOptions options;
+    private final RoundClock clock;
+    private final Cancellation cancellation;
+    private final Consumer<RoundReport> listener;
+    private final Blob spec;
+    private final SearchProblem problem;
+    private final CommitLog log;
+
+    private long lastCommitNanos;
+    private int failedRoundCount;
+    private String lastTaskError = "";
+
+    RoundLoop(
+            RunDriver.Environment environment,
+            RunOptions options,
+            RoundClock clock,
+            Cancellation cancellation,
+            Consumer<RoundReport> listener)
+            throws IOException {
+        this.environment = environment;
+        this.options = options;
+        this.clock = clock;
+        this.cancellation = cancellation;
+        this.listener = listener;
+        SearchTaskFunction function = environment.function();
+        Blob specBlob = Blob.of(options.toSpec(function.getCodeVersion()).toByteString());
+        this.spec = specBlob;
+        this.problem = function.loadProblem(specBlob.id().bytes(), id -> specBlob.content());
+        this.log = CommitLog.openLog(environment.store(), specBlob);
+    }
+
+    RunOutcome runRounds(int maxRound) throws IOException, InterruptedException {
+        RoundState state = log.isEmpty() ? commitInitialRound() : log.readLastState();
+        while (true) {
+            Optional<StopReason> stopReason = findStopReason(state, maxRound);
+            if (stopReason.isPresent()) {
+                return new RunOutcome(
+                        stopReason.get(),
+                        state.search().incumbent(),
+                        RoundReport.fromManifest(log.getLastManifest()),
+                        lastTaskError);
+            }
+            state = runRound(state);
+        }
+    }
+
+    private Optional<StopReason> findStopReason(RoundState state, int maxRound) {
+        if (state.isOptimal()) {
+            return Optional.of(StopReason.OPTIMAL);
+        } else if (cancellation.isCancelled()) {
+            return Optional.of(StopReason.CANCELLED);
+        } else if (state.round() >= maxRound) {
+            return Optional.of(StopReason.MAX_ROUNDS);
+        } else if (failedRoundCount >= MAX_FAILED_ROUND_COUNT) {
+            return Optional.of(StopReason.TASKS_FAILED);
+        } else if (clock.getSearchNanos() == 0) {
+            boolean searched = log.getLastManifest().getCompleteTaskCount() > 0;
+            return Optional.of(searched ? StopReason.DEADLINE : StopReason.DEADLINE_WITHOUT_SEARCH);
+        }
+        return Optional.empty();
+    }
+
+    private RoundState commitInitialRound() throws IOException {
+        MergedRound round = RoundMerger.createInitialRound(problem, options.planning());
+        long planNanos = clock.finishLap();
+        commitRound(
+                round,
+                0,
+                RoundTimings.newBuilder()
+                        .setPlanNanos(planNanos)
+                        .setTotalWallNanos(planNanos)
+                        .build());
+        return round.state();
+    }
+
+    /** Returns the next committed state, or {@code state} if the run was cancelled. */
+    private RoundState runRound(RoundState state) throws IOException, InterruptedException {
+        RoundTimings previous = log.getLastManifest().getTimings();
+        RoundTimings.Builder timings = RoundTimings.newBuilder()
+                .setCommitNanos(lastCommitNanos)
+                .setTotalWorkerNanos(previous.getTotalWorkerNanos());
+        RoundRequest request = requestRound(state, timings);
+        RoundPlan plan = new RoundPlanner(spec, options.seed(), options.planning(), state, request).planRound();
+        Job job = createJob(plan);
+        timings.setPlanNanos(clock.finishLap());
+
+        Optional<JobResult> finished =
+                cancellation.runCancellable(() -> environment.backend().runJob(job));
+        if (finished.isEmpty() || finished.get().status() == JobResult.Status.CANCELLED) {
+            cancellation.cancel();
+            return state;
+        }
+        JobResult result = finished.get();
+        checkJob(result, state.round() + 1);
+        long jobNanos = clock.finishLap();
+        int workerCount = Ints.constrainToRange(environment.backend().getWorkerCount(), 1, options.slotCount());
+        JobTimings.recordJob(result, jobNanos, workerCount, timings);
+
+        MergedRound round = new RoundMerger(problem, options.planning(), state, plan)
+                .mergeResults(selectResults(result), result.combineSummaries(problem::combineFindings));
+        timings.setWorkUnits(round.workUnits()).setMergeNanos(clock.finishLap());
+        timings.setTotalWallNanos(previous.getTotalWallNanos()
+                + lastCommitNanos
+                + timings.getPlanNanos()
+                + jobNanos
+                + timings.getMergeNanos());
+
+        commitRound(round, plan.tasks().size(), timings.build());
+        int completeTaskCount = round.ledger().getTasksCount();
+        boolean timedOut =
+                2 * completeTaskCount < plan.tasks().size() && result.elapsed().compareTo(job.timeLimit()) >= 0;
+        clock.recordRound(timings.setCommitNanos(lastCommitNanos).build(), completeTaskCount, timedOut);
+        return round.state();
+    }
+
+    /**
+     * Returns the results to merge. A job can end with every result but without every summary. Such a round differs
+     * from that of a clean run, so it must be recorded as cut short: its last and smallest task counts as incomplete.
+     */
+    private static List<Optional<ByteString>> selectResults(JobResult result) {
+        List<Optional<ByteString>> results = new ArrayList<>(result.results());
+        if (result.status() != JobResult.Status.COMPLETE && results.stream().allMatch(Optional::isPresent)) {
+            results.set(results.size() - 1, Optional.empty());
+        }
+        return results;
+    }
+
+    /** Asks the problem for a round, and lowers its budget to the engine's limits. */
+    private RoundRequest requestRound(RoundState state, RoundTimings.Builder timings) {
+        PlanningOptions planning = options.planning();
+        RoundLimits limits = new RoundLimits(
+                state.round() + 1,
+                options.slotCount(),
+                planning.minBudget(),
+                state.feedback().getSuggestedBudget());
+        RoundRequest request = problem.planRound(state.search(), state.proof().summarizeFrontier(), limits);
+        long budget = Longs.constrainToRange(
+                request.budget(), 1, FeedbackController.getBudgetLimit(planning, state.feedback()));
+        long affordableBudget = clock.getAffordableBudget(
+                countSlots(request), environment.backend().getWorkerCount());
+        timings.setShortenedForDeadline(affordableBudget < budget);
+        return new RoundRequest(
+                Math.min(budget, affordableBudget),
+                request.heuristics(),
+                request.mainTreeSlotCount(),
+                request.boundTreeSlotCount());
+    }
+
+    private static int countSlots(RoundRequest request) {
+        return request.heuristics().size() + request.mainTreeSlotCount() + request.boundTreeSlotCount();
+    }
+
+    private Job createJob(RoundPlan plan) {
+        return new Job(
+                environment.runId(),
+                log.getEpoch(),
+                environment.function().getCodeVersion(),
+                Lists.transform(plan.tasks(), task -> new Task(task.input(), Duration.ofNanos(task.budget()))),
+                plan.sharedInputs(),
+                spec.id().bytes(),
+                clock.getJobTimeLimit(
+                        plan.request().budget(),
+                        countSlots(plan.request()),
+                        environment.backend().getWorkerCount()));
+    }
+
+    private void checkJob(JobResult result, int round) throws WriteRejectedException {
+        if (result.status() == JobResult.Status.FENCED) {
+            throw new WriteRejectedException(
+                    WriteRejectedException.Reason.STALE_EPOCH,
+                    "The job of round " + round + " was fenced: epoch " + log.getEpoch() + " is no longer current.");
+        }
+        if (result.status() == JobResult.Status.CHECKSUM_MISMATCH) {
+            throw new IllegalStateException("Two attempts of a task of round " + round + " gave different outputs: "
+                    + result.attempts().stream()
+                            .map(Attempt::error)
+                            .filter(error -> !error.isEmpty())
+                            .toList());
+        }
+        Optional<Attempt> failure = result.attempts().stream()
+                .filter(attempt -> attempt.outcome() == Attempt.Outcome.FAILED
+                        && result.results().get(attempt.taskIndex()).isEmpty())
+                .findFirst();
+        if (failure.isPresent()) {
+            lastTaskError = failure.get().error();
+            LOGGER.warn(
+                    "Task {} of round {} of run {} failed, and its subtrees stay open: {}",
+                    failure.get().taskIndex(),
+                    round,
+                    environment.runId(),
+                    lastTaskError);
+        }
+        boolean allFailed = failure.isPresent() && result.results().stream().allMatch(Optional::isEmpty);
+        failedRoundCount = allFailed ? failedRoundCount + 1 : 0;
+    }
+
+    private void commitRound(MergedRound round, int taskCount, RoundTimings timings) throws IOException {
+        log.commitRound(round.state(), round.ledger(), taskCount, timings);
+        listener.accept(RoundReport.fromManifest(log.getLastManifest()));
+        lastCommitNanos = clock.finishLap();
+    }
+}

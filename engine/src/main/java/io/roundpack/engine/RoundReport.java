@@ -1,0 +1,131 @@
+package io.roundpack.engine;
+
+import io.roundpack.records.ledger.BlobReference;
+import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.store.BlobId;
+import java.time.Duration;
+import java.util.stream.Stream;
+
+/**
+ * One committed round. The node counts, {@code totalCompleteTaskCount}, {@code totalWallTime} and {@code
+ * totalWorkerTime} are totals since round 0; the other counts and times are of this round.
+ *
+ * @param cutShort whether a task did not complete, so that its subtrees carried over unsearched
+ * @param stateDigest in hexadecimal; no timing and no attempt affects it
+ * @param workUnits the work of the complete tasks
+ * @param taskTime the run time of the attempts that supplied the results
+ * @param workerCount the lesser of the run's slots and the backend's workers
+ * @param totalWallTime the time during which a driver was running
+ * @param totalWorkerTime the busy time of all attempts, failed and duplicate ones included
+ */
+public record RoundReport(
+        int round,
+        int incumbentObjective,
+        int lowerBound,
+        int taskCount,
+        long totalCompleteTaskCount,
+        AttemptCounts attempts,
+        long mainNodeCount,
+        long boundNodeCount,
+        long openSubtreeCount,
+        long frontierBytes,
+        boolean cutShort,
+        boolean shortenedForDeadline,
+        String stateDigest,
+        Phases phases,
+        long workUnits,
+        Duration taskTime,
+        int workerCount,
+        Duration totalWallTime,
+        Duration totalWorkerTime) {
+
+    /**
+     * The attempts of a round.
+     *
+     * @param failed those that threw or whose worker was lost
+     */
+    public record AttemptCounts(int total, int failed, int speculative) {}
+
+    /**
+     * The parts of a round's wall time.
+     *
+     * @param launch from the job's submission to its first dispatch
+     * @param input the mean time for which a busy worker waited for shared inputs
+     * @param search the mean time for which a busy worker ran the attempts that supplied results
+     * @param waitForLastTask the rest of the job
+     * @param commit the commit of the <em>previous</em> round, because a manifest cannot hold its own commit time
+     */
+    public record Phases(
+            Duration plan,
+            Duration launch,
+            Duration input,
+            Duration search,
+            Duration waitForLastTask,
+            Duration merge,
+            Duration commit) {}
+
+    public static RoundReport fromManifest(Manifest manifest) {
+        RoundTimings timings = manifest.getTimings();
+        return new RoundReport(
+                manifest.getRound(),
+                manifest.getIncumbentObjective(),
+                manifest.getLowerBound(),
+                manifest.getTaskCount(),
+                manifest.getCompleteTaskCount(),
+                new AttemptCounts(
+                        timings.getAttemptCount(),
+                        timings.getFailedAttemptCount(),
+                        timings.getSpeculativeAttemptCount()),
+                manifest.getMainNodeCount(),
+                manifest.getBoundNodeCount(),
+                manifest.getOpenSubtreeCount(),
+                manifest.getFrontierList().stream()
+                        .mapToLong(BlobReference::getSize)
+                        .sum(),
+                manifest.getCutShort(),
+                timings.getShortenedForDeadline(),
+                new BlobId(manifest.getStateDigest()).toString(),
+                new Phases(
+                        Duration.ofNanos(timings.getPlanNanos()),
+                        Duration.ofNanos(timings.getLaunchNanos()),
+                        Duration.ofNanos(timings.getInputNanos()),
+                        Duration.ofNanos(timings.getSearchNanos()),
+                        Duration.ofNanos(timings.getWaitNanos()),
+                        Duration.ofNanos(timings.getMergeNanos()),
+                        Duration.ofNanos(timings.getCommitNanos())),
+                timings.getWorkUnits(),
+                Duration.ofNanos(timings.getTaskNanos()),
+                timings.getWorkerCount(),
+                Duration.ofNanos(timings.getTotalWallNanos()),
+                Duration.ofNanos(timings.getTotalWorkerNanos()));
+    }
+
+    public boolean isOptimal() {
+        return lowerBound >= incumbentObjective;
+    }
+
+    /** Returns the nodes of all trees since round 0. */
+    public long getNodeCount() {
+        return mainNodeCount + boundNodeCount;
+    }
+
+    /** Returns the wall time of this round. */
+    public Duration getWallTime() {
+        return Stream.of(
+                        phases.plan,
+                        phases.launch,
+                        phases.input,
+                        phases.search,
+                        phases.waitForLastTask,
+                        phases.merge,
+                        phases.commit)
+                .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    /** Returns {@code taskTime} as a share of the workers' time in this round. */
+    public double getUtilization() {
+        double availableNanos = (double) workerCount * getWallTime().toNanos();
+        return availableNanos == 0 ? 0 : Math.min(1, taskTime.toNanos() / availableNanos);
+    }
+}

@@ -1,0 +1,70 @@
+package io.roundpack.engine;
+
+import com.google.common.base.Ticker;
+import io.roundpack.batch.BatchBackend;
+import io.roundpack.store.RunStore;
+import io.roundpack.store.WriteRejectedException;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/**
+ * Starts or resumes one run. A driver holds nothing that is not committed, so after any exception or crash a new one
+ * continues from the last commit.
+ */
+public final class RunDriver {
+    private final Environment environment;
+    private final Cancellation cancellation = new Cancellation();
+
+    record Environment(
+            String runId, RunStore store, BatchBackend backend, SearchTaskFunction function, Ticker ticker) {}
+
+    /**
+     * Creates a driver.
+     *
+     * @param runId the owner of the run's jobs
+     * @param function the same function as the workers run
+     * @param ticker a monotonic clock
+     */
+    public RunDriver(String runId, RunStore store, BatchBackend backend, SearchTaskFunction function, Ticker ticker) {
+        this.environment = new Environment(runId, store, backend, function, ticker);
+    }
+
+    /**
+     * Commits round 0 unless the store holds it, and then runs rounds until a {@link StopReason} applies.
+     *
+     * @param listener called on this thread after each commit of this driver
+     * @throws IllegalArgumentException if the store holds a run with other options
+     * @throws CodeVersionException if the store holds a run of another code version
+     * @throws WriteRejectedException if a later driver has fenced this one
+     */
+    public RunOutcome startRun(RunOptions options, RunLimits limits, Consumer<RoundReport> listener)
+            throws IOException, InterruptedException {
+        long startNanos = environment.ticker().read();
+        if (environment.store().countCommits() > 0) {
+            environment.function().checkCodeVersion(new CommittedRun(environment.store()).readSpec());
+        }
+        RoundClock clock = new RoundClock(
+                environment.ticker(),
+                startNanos,
+                limits.timeLimit(),
+                options.planning().launchCost());
+        return new RoundLoop(environment, options, clock, cancellation, listener).runRounds(limits.maxRound());
+    }
+
+    /** Like {@link #startRun}, with the options that round 0 stored. */
+    public RunOutcome resumeRun(RunLimits limits, Consumer<RoundReport> listener)
+            throws IOException, InterruptedException {
+        if (environment.store().countCommits() == 0) {
+            throw new IOException("Run " + environment.runId() + " has no committed round to resume from.");
+        }
+        return startRun(RunOptions.fromSpec(new CommittedRun(environment.store()).readSpec()), limits, listener);
+    }
+
+    /**
+     * Makes the driver return {@link StopReason#CANCELLED} promptly; callable from any thread. The running round is
+     * discarded, so a resumed run has the same rounds as an uninterrupted one.
+     */
+    public void cancelRun() {
+        cancellation.cancel();
+    }
+}

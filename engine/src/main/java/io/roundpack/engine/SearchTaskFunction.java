@@ -1,0 +1,149 @@
+package io.roundpack.engine;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.roundpack.batch.TaskFunction;
+import io.roundpack.batch.TaskOutput;
+import io.roundpack.engine.proto.RoundInput;
+import io.roundpack.engine.proto.TaskInput;
+import io.roundpack.engine.proto.TaskResult;
+import io.roundpack.engine.state.Blobs;
+import io.roundpack.engine.state.CommitLog;
+import io.roundpack.engine.task.RoundContext;
+import io.roundpack.engine.tree.TreeRecords;
+import io.roundpack.records.ledger.BoundTreeRecord;
+import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.search.CertificateSink;
+import io.roundpack.search.SearchProblem;
+import io.roundpack.search.SearchState;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.BlobReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The function that workers run. Thread-safe; it keeps only caches of decoded immutable inputs. */
+public final class SearchTaskFunction implements TaskFunction {
+    /** Enough for the runs that share a worker at one time. */
+    private static final int CACHE_SIZE = 4;
+
+    private final String codeVersion;
+    private final Function<ByteString, SearchProblem> problemFactory;
+    private final Cache<ByteString, SearchProblem> problems = createCache();
+    private final Cache<ByteString, RoundContext> contexts = createCache();
+
+    /**
+     * Creates the function for one kind of problem.
+     *
+     * @param codeVersion changes whenever the engine or the problem could give a different output
+     * @param problemFactory builds a thread-safe problem from {@link RunOptions#problem()}
+     */
+    public SearchTaskFunction(String codeVersion, Function<ByteString, SearchProblem> problemFactory) {
+        this.codeVersion = codeVersion;
+        this.problemFactory = problemFactory;
+    }
+
+    private static <V> Cache<ByteString, V> createCache() {
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(CACHE_SIZE)
+                .build();
+    }
+
+    @Override
+    public String getCodeVersion() {
+        return codeVersion;
+    }
+
+    @Override
+    public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException {
+        return loadContext(TaskInput.parseFrom(input).getRoundInputSha256(), sharedInputs)
+                .runTask(input, CertificateSink.DISCARD);
+    }
+
+    /** Combines findings. {@code input} is the SHA-256 of the run's spec. */
+    @Override
+    public ByteString combineSummaries(ByteString input, List<ByteString> summaries, BlobReader sharedInputs)
+            throws IOException {
+        return loadProblem(input, sharedInputs).combineFindings(summaries);
+    }
+
+    /**
+     * Runs a committed task again and emits the certificates of the main-tree nodes that it closes.
+     *
+     * @param parent the manifest of the round before the task's
+     * @param task a record whose {@code closed} is not empty
+     * @param blobs supplies the spec, the incumbent and the hints of {@code parent}
+     */
+    public void replayTask(Manifest parent, TaskRecord task, BlobReader blobs, Consumer<NodeCertificate> stream)
+            throws IOException {
+        new RoundContext(
+                        loadProblem(parent.getSpec().getSha256(), blobs),
+                        CommitLog.readSearchState(blobs, parent),
+                        Map.of())
+                .runTask(
+                        task.getReplayInput(),
+                        (nodePath, bound, certificate) ->
+                                stream.accept(TreeRecords.encodeCertificate(nodePath, bound, certificate)));
+    }
+
+    /** Returns how long the task that produced {@code output} takes on the reference core. */
+    public static Duration getReferenceDuration(TaskOutput output) {
+        try {
+            return Duration.ofNanos(TaskResult.parseFrom(output.result()).getWorkUnits());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalArgumentException("output does not hold a TaskResult.", e);
+        }
+    }
+
+    SearchProblem loadProblem(ByteString specSha256, BlobReader blobs) throws IOException {
+        return loadCached(problems, specSha256, () -> {
+            RunSpec spec = RunSpec.parseFrom(blobs.readBlob(new BlobId(specSha256)));
+            checkCodeVersion(spec);
+            return problemFactory.apply(spec.getProblem());
+        });
+    }
+
+    void checkCodeVersion(RunSpec spec) throws CodeVersionException {
+        if (!spec.getCodeVersion().equals(codeVersion)) {
+            throw new CodeVersionException(spec.getCodeVersion(), codeVersion);
+        }
+    }
+
+    private RoundContext loadContext(ByteString inputSha256, BlobReader blobs) throws IOException {
+        return loadCached(contexts, inputSha256, () -> {
+            RoundInput input = RoundInput.parseFrom(blobs.readBlob(new BlobId(inputSha256)));
+            return new RoundContext(
+                    loadProblem(input.getSpec().getSha256(), blobs),
+                    new SearchState(
+                            RoundContext.decodeSolution(input.getIncumbent()),
+                            input.getLowerBound(),
+                            Blobs.readContent(blobs, input.getHints())),
+                    input.getTreesList().stream()
+                            .collect(Collectors.toMap(BoundTreeRecord::getTreeId, TreeRecords::decodeTree)));
+        });
+    }
+
+    /** Loads outside the cache's lock: a cancelled attempt must not fail the others that wait for the same key. */
+    private static <V> V loadCached(Cache<ByteString, V> cache, ByteString key, Loader<V> loader) throws IOException {
+        V cached = cache.getIfPresent(key);
+        if (cached != null) {
+            return cached;
+        }
+        V loaded = loader.loadValue();
+        return cache.asMap().computeIfAbsent(key, unused -> loaded);
+    }
+
+    private interface Loader<V> {
+        V loadValue() throws IOException;
+    }
+}

@@ -1,0 +1,279 @@
+package io.roundpack.engine.merge;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.roundpack.engine.plan.FeedbackController;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.plan.RoundPlan;
+import io.roundpack.engine.proto.TaskResult;
+import io.roundpack.engine.state.Frontier;
+import io.roundpack.engine.state.LiveTree;
+import io.roundpack.engine.state.ProofState;
+import io.roundpack.engine.state.ProvenBound;
+import io.roundpack.engine.state.RoundState;
+import io.roundpack.engine.task.RoundContext;
+import io.roundpack.engine.tree.ClosedRange;
+import io.roundpack.engine.tree.Cover;
+import io.roundpack.engine.tree.OpenRange;
+import io.roundpack.engine.tree.SubtreeListWriter;
+import io.roundpack.engine.tree.TreePath;
+import io.roundpack.engine.tree.TreeRecords;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.records.ledger.TreeSubtrees;
+import io.roundpack.search.BoundTree;
+import io.roundpack.search.InitialState;
+import io.roundpack.search.RoundConclusion;
+import io.roundpack.search.SearchProblem;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
+import io.roundpack.store.BlobId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Merges the results of one round, in task order. */
+public final class RoundMerger {
+    private final SearchProblem problem;
+    private final RoundState previous;
+    private final RoundPlan plan;
+    private final FeedbackController feedback;
+    private final RoundLedger.Builder ledger = RoundLedger.newBuilder();
+    /** The cover of each of the plan's inputs. */
+    private final Cover[] covers;
+
+    private final Set<Integer> refutedTreeIds = new HashSet<>();
+    private final Map<Integer, Long> workByTreeId = new HashMap<>();
+    private final List<BoundTree> openedTrees = new ArrayList<>();
+    private Solution incumbent;
+    private NodeCertificate rootCertificate;
+    private long workUnits;
+    private int minClosedBound = Integer.MAX_VALUE;
+
+    /** A result whose covers have been checked against the task's inputs. */
+    private record CheckedResult(int taskIndex, TaskResult result, List<Cover> covers) {}
+
+    public RoundMerger(SearchProblem problem, PlanningOptions options, RoundState previous, RoundPlan plan) {
+        this.problem = problem;
+        this.previous = previous;
+        this.plan = plan;
+        this.feedback = new FeedbackController(options, previous.feedback(), plan);
+        this.covers = new Cover[plan.inputs().size()];
+        Arrays.fill(covers, Cover.UNSEARCHED);
+        this.incumbent = previous.search().incumbent();
+        this.rootCertificate = previous.rootCertificate();
+    }
+
+    /** Returns round 0. */
+    public static MergedRound createInitialRound(SearchProblem problem, PlanningOptions options) {
+        InitialState initial = problem.createInitialState();
+        Solution incumbent = initial.state().incumbent();
+        problem.checkSolution(incumbent);
+        int bound = initial.state().lowerBound();
+        checkState(
+                bound <= incumbent.objective(),
+                "The initial bound (%s) exceeds the initial objective (%s).",
+                bound,
+                incumbent.objective());
+        NodeCertificate certificate = TreeRecords.encodeCertificate(List.of(), bound, initial.boundCertificate());
+        RoundLedger.Builder ledger = RoundLedger.newBuilder().setInitialBound(certificate);
+        ProofState start = new ProofState(
+                Frontier.createInitial(), List.of(), List.of(new ProvenBound(0, TreePath.ROOT, bound)), 1);
+        ProofUpdate proof = new ProofUpdate(0, start, start.frontier(), ledger);
+        proof.pruneNodes(incumbent.objective());
+        RoundState state = new RoundState(
+                0, initial.state(), proof.buildState(), certificate, FeedbackController.createInitialFeedback(options));
+        return new MergedRound(state, ledger.build(), 0);
+    }
+
+    /**
+     * Returns the next round. The inputs of a task without a result stay open.
+     *
+     * @param results by task index
+     * @throws IllegalStateException if a result does not cover the inputs of its task
+     */
+    public MergedRound mergeResults(List<Optional<ByteString>> results, ByteString findings) {
+        checkState(
+                results.size() == plan.tasks().size(),
+                "The job returned %s results for %s tasks.",
+                results.size(),
+                plan.tasks().size());
+        IntStream.range(0, results.size())
+                .parallel()
+                .filter(index -> results.get(index).isPresent())
+                .mapToObj(index -> checkResult(index, results.get(index).orElseThrow()))
+                .toList()
+                .forEach(this::recordResult);
+        int objective = incumbent.objective();
+        if (objective < previous.search().incumbent().objective()) {
+            problem.checkSolution(incumbent);
+        }
+        checkState(
+                minClosedBound >= objective,
+                "A subtree was closed with bound %s, below the incumbent (%s).",
+                minClosedBound,
+                objective);
+        recordClosedBoundSubtrees();
+
+        int round = previous.round() + 1;
+        ProofUpdate proof = new ProofUpdate(round, previous.proof(), applyCovers(), ledger);
+        for (LiveTree proven : proof.recordSearches(refutedTreeIds, workByTreeId)) {
+            BoundTree tree = proven.tree();
+            if (tree.nodePath().isEmpty()) {
+                offerRootCertificate(TreeRecords.encodeCertificate(List.of(), tree.bound(), tree.definition()));
+            }
+        }
+        proof.pruneNodes(objective);
+        proof.openTrees(openedTrees, true, objective);
+        int lowerBound = proof.computeBound(TreePath.ROOT, objective);
+
+        RoundConclusion conclusion = new RoundConclusion(ByteString.EMPTY, List.of(), List.of());
+        if (lowerBound < objective) {
+            SearchState merged =
+                    new SearchState(incumbent, lowerBound, previous.search().hints());
+            conclusion = problem.concludeRound(merged, proof.summarizeFrontier(), findings);
+        }
+        checkState(
+                conclusion.openedTrees().stream()
+                        .allMatch(tree -> tree.nodePath().isEmpty()),
+                "concludeRound opened a bound tree for a node other than the root.");
+        proof.abandonTrees(conclusion.abandonedTrees());
+        proof.openTrees(conclusion.openedTrees(), false, objective);
+
+        boolean boundsMoved = objective < previous.search().incumbent().objective()
+                || lowerBound > previous.search().lowerBound();
+        RoundState state = new RoundState(
+                round,
+                new SearchState(incumbent, lowerBound, conclusion.hints()),
+                proof.buildState(),
+                rootCertificate,
+                feedback.computeFeedback(boundsMoved));
+        return new MergedRound(state, ledger.build(), workUnits);
+    }
+
+    private CheckedResult checkResult(int taskIndex, ByteString resultBytes) {
+        RoundPlan.PlannedTask task = plan.tasks().get(taskIndex);
+        try {
+            TaskResult result = TaskResult.parseFrom(resultBytes);
+            checkArgument(
+                    result.getTaskId().equals(BlobId.hashContent(task.input()).bytes()), "It belongs to another task.");
+            if (result.getRefuted()) {
+                return new CheckedResult(taskIndex, result, List.of());
+            }
+            List<OpenRange> inputs = plan.getSubtrees(task);
+            List<Cover> taskCovers = TreeRecords.decodeCovers(inputs, result.getCovers());
+            for (int index = 0; index < inputs.size(); index++) {
+                if (taskCovers.get(index).isSearched()) {
+                    taskCovers.get(index).checkCovers(inputs.get(index).range());
+                }
+            }
+            return new CheckedResult(taskIndex, result, taskCovers);
+        } catch (InvalidProtocolBufferException | IllegalArgumentException | IndexOutOfBoundsException e) {
+            throw new IllegalStateException(
+                    "The result of task " + taskIndex + " of round " + (previous.round() + 1) + " is invalid: "
+                            + e.getMessage(),
+                    e);
+        }
+    }
+
+    private void recordResult(CheckedResult checked) {
+        RoundPlan.PlannedTask task = plan.tasks().get(checked.taskIndex());
+        TaskResult result = checked.result();
+        feedback.recordTask(task, result);
+        workUnits += result.getWorkUnits();
+        if (result.hasImprovedSolution() && result.getImprovedSolution().getObjective() < incumbent.objective()) {
+            incumbent = RoundContext.decodeSolution(result.getImprovedSolution());
+        }
+        for (int index = 0; index < checked.covers().size(); index++) {
+            covers[task.inputIndexes().get(index)] = checked.covers().get(index);
+        }
+        TaskRecord.Builder record = TaskRecord.newBuilder().setIndex(checked.taskIndex());
+        if (!task.inputIndexes().isEmpty()) {
+            int treeId = plan.getSubtrees(task).get(0).treeId();
+            if (treeId == OpenRange.MAIN_TREE_ID) {
+                recordMainTask(task, checked, record);
+            } else {
+                record.setBoundNodeCount(result.getNodeCount());
+                workByTreeId.merge(treeId, result.getWorkUnits(), Long::sum);
+                if (result.getRefuted()) {
+                    refutedTreeIds.add(treeId);
+                }
+            }
+        }
+        ledger.addTasks(record);
+    }
+
+    private void recordMainTask(RoundPlan.PlannedTask task, CheckedResult checked, TaskRecord.Builder record) {
+        TaskResult result = checked.result();
+        record.setMainNodeCount(result.getNodeCount());
+        result.getOpenedTreesList().forEach(tree -> openedTrees.add(TreeRecords.decodeTree(tree)));
+        if (result.hasRootCertificate()) {
+            offerRootCertificate(result.getRootCertificate());
+        }
+        SubtreeListWriter writer = new SubtreeListWriter();
+        for (Cover cover : checked.covers()) {
+            for (ClosedRange closed : cover.closed()) {
+                writer.addRange(closed.range());
+                record.addClosedBounds(closed.bound());
+                minClosedBound = Math.min(minClosedBound, closed.bound());
+            }
+        }
+        if (record.getClosedBoundsCount() > 0) {
+            record.setClosed(writer.buildList()).setReplayInput(task.input());
+        }
+    }
+
+    private void offerRootCertificate(NodeCertificate certificate) {
+        if (certificate.getBound() > rootCertificate.getBound()) {
+            rootCertificate = certificate;
+        }
+    }
+
+    private void recordClosedBoundSubtrees() {
+        for (int start = 0, end = 0; start < covers.length; start = end) {
+            int treeId = plan.inputs().get(start).open().treeId();
+            List<ClosedRange> closed = new ArrayList<>();
+            for (; end < covers.length && plan.inputs().get(end).open().treeId() == treeId; end++) {
+                closed.addAll(covers[end].closed());
+            }
+            if (treeId != OpenRange.MAIN_TREE_ID && !refutedTreeIds.contains(treeId) && !closed.isEmpty()) {
+                SubtreeListWriter writer = new SubtreeListWriter();
+                ClosedRange.coalesceRanges(closed, 1).forEach(coalesced -> writer.addRange(coalesced.range()));
+                ledger.addClosedBoundSubtrees(
+                        TreeSubtrees.newBuilder().setTreeId(treeId).setSubtrees(writer.buildList()));
+            }
+        }
+    }
+
+    /** Replaces each frontier subtree of which any part was searched. */
+    private Frontier applyCovers() {
+        List<Frontier.Edit> edits = new ArrayList<>();
+        for (int start = 0, end = 0; start < covers.length; start = end) {
+            int frontierIndex = plan.inputs().get(start).frontierIndex();
+            List<OpenRange> replacements = new ArrayList<>();
+            boolean searched = false;
+            for (; end < covers.length && plan.inputs().get(end).frontierIndex() == frontierIndex; end++) {
+                if (covers[end].isSearched()) {
+                    searched = true;
+                    replacements.addAll(covers[end].open());
+                } else {
+                    replacements.add(plan.inputs().get(end).open());
+                }
+            }
+            if (searched) {
+                edits.add(new Frontier.Edit(new Frontier.Interval(frontierIndex, frontierIndex + 1), replacements));
+            }
+        }
+        return previous.proof().frontier().applyEdits(edits);
+    }
+}

@@ -1,0 +1,183 @@
+package io.roundpack.engine.plan;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.roundpack.engine.proto.RoundInput;
+import io.roundpack.engine.proto.TaskInput;
+import io.roundpack.engine.state.Blobs;
+import io.roundpack.engine.state.Frontier;
+import io.roundpack.engine.state.LiveTree;
+import io.roundpack.engine.state.RoundState;
+import io.roundpack.engine.task.RoundContext;
+import io.roundpack.engine.tree.OpenRange;
+import io.roundpack.engine.tree.TreeRecords;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.WorkBudget;
+import io.roundpack.store.Blob;
+import io.roundpack.store.BlobId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+
+/** Plans one round as a pure function of the run's spec, the committed state and the problem's request. */
+public final class RoundPlanner {
+    /** Dispatching a task costs a few milliseconds. */
+    private static final long MIN_TASK_BUDGET = WorkBudget.UNITS_PER_SECOND / 20;
+    /** A task loses its warm starts and its last, unfinished node, so it should hold many nodes. */
+    private static final long MIN_MAIN_NODES_PER_TASK = 50;
+
+    private static final int SPLITS_PER_TASK = 4;
+
+    private final Blob spec;
+    private final PlanningOptions options;
+    private final RoundState state;
+    private final RoundRequest request;
+    private final SplittableRandom random;
+    private final boolean nearByteLimit;
+    private final List<RoundPlan.Input> inputs = new ArrayList<>();
+    private final List<Draft> drafts = new ArrayList<>();
+    private final RoundInput.Builder roundInput = RoundInput.newBuilder();
+
+    private record Draft(TaskInput.Builder input, List<Integer> inputIndexes) {}
+
+    public RoundPlanner(Blob spec, long runSeed, PlanningOptions options, RoundState state, RoundRequest request) {
+        this.spec = spec;
+        this.options = options;
+        this.state = state;
+        this.request = request;
+        this.random = new SplittableRandom(Hashing.murmur3_128()
+                .newHasher()
+                .putLong(runSeed)
+                .putInt(state.round())
+                .hash()
+                .asLong());
+        this.nearByteLimit = state.proof().frontier().getByteCount() > options.frontierByteLimit() / 2;
+    }
+
+    public RoundPlan planRound() {
+        for (ByteString heuristic : request.heuristics()) {
+            drafts.add(new Draft(createInput(request.budget()).setHeuristic(heuristic), List.of()));
+        }
+        planMainTree(request.mainTreeSlotCount());
+        planBoundTrees(request.boundTreeSlotCount());
+        checkState(!drafts.isEmpty(), "The request of round %s yields no task: %s.", state.round() + 1, request);
+        drafts.sort(Comparator.comparingLong(draft -> -draft.input().getBudget()));
+
+        Blob hints = Blob.of(state.search().hints());
+        Blob shared = Blob.of(roundInput
+                .setSpec(Blobs.createReference(spec))
+                .setHints(Blobs.createReference(hints))
+                .setIncumbent(RoundContext.encodeSolution(state.search().incumbent()))
+                .setLowerBound(state.search().lowerBound())
+                .build()
+                .toByteString());
+        return new RoundPlan(
+                request,
+                inputs,
+                drafts.parallelStream()
+                        .map(draft -> encodeTask(draft, shared.id()))
+                        .toList(),
+                hints.content().isEmpty() ? List.of(spec, shared) : List.of(spec, shared, hints));
+    }
+
+    private TaskInput.Builder createInput(long budget) {
+        return TaskInput.newBuilder().setBudget(budget).setSeed(random.nextLong());
+    }
+
+    private RoundPlan.PlannedTask encodeTask(Draft draft, BlobId roundInputId) {
+        TaskInput.Builder input = draft.input().setRoundInputSha256(roundInputId.bytes());
+        if (!draft.inputIndexes().isEmpty()) {
+            input.setSubtrees(TreeRecords.encodeOpenRanges(RoundPlan.selectSubtrees(inputs, draft.inputIndexes())));
+        }
+        return new RoundPlan.PlannedTask(input.build().toByteString(), input.getBudget(), draft.inputIndexes());
+    }
+
+    private void planMainTree(int slotCount) {
+        if (slotCount == 0) {
+            return;
+        }
+        BitSet blocked = state.proof().findBlockedNodes();
+        int subtreeCount =
+                state.proof().frontier().findTree(OpenRange.MAIN_TREE_ID).getSize() - blocked.cardinality();
+        long minTaskBudget = Math.max(
+                MIN_TASK_BUDGET, MIN_MAIN_NODES_PER_TASK * state.feedback().getMainNodeCost());
+        List<Long> budgets = divideBudget(slotCount, minTaskBudget, Math.max(1, subtreeCount / slotCount));
+        planTree(OpenRange.MAIN_TREE_ID, blocked, budgets, state.feedback().getMainTaskWidth());
+    }
+
+    /**
+     * Gives each tree one task, oldest first, and the remaining tasks in proportion to the work that a tree has taken
+     * so far: with heavy-tailed sizes, that is the best estimate of the work that it has left.
+     */
+    private void planBoundTrees(int slotCount) {
+        List<LiveTree> trees = state.proof().liveTrees();
+        if (slotCount == 0 || trees.isEmpty()) {
+            return;
+        }
+        record Share(LiveTree tree, double weight, List<Long> budgets) {}
+        List<Share> shares = new ArrayList<>();
+        for (LiveTree tree : trees) {
+            double expectedSlots = tree.blocksNode() ? 1 + 4.0 * tree.workUnits() / request.budget() : slotCount;
+            shares.add(new Share(tree, Math.min(slotCount, expectedSlots), new ArrayList<>()));
+        }
+        Queue<Share> queue = new PriorityQueue<>(
+                Comparator.<Share>comparingDouble(share -> share.budgets().size() / share.weight())
+                        .thenComparingInt(share -> share.tree().id()));
+        queue.addAll(shares);
+        for (Long budget : divideBudget(slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE)) {
+            Share share = queue.remove();
+            share.budgets().add(budget);
+            queue.add(share);
+        }
+        for (Share share : shares) {
+            if (!share.budgets().isEmpty()) {
+                LiveTree tree = share.tree();
+                roundInput.addTrees(TreeRecords.encodeTree(tree.id(), tree.tree()));
+                planTree(
+                        tree.id(),
+                        new BitSet(),
+                        share.budgets(),
+                        state.feedback().getBoundTaskWidth());
+            }
+        }
+    }
+
+    private List<Long> divideBudget(int slotCount, long minTaskBudget, int maxWaveCount) {
+        // Every task returns a stack of open siblings, so fewer tasks make a smaller frontier.
+        boolean usesWaves = options.isEnabled(PlanningOptions.Policy.TASK_WAVES) && !nearByteLimit;
+        return TaskWaves.divideBudget(request.budget(), slotCount, minTaskBudget, usesWaves ? maxWaveCount : 1);
+    }
+
+    private void planTree(int treeId, BitSet blocked, List<Long> budgets, int taskWidth) {
+        Frontier frontier = state.proof().frontier();
+        long windowSize = options.isEnabled(PlanningOptions.Policy.DEPTH_FIRST_WINDOW)
+                ? (long) taskWidth * budgets.size()
+                : Long.MAX_VALUE;
+        List<RoundPlan.Input> window =
+                SubtreeDealer.selectWindow(frontier, frontier.findTree(treeId), blocked, windowSize);
+        boolean widens = options.isEnabled(PlanningOptions.Policy.WIDENING)
+                && !nearByteLimit
+                && window.size() < windowSize
+                && request.mainTreeSlotCount() + request.boundTreeSlotCount() > 1;
+        if (widens) {
+            window = SubtreeDealer.splitRanges(window, (long) SPLITS_PER_TASK * budgets.size());
+        }
+        int firstDraft = drafts.size();
+        int taskCount = Math.min(budgets.size(), window.size());
+        for (long budget : budgets.subList(0, taskCount)) {
+            drafts.add(new Draft(createInput(budget).setWidens(widens), new ArrayList<>()));
+        }
+        int[] tasks = SubtreeDealer.assignTasks(
+                window, taskCount, options.isEnabled(PlanningOptions.Policy.SIZE_ESTIMATES), random);
+        for (int index = 0; index < tasks.length; index++) {
+            drafts.get(firstDraft + tasks[index]).inputIndexes().add(inputs.size());
+            inputs.add(window.get(index));
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package io.roundpack.engine.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.roundpack.engine.proto.LiveTreeRecord;
+import io.roundpack.engine.proto.PlannerState;
+import io.roundpack.engine.tree.TreePath;
+import io.roundpack.engine.tree.TreeRecords;
+import io.roundpack.records.ledger.BlobReference;
+import io.roundpack.records.ledger.BoundTreeRecord;
+import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
+import io.roundpack.store.Blob;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.BlobReader;
+import io.roundpack.store.Commit;
+import io.roundpack.store.RunStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the rounds of one driver epoch to a store, and reads the last one back. */
+public final class CommitLog {
+    private static final int FORMAT_VERSION = 1;
+
+    private final RunStore store;
+    private final long epoch;
+    private final Blob spec;
+
+    /** The default instance until round 0 is committed. */
+    private Manifest lastManifest = Manifest.getDefaultInstance();
+
+    private @Nullable BlobId lastManifestId;
+    /** The blobs of the last commit of this epoch, which need no second upload. */
+    private Set<Blob> lastBlobs = Set.of();
+
+    private CommitLog(RunStore store, long epoch, Blob spec) {
+        this.store = store;
+        this.epoch = epoch;
+        this.spec = spec;
+    }
+
+    /** Fences all earlier drivers, and only then reads the last manifest, which can no longer change. */
+    public static CommitLog openLog(RunStore store, Blob spec) throws IOException {
+        CommitLog log = new CommitLog(store, store.acquireEpoch(), spec);
+        int commitCount = store.countCommits();
+        if (commitCount > 0) {
+            BlobId manifestId = store.readCommit(commitCount - 1).manifestId();
+            log.lastManifestId = manifestId;
+            log.lastManifest = readManifest(store, manifestId);
+            checkArgument(
+                    log.lastManifest.getSpec().equals(Blobs.createReference(spec)),
+                    "The store holds a run with a different problem or different options.");
+        }
+        return log;
+    }
+
+    public static Manifest readManifest(BlobReader reader, BlobId manifestId) throws IOException {
+        Manifest manifest = Manifest.parseFrom(reader.readBlob(manifestId));
+        if (manifest.getFormatVersion() != FORMAT_VERSION) {
+            throw new IOException("Manifest " + manifestId + " has format version " + manifest.getFormatVersion()
+                    + ", expected " + FORMAT_VERSION + ".");
+        }
+        return manifest;
+    }
+
+    public static Solution readIncumbent(BlobReader reader, Manifest manifest) throws IOException {
+        return new Solution(manifest.getIncumbentObjective(), Blobs.readContent(reader, manifest.getIncumbent()));
+    }
+
+    public static SearchState readSearchState(BlobReader reader, Manifest manifest) throws IOException {
+        return new SearchState(
+                readIncumbent(reader, manifest),
+                manifest.getLowerBound(),
+                Blobs.readContent(reader, manifest.getHints()));
+    }
+
+    public long getEpoch() {
+        return epoch;
+    }
+
+    public boolean isEmpty() {
+        return lastManifestId == null;
+    }
+
+    public Manifest getLastManifest() {
+        return lastManifest;
+    }
+
+    /** Makes the manifest and everything that it names durable, and then appends it atomically. */
+    public void commitRound(RoundState state, RoundLedger ledger, int taskCount, RoundTimings timings)
+            throws IOException {
+        Set<Blob> blobs = new LinkedHashSet<>();
+        Manifest manifest = buildManifest(state, ledger, taskCount, blobs)
+                .setTimings(timings)
+                .build();
+        Blob manifestBlob = Blob.of(manifest.toByteString());
+        blobs.add(manifestBlob);
+        List<Blob> newBlobs = blobs.stream()
+                .filter(blob -> !blob.content().isEmpty() && !lastBlobs.contains(blob))
+                .toList();
+        store.putBlobs(epoch, newBlobs);
+        store.commitRound(
+                epoch,
+                new Commit(state.round(), lastManifestId, manifestBlob.id(), Lists.transform(newBlobs, Blob::id)));
+        lastManifest = manifest;
+        lastManifestId = manifestBlob.id();
+        lastBlobs = blobs;
+    }
+
+    private Manifest.Builder buildManifest(RoundState state, RoundLedger ledger, int taskCount, Set<Blob> blobs) {
+        Function<Blob, BlobReference> addBlob = blob -> {
+            blobs.add(blob);
+            return Blobs.createReference(blob);
+        };
+        SearchState search = state.search();
+        Frontier frontier = state.proof().frontier();
+        long mainNodeCount = lastManifest.getMainNodeCount();
+        long boundNodeCount = lastManifest.getBoundNodeCount();
+        for (TaskRecord task : ledger.getTasksList()) {
+            mainNodeCount += task.getMainNodeCount();
+            boundNodeCount += task.getBoundNodeCount();
+        }
+        Manifest.Builder manifest = Manifest.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setRound(state.round())
+                .setParentSha256(lastManifestId == null ? ByteString.EMPTY : lastManifestId.bytes())
+                .setSpec(addBlob.apply(spec))
+                .setIncumbent(addBlob.apply(Blob.of(search.incumbent().content())))
+                .setIncumbentObjective(search.incumbent().objective())
+                .setLowerBound(search.lowerBound())
+                .setLedger(addBlob.apply(Blob.of(ledger.toByteString())))
+                .addAllFrontier(frontier.getBlobs().stream().map(addBlob).toList())
+                .setOpenSubtreeCount(frontier.getSize())
+                .setMainNodeCount(mainNodeCount)
+                .setBoundNodeCount(boundNodeCount)
+                .setCompleteTaskCount(lastManifest.getCompleteTaskCount() + ledger.getTasksCount())
+                .setTaskCount(taskCount)
+                .setCutShort(ledger.getTasksCount() < taskCount)
+                .setHints(addBlob.apply(Blob.of(search.hints())))
+                .setPlannerState(encodePlannerState(state).toByteString())
+                .setRootCertificate(
+                        addBlob.apply(Blob.of(state.rootCertificate().toByteString())));
+        return manifest.setStateDigest(computeStateDigest(manifest));
+    }
+
+    private static ByteString computeStateDigest(Manifest.Builder manifest) {
+        Hasher hasher = Hashing.sha256()
+                .newHasher()
+                .putInt(manifest.getIncumbentObjective())
+                .putInt(manifest.getLowerBound())
+                .putLong(manifest.getMainNodeCount())
+                .putLong(manifest.getBoundNodeCount())
+                .putBytes(manifest.getIncumbent().getSha256().toByteArray());
+        for (BlobReference segment : manifest.getFrontierList()) {
+            hasher.putBytes(segment.getSha256().toByteArray());
+        }
+        return ByteString.copyFrom(hasher.hash().asBytes());
+    }
+
+    private static PlannerState encodePlannerState(RoundState state) {
+        PlannerState.Builder record = PlannerState.newBuilder()
+                .setFeedback(state.feedback())
+                .setNextTreeId(state.proof().nextTreeId());
+        for (LiveTree tree : state.proof().liveTrees()) {
+            record.addLiveTrees(LiveTreeRecord.newBuilder()
+                    .setTreeId(tree.id())
+                    .setOpenedRound(tree.openedRound())
+                    .setBlocksNode(tree.blocksNode())
+                    .setWorkUnits(tree.workUnits()));
+        }
+        for (ProvenBound proven : state.proof().provenBounds()) {
+            record.addProvenBounds(BoundTreeRecord.newBuilder()
+                    .setTreeId(proven.treeId())
+                    .addAllNode(TreeRecords.encodePath(proven.node().toSteps()))
+                    .setBound(proven.bound()));
+        }
+        return record.build();
+    }
+
+    /** Reads the state of the last commit. Of the ledger, it reads only the rounds that opened a live tree. */
+    public RoundState readLastState() throws IOException {
+        PlannerState planner = PlannerState.parseFrom(lastManifest.getPlannerState());
+
+        List<ProvenBound> provenBounds = planner.getProvenBoundsList().stream()
+                .map(record -> new ProvenBound(
+                        record.getTreeId(),
+                        TreePath.fromSteps(TreeRecords.decodePath(record.getNodeList())),
+                        record.getBound()))
+                .toList();
+        return new RoundState(
+                lastManifest.getRound(),
+                readSearchState(store, lastManifest),
+                new ProofState(
+                        Frontier.readSegments(store, lastManifest.getFrontierList()),
+                        readLiveTrees(planner.getLiveTreesList()),
+                        provenBounds,
+                        planner.getNextTreeId()),
+                NodeCertificate.parseFrom(Blobs.readContent(store, lastManifest.getRootCertificate())),
+                planner.getFeedback());
+    }
+
+    private List<LiveTree> readLiveTrees(List<LiveTreeRecord> records) throws IOException {
+        Map<Integer, BoundTreeRecord> definitions = new HashMap<>();
+        List<LiveTree> trees = new ArrayList<>();
+        for (LiveTreeRecord record : records) {
+            if (!definitions.containsKey(record.getTreeId())) {
+                Manifest manifest = readManifest(
+                        store, store.readCommit(record.getOpenedRound()).manifestId());
+                RoundLedger.parseFrom(Blobs.readContent(store, manifest.getLedger()))
+                        .getOpenedTreesList()
+                        .forEach(opened -> definitions.put(opened.getTreeId(), opened));
+            }
+            trees.add(new LiveTree(
+                    record.getTreeId(),
+                    TreeRecords.decodeTree(requireNonNull(definitions.get(record.getTreeId()))),
+                    record.getOpenedRound(),
+                    record.getBlocksNode(),
+                    record.getWorkUnits()));
+        }
+        return trees;
+    }
+}

@@ -1,0 +1,17 @@
+package io.roundpack.engine.state;
+
+import io.roundpack.engine.proto.PlanFeedback;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.search.SearchState;
+
+/**
+ * All that the driver keeps between rounds. A resumed driver rebuilds an equal value from the last commit.
+ *
+ * @param rootCertificate the certificate with the greatest bound for the main tree's root
+ */
+public record RoundState(
+        int round, SearchState search, ProofState proof, NodeCertificate rootCertificate, PlanFeedback feedback) {
+    public boolean isOptimal() {
+        return search.lowerBound() >= search.incumbent().objective();
+    }
+}
