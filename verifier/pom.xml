@@ -18,5 +18,9 @@
       <groupId>io.roundpack</groupId>
       <artifactId>roundpack-records</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-store</artifactId>
+    </dependency>
   </dependencies>
 </project>

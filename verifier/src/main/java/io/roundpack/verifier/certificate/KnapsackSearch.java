@@ -1,0 +1,219 @@
+package io.roundpack.verifier.certificate;
+
+import io.roundpack.verifier.VerificationException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+
+/** Enumerates the feasible loads that no rule prunes, depth-first, and fails at the first one above the threshold. */
+final class KnapsackSearch {
+    private static final int NONE = -1;
+    /** Subtree sizes are heavy-tailed, so each shard needs many of them for the shards to take similar time. */
+    private static final int SUBTREES_PER_SHARD = 256;
+
+    private static final int NODES_PER_CHECKPOINT = 256;
+    /** A node costs about as much as this many cells of a {@link SuffixTable}. */
+    private static final int CELLS_PER_NODE = 64;
+
+    private final Knapsack knapsack;
+    private final LinearTests tests;
+    private final @Nullable LaneFilter[] filters;
+    private final Frame root;
+    private @Nullable SuffixTable suffixTable;
+    private long nodeCount;
+
+    /** The node at one depth of the current path. Its load is feasible and worth at most the threshold. */
+    private final class Frame {
+        final Frame parent;
+        final int depth;
+        final long[] residuals = knapsack.capacities.clone();
+        final int[] slacks = tests.initialSlacks.clone();
+        /** A superset of the positions that fit beside the load, without those that conflict with it. */
+        final long[] compatible = new long[LaneFilter.countWords(knapsack.getPositionCount())];
+        /** The subset of {@link #compatible} that no filter has pruned as a child. */
+        final long[] candidates = compatible.clone();
+
+        @Nullable
+        Frame child;
+
+        long worth;
+        int lastPosition = NONE;
+        int lastCopyCount;
+        int nextPosition;
+
+        Frame(@Nullable Frame parent) {
+            this.parent = parent == null ? this : parent;
+            depth = parent == null ? 0 : parent.depth + 1;
+        }
+
+        void resetChildren(int firstPosition) {
+            nextPosition = firstPosition;
+            System.arraycopy(compatible, 0, candidates, 0, compatible.length);
+        }
+
+        int[] copyPath() {
+            int[] path = new int[depth];
+            for (Frame frame = this; frame.depth > 0; frame = frame.parent) {
+                path[frame.depth - 1] = frame.lastPosition;
+            }
+            return path;
+        }
+    }
+
+    KnapsackSearch(Knapsack knapsack) {
+        this.knapsack = knapsack;
+        tests = new LinearTests(knapsack);
+        filters = new LaneFilter[tests.initialSlacks.length];
+        root = new Frame(null);
+        for (int position = 0; position < knapsack.getPositionCount(); position++) {
+            root.compatible[position / Long.SIZE] |= 1L << position;
+        }
+    }
+
+    /**
+     * Every shard repeats the same breadth-first expansion of the top of the tree, and searches every
+     * {@code shardCount}-th of the resulting subtrees. So shards need no coordination.
+     */
+    long searchShard(int shardIndex, int shardCount) {
+        Queue<int[]> paths = new ArrayDeque<>();
+        paths.add(new int[0]);
+        while (!paths.isEmpty() && paths.size() < (shardCount - 1L) * SUBTREES_PER_SHARD) {
+            Frame frame = followPath(paths.remove());
+            for (int position = findNextChild(frame); position != NONE; position = findNextChild(frame)) {
+                paths.add(enterChild(frame, position).copyPath());
+            }
+        }
+        for (int index = 0; !paths.isEmpty(); index++) {
+            int[] path = paths.remove();
+            if (index % shardCount == shardIndex) {
+                searchSubtree(followPath(path));
+            }
+        }
+        return nodeCount;
+    }
+
+    private Frame followPath(int[] path) {
+        root.resetChildren(0);
+        Frame frame = root;
+        for (int position : path) {
+            frame = enterChild(frame, position);
+        }
+        return frame;
+    }
+
+    private void searchSubtree(Frame top) {
+        Frame frame = top;
+        while (true) {
+            int position = findNextChild(frame);
+            if (position != NONE) {
+                frame = enterChild(frame, position);
+                if (++nodeCount % NODES_PER_CHECKPOINT == 0) {
+                    runCheckpoint();
+                }
+            } else if (frame == top) {
+                return;
+            } else {
+                frame = frame.parent;
+            }
+        }
+    }
+
+    private void runCheckpoint() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CancellationException("The knapsack search was interrupted.");
+        }
+        if (suffixTable == null
+                && knapsack.capacities.length == 1
+                && nodeCount * CELLS_PER_NODE > SuffixTable.countCells(knapsack)) {
+            suffixTable = new SuffixTable(knapsack);
+        }
+    }
+
+    private int findNextChild(Frame frame) {
+        while (true) {
+            int position = findNextBit(frame.candidates, frame.nextPosition);
+            if (position == NONE
+                    || (suffixTable != null
+                            && suffixTable.getBestWorth(position, frame.residuals[0])
+                                    <= knapsack.threshold - frame.worth)) {
+                return NONE;
+            }
+            frame.nextPosition = position + 1;
+            int lane = tests.findViolatedLane(frame.slacks, position);
+            if (lane != NONE) {
+                // Few lanes are tight at any one node. A lane that prunes one child usually prunes many.
+                getFilter(lane).retainPassing(frame.slacks[lane], frame.candidates);
+            } else if (fitsExactly(frame, position)) {
+                return position;
+            }
+        }
+    }
+
+    private boolean fitsExactly(Frame frame, int position) {
+        long[] demands = knapsack.demands[position];
+        long signs = 0;
+        for (int dimension = 0; dimension < demands.length; dimension++) {
+            signs |= frame.residuals[dimension] - demands[dimension];
+        }
+        return signs >= 0;
+    }
+
+    private Frame enterChild(Frame parent, int position) {
+        Frame frame = parent.child;
+        if (frame == null) {
+            frame = new Frame(parent);
+            parent.child = frame;
+        }
+        frame.lastPosition = position;
+        frame.lastCopyCount = position == parent.lastPosition ? parent.lastCopyCount + 1 : 1;
+        frame.worth = parent.worth + knapsack.prices[position];
+        if (frame.worth > knapsack.threshold) {
+            throw createRefutation(frame);
+        }
+        System.arraycopy(parent.compatible, 0, frame.compatible, 0, frame.compatible.length);
+        long[] conflicts = knapsack.conflicts[position];
+        for (int word = 0; word < conflicts.length; word++) {
+            frame.compatible[word] &= ~conflicts[word];
+        }
+        tests.subtractCosts(parent.slacks, position, frame.slacks);
+        long[] demands = knapsack.demands[position];
+        for (int dimension = 0; dimension < demands.length; dimension++) {
+            frame.residuals[dimension] = parent.residuals[dimension] - demands[dimension];
+            getFilter(dimension).retainPassing(frame.slacks[dimension], frame.compatible);
+        }
+        frame.resetChildren(frame.lastCopyCount < knapsack.copyLimits[position] ? position : position + 1);
+        return frame;
+    }
+
+    private LaneFilter getFilter(int lane) {
+        LaneFilter filter = filters[lane];
+        if (filter == null) {
+            filter = new LaneFilter(tests.copyRequirements(lane));
+            filters[lane] = filter;
+        }
+        return filter;
+    }
+
+    /** Equivalent to {@link BitSet#nextSetBit}, whose words the filters could not access as vectors. */
+    private static int findNextBit(long[] words, int start) {
+        long mask = -1L << start;
+        for (int word = start / Long.SIZE; word < words.length; word++, mask = -1L) {
+            if ((words[word] & mask) != 0) {
+                return word * Long.SIZE + Long.numberOfTrailingZeros(words[word] & mask);
+            }
+        }
+        return NONE;
+    }
+
+    private VerificationException createRefutation(Frame frame) {
+        int[] types = Arrays.stream(frame.copyPath())
+                .map(position -> knapsack.types[position])
+                .toArray();
+        return new VerificationException(
+                "the prices are refuted: the feasible load of types %s is worth %d, above the threshold (%d)",
+                Arrays.toString(types), frame.worth, knapsack.threshold);
+    }
+}

@@ -1,0 +1,116 @@
+package io.roundpack.verifier.certificate;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+import static io.roundpack.verifier.VerificationException.checkValue;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Placement;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.PlacementRecord;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.verifier.VerificationException;
+import java.math.BigInteger;
+import java.util.Optional;
+
+/** Interprets the packing payloads of one run. Thread-safe. */
+public final class PackingRules {
+    private final Instance instance;
+    private final TypeTable rootTypes;
+
+    public PackingRules(Instance instance) {
+        this.instance = instance;
+        this.rootTypes = new TypeTable(instance);
+    }
+
+    /** Creates the rules for a serialized {@link ProblemRecord}. */
+    public static PackingRules parseProblem(ByteString content) {
+        ProblemRecord problem = parsePayload(content, ProblemRecord.parser(), "problem");
+        long[][] demands = problem.getItemsList().stream()
+                .map(item -> Longs.toArray(item.getDemandsList()))
+                .toArray(long[][]::new);
+        int[][] conflictGroups = problem.getItemsList().stream()
+                .map(item -> Ints.toArray(item.getConflictGroupsList()))
+                .toArray(int[][]::new);
+        try {
+            return new PackingRules(new Instance(Longs.toArray(problem.getCapacitiesList()), demands, conflictGroups));
+        } catch (IllegalArgumentException e) {
+            throw new VerificationException(e, "problem");
+        }
+    }
+
+    static <T> T parsePayload(ByteString content, Parser<T> parser, String field) {
+        try {
+            return parser.parseFrom(content);
+        } catch (InvalidProtocolBufferException e) {
+            throw new VerificationException(e, field);
+        }
+    }
+
+    public Instance getInstance() {
+        return instance;
+    }
+
+    /** Checks that a serialized {@link PlacementRecord} is feasible, and returns its host count. */
+    public int checkPlacement(ByteString content) {
+        PlacementRecord record = parsePayload(content, PlacementRecord.parser(), "incumbent");
+        checkValue("the incumbent's item count", record.getHostsCount(), instance.getItemCount());
+        Placement placement = new Placement(Ints.toArray(record.getHostsList()));
+        placement.findViolation(instance).ifPresent(violation -> {
+            throw new VerificationException("the incumbent is infeasible: %s", violation);
+        });
+        return placement.getHostCount();
+    }
+
+    /**
+     * Checks all of a certificate that needs no search.
+     *
+     * @return the knapsack that must have no load above its threshold; empty if the bound is already proved
+     */
+    @CanIgnoreReturnValue
+    public Optional<Knapsack> checkArithmetic(NodeCertificate claim) {
+        BoundCertificate certificate = parsePayload(claim.getCertificate(), BoundCertificate.parser(), "certificate");
+        int bound = certificate.getBound();
+        checkCondition(claim.getBound() <= bound, "bound %d rests on a certificate for %d", claim.getBound(), bound);
+        TypeTable types = new TypeTable(rootTypes, claim.getNodeList());
+        return switch (certificate.getArgumentCase()) {
+            case VOLUME -> {
+                checkVolume(certificate.getVolume().getDimension(), bound);
+                yield Optional.empty();
+            }
+            case PRICES -> Optional.of(Knapsack.deriveClaim(types, certificate.getPrices(), bound));
+            case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
+        };
+    }
+
+    /** Checks the arithmetic of a pricing tree's definition, and that the recorded tree has a child for each type. */
+    public void checkPricingTree(NodeCertificate definition, int childCount) {
+        int pricedTypeCount =
+                checkArithmetic(definition).map(Knapsack::getPositionCount).orElse(childCount);
+        checkValue("root_child_count", childCount, pricedTypeCount);
+    }
+
+    /** Branching preserves the total demand, so the root's volume is that of every node. */
+    private void checkVolume(int dimension, int bound) {
+        checkCondition(
+                dimension >= 0 && dimension < instance.getDimensionCount(), "dimension %d does not exist", dimension);
+        BigInteger totalDemand = BigInteger.ZERO;
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            totalDemand = totalDemand.add(BigInteger.valueOf(instance.getDemand(item, dimension)));
+        }
+        BigInteger capacity = BigInteger.valueOf(instance.getCapacity(dimension));
+        checkCondition(
+                bound <= 1 || totalDemand.compareTo(capacity.multiply(BigInteger.valueOf(bound - 1L))) > 0,
+                "bound %d does not follow from the total demand (%d) and the capacity (%d) in dimension %d",
+                bound,
+                totalDemand,
+                capacity,
+                dimension);
+    }
+}

@@ -1,0 +1,147 @@
+package io.roundpack.verifier.certificate;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.roundpack.model.Instance;
+import io.roundpack.records.ledger.StepRecord;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The types of one node of the packing tree. Immutable outside this class. */
+final class TypeTable {
+    private static final int TOGETHER_CHILD_INDEX = 0;
+
+    private final long[] capacities;
+    private final long[][] demands;
+    private final int[] counts;
+    /** A symmetric relation. Rows are shared between tables, so a row is copied before its first change. */
+    private final BitSet[] conflicts;
+
+    private final BitSet copiedRows = new BitSet();
+    private int typeCount;
+
+    /** Creates the root's table. */
+    TypeTable(Instance instance) {
+        int[] typeByItem = groupItems(instance);
+        typeCount = Ints.max(typeByItem) + 1;
+        capacities = instance.copyCapacities();
+        demands = new long[typeCount][];
+        counts = new int[typeCount];
+        conflicts = new BitSet[typeCount];
+        Arrays.setAll(conflicts, type -> new BitSet());
+        Map<Integer, BitSet> typesByGroup = new HashMap<>();
+        for (int item = 0; item < typeByItem.length; item++) {
+            int type = typeByItem[item];
+            demands[type] = instance.copyDemands(item);
+            counts[type]++;
+            for (int group : instance.copyConflictGroups(item)) {
+                typesByGroup.computeIfAbsent(group, key -> new BitSet()).set(type);
+            }
+        }
+        typesByGroup.values().forEach(types -> types.stream().forEach(type -> conflicts[type].or(types)));
+    }
+
+    /** Creates the table of the node at {@code path} below {@code root}. */
+    TypeTable(TypeTable root, List<StepRecord> path) {
+        typeCount = root.typeCount;
+        capacities = root.capacities;
+        demands = Arrays.copyOf(root.demands, typeCount + path.size());
+        counts = Arrays.copyOf(root.counts, demands.length);
+        conflicts = Arrays.copyOf(root.conflicts, demands.length);
+        path.forEach(this::applyDecision);
+    }
+
+    /** Returns the root type of each item. */
+    static int[] groupItems(Instance instance) {
+        record TypeKey(List<Long> demands, List<Integer> conflictGroups) {}
+        Map<TypeKey, Integer> types = new HashMap<>();
+        int[] typeByItem = new int[instance.getItemCount()];
+        for (int item = 0; item < typeByItem.length; item++) {
+            TypeKey key = new TypeKey(
+                    Longs.asList(instance.copyDemands(item)), Ints.asList(instance.copyConflictGroups(item)));
+            typeByItem[item] = types.computeIfAbsent(key, unused -> types.size());
+        }
+        return typeByItem;
+    }
+
+    private void applyDecision(StepRecord step) {
+        int first = (int) (step.getBranching() >> Integer.SIZE);
+        int second = (int) step.getBranching();
+        checkCondition(
+                isFeasiblePair(first, second),
+                "a path branches on the infeasible pair of types (%d, %d)",
+                first,
+                second);
+        if (step.getChildIndex() != TOGETHER_CHILD_INDEX) {
+            addConflict(first, second);
+            return;
+        }
+        int composite = typeCount++;
+        counts[first]--;
+        counts[second]--;
+        counts[composite] = 1;
+        demands[composite] = new long[capacities.length];
+        Arrays.setAll(demands[composite], dimension -> demands[first][dimension] + demands[second][dimension]);
+        BitSet inherited = copyRow(first);
+        inherited.or(conflicts[second]);
+        conflicts[composite] = new BitSet();
+        inherited.stream().forEach(type -> addConflict(type, composite));
+    }
+
+    private boolean isFeasiblePair(int first, int second) {
+        if (first < 0 || first > second || second >= typeCount) {
+            return false;
+        }
+        for (int dimension = 0; dimension < capacities.length; dimension++) {
+            if (demands[first][dimension] > capacities[dimension] - demands[second][dimension]) {
+                return false;
+            }
+        }
+        return counts[first] >= (first == second ? 2 : 1) && counts[second] >= 1 && !conflicts[first].get(second);
+    }
+
+    private void addConflict(int first, int second) {
+        getWritableRow(first).set(second);
+        getWritableRow(second).set(first);
+    }
+
+    private BitSet getWritableRow(int type) {
+        if (!copiedRows.get(type)) {
+            copiedRows.set(type);
+            conflicts[type] = copyRow(type);
+        }
+        return conflicts[type];
+    }
+
+    /** BitSet.clone would trim its source, which other threads may be reading. */
+    private BitSet copyRow(int type) {
+        BitSet copy = new BitSet();
+        copy.or(conflicts[type]);
+        return copy;
+    }
+
+    int getTypeCount() {
+        return typeCount;
+    }
+
+    long[] getCapacities() {
+        return capacities;
+    }
+
+    long[] getDemands(int type) {
+        return demands[type];
+    }
+
+    int getCount(int type) {
+        return counts[type];
+    }
+
+    BitSet getConflicts(int type) {
+        return conflicts[type];
+    }
+}

@@ -1,0 +1,86 @@
+package io.roundpack.verifier.ledger;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+import static io.roundpack.verifier.VerificationException.checkValue;
+
+import io.roundpack.records.ledger.BoundTreeEnd;
+import io.roundpack.records.ledger.BoundTreeEnd.Outcome;
+import io.roundpack.records.ledger.BoundTreeRecord;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.records.ledger.TreeSubtrees;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The lifetime of every bound tree of a run. */
+final class BoundTrees {
+    private final List<Tree> trees = new ArrayList<>();
+
+    static final class Tree {
+        final BoundTreeRecord record;
+        final int openRound;
+        int endRound = Integer.MAX_VALUE;
+        boolean isProven;
+        long estimatedNodeCount;
+
+        private Tree(BoundTreeRecord record, int openRound) {
+            this.record = record;
+            this.openRound = openRound;
+        }
+
+        NodeCertificate toCertificate() {
+            return NodeCertificate.newBuilder()
+                    .addAllNode(record.getNodeList())
+                    .setBound(record.getBound())
+                    .setCertificate(record.getDefinition())
+                    .build();
+        }
+    }
+
+    /** Applies the ledger of the next round, and returns the trees that it declares proven. */
+    List<Tree> applyLedger(int round, RoundLedger ledger) {
+        long nodeCount = ledger.getTasksList().stream()
+                .mapToLong(TaskRecord::getBoundNodeCount)
+                .sum();
+        for (TreeSubtrees closed : ledger.getClosedBoundSubtreesList()) {
+            getLiveTree(closed.getTreeId(), round).estimatedNodeCount +=
+                    nodeCount / ledger.getClosedBoundSubtreesCount();
+        }
+        List<Tree> provenTrees = new ArrayList<>();
+        for (BoundTreeEnd end : ledger.getEndedTreesList()) {
+            Tree tree = getLiveTree(end.getTreeId(), round);
+            checkCondition(tree.endRound != round, "tree %d ends twice", end.getTreeId());
+            tree.endRound = round;
+            tree.isProven = end.getOutcome() == Outcome.PROVEN;
+            if (tree.isProven) {
+                provenTrees.add(tree);
+            }
+        }
+        for (BoundTreeRecord record : ledger.getOpenedTreesList()) {
+            checkValue("tree_id of a new tree", record.getTreeId(), trees.size() + 1L);
+            checkCondition(record.getRootChildCount() > 0, "the root of tree %d has no child", record.getTreeId());
+            trees.add(new Tree(record, round));
+        }
+        return provenTrees;
+    }
+
+    /** Returns a tree that opened no later and ended no earlier than {@code round}. */
+    Tree getLiveTree(int treeId, int round) {
+        Tree tree = getTree(treeId);
+        checkCondition(tree.openRound <= round && round <= tree.endRound, "tree %d is not open", treeId);
+        return tree;
+    }
+
+    /** Returns a tree that was proven no later than {@code round}. */
+    BoundTreeRecord getProvenTree(int treeId, int round) {
+        Tree tree = getTree(treeId);
+        checkCondition(tree.isProven && tree.endRound <= round, "tree %d prunes its node but is not proven", treeId);
+        return tree.record;
+    }
+
+    private Tree getTree(int treeId) {
+        checkCondition(treeId >= 1 && treeId <= trees.size(), "bound tree %d was never opened", treeId);
+        return trees.get(treeId - 1);
+    }
+}

@@ -1,0 +1,212 @@
+package io.roundpack.verifier.ledger;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+import static io.roundpack.verifier.VerificationException.checkValue;
+import static io.roundpack.verifier.ledger.RoundCoverage.MAIN_TREE_ID;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.records.ledger.BlobReference;
+import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.records.ledger.TreeSubtrees;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.Commit;
+import io.roundpack.store.RunReader;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.certificate.PackingRules;
+import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
+import io.roundpack.verifier.ledger.ProofTask.ClosingTask;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** Checks every condition of docs/records.md that needs no search, for every round. */
+public final class LedgerAudit {
+    static final int INITIAL_BOUND_ID = 0;
+
+    private final RecordReader records;
+    private final List<BlobId> manifestIds;
+    private final List<Manifest> manifests = new ArrayList<>();
+    private final BoundTrees boundTrees = new BoundTrees();
+    private final List<StoredBound> storedBounds = new ArrayList<>();
+    private final List<ClosingTask> closingTasks = new ArrayList<>();
+    /** The size of {@link #storedBounds} before each round and after the last. */
+    private final List<Integer> storedBoundOffsets = new ArrayList<>(List.of(0));
+
+    @FunctionalInterface
+    private interface RoundCheck {
+        void checkRound(int round) throws IOException;
+    }
+
+    private LedgerAudit(RunReader run) throws IOException {
+        records = new RecordReader(run);
+        manifestIds = run.listCommits(0).stream().map(Commit::manifestId).toList();
+    }
+
+    /**
+     * Audits the committed rounds of {@code run}.
+     *
+     * @throws VerificationException if a record is missing, damaged or inconsistent
+     */
+    public static AuditedRun auditRun(RunReader run) throws IOException {
+        return new LedgerAudit(run).auditRounds();
+    }
+
+    private AuditedRun auditRounds() throws IOException {
+        checkCondition(!manifestIds.isEmpty(), "the store holds no committed round");
+        checkRounds(streamRounds(), this::readManifest);
+        RunSpec spec = records.readMessage(manifests.get(0).getSpec(), RunSpec.parser());
+        PackingRules rules = PackingRules.parseProblem(spec.getProblem());
+        checkRounds(streamRounds(), round -> applyLedger(round, rules));
+
+        Map<Integer, Map<Integer, Long>> openCountDeltas = new ConcurrentHashMap<>();
+        checkRounds(streamRounds().parallel(), round -> {
+            checkState(round, rules);
+            openCountDeltas.put(round, checkCoverage(round));
+        });
+
+        Map<Integer, Long> openCounts = new TreeMap<>();
+        NodeBounds provenBounds = new NodeBounds();
+        checkRounds(streamRounds(), round -> {
+            openCountDeltas
+                    .getOrDefault(round, Map.of())
+                    .forEach((id, delta) -> openCounts.merge(id, delta, Long::sum));
+            checkOpenCounts(round, openCounts);
+            checkLowerBound(round, provenBounds);
+        });
+        return new AuditedRun(rules.getInstance(), manifests, manifestIds, storedBounds, closingTasks);
+    }
+
+    private IntStream streamRounds() {
+        return IntStream.range(0, manifestIds.size());
+    }
+
+    private static void checkRounds(IntStream rounds, RoundCheck check) {
+        // A defect often breaks the next round too, so report the earliest round whichever thread fails first.
+        Map<Integer, VerificationException> failures = new ConcurrentHashMap<>();
+        boolean isParallel = rounds.isParallel();
+        rounds.filter(round -> isParallel || failures.isEmpty()).forEach(round -> {
+            try {
+                check.checkRound(round);
+            } catch (IOException | VerificationException e) {
+                failures.put(round, new VerificationException(e, "round " + round));
+            }
+        });
+        if (!failures.isEmpty()) {
+            throw new TreeMap<>(failures).firstEntry().getValue();
+        }
+    }
+
+    private Manifest getPreviousManifest(int round) {
+        return round == 0 ? Manifest.getDefaultInstance() : manifests.get(round - 1);
+    }
+
+    private RoundLedger readLedger(int round) throws IOException {
+        return records.readMessage(manifests.get(round).getLedger(), RoundLedger.parser());
+    }
+
+    private void readManifest(int round) throws IOException {
+        Manifest manifest = Manifest.parseFrom(records.blobs().readBlob(manifestIds.get(round)));
+        ByteString previousSha256 =
+                round == 0 ? ByteString.EMPTY : manifestIds.get(round - 1).bytes();
+        ManifestChain.checkLink(round, manifest, getPreviousManifest(round), previousSha256);
+        manifests.add(manifest);
+    }
+
+    private void applyLedger(int round, PackingRules rules) throws IOException {
+        Manifest manifest = manifests.get(round);
+        RoundLedger ledger = readLedger(round);
+        if (round == 0) {
+            checkValue("task_count", manifest.getTaskCount(), 0);
+            checkValue("the depth of initial_bound", ledger.getInitialBound().getNodeCount(), 0);
+            rules.checkArithmetic(ledger.getInitialBound());
+            storedBounds.add(new StoredBound(ledger.getInitialBound(), 0));
+        }
+        ManifestChain.checkTasks(manifest, getPreviousManifest(round), ledger);
+        for (TaskRecord task : ledger.getTasksList()) {
+            if (task.getClosedBoundsCount() > 0) {
+                closingTasks.add(new ClosingTask(
+                        round, task.toBuilder().clearReplayInput().build()));
+            }
+        }
+        for (BoundTrees.Tree tree : boundTrees.applyLedger(round, ledger)) {
+            rules.checkPricingTree(tree.toCertificate(), tree.record.getRootChildCount());
+            storedBounds.add(new StoredBound(tree.toCertificate(), tree.estimatedNodeCount));
+        }
+        storedBoundOffsets.add(storedBounds.size());
+        for (int treeId : ledger.getPruningTreeIdsList()) {
+            int bound = treeId == INITIAL_BOUND_ID
+                    ? storedBounds.get(0).certificate().getBound()
+                    : boundTrees.getProvenTree(treeId, round).getBound();
+            ManifestChain.checkClosingBound(bound, manifest);
+        }
+    }
+
+    private void checkState(int round, PackingRules rules) throws IOException {
+        Manifest manifest = manifests.get(round);
+        Manifest previous = getPreviousManifest(round);
+        int hostCount = round > 0 && manifest.getIncumbent().equals(previous.getIncumbent())
+                ? previous.getIncumbentObjective()
+                : rules.checkPlacement(records.readBytes(manifest.getIncumbent()));
+        checkValue("incumbent_objective", manifest.getIncumbentObjective(), hostCount);
+        if (!manifest.getHints().equals(previous.getHints())) {
+            // No proof depends on the hints, but resume and replay fail if they are damaged.
+            records.readBytes(manifest.getHints());
+        }
+    }
+
+    private Map<Integer, Long> checkCoverage(int round) throws IOException {
+        return new RoundCoverage(records, boundTrees, round)
+                .checkRound(
+                        getPreviousManifest(round).getFrontierList(),
+                        readLedger(round),
+                        manifests.get(round).getFrontierList());
+    }
+
+    private void checkOpenCounts(int round, Map<Integer, Long> openCounts) {
+        Manifest manifest = manifests.get(round);
+        openCounts.values().removeIf(count -> count == 0);
+        openCounts.forEach((treeId, count) -> {
+            boolean hasEnded = treeId == MAIN_TREE_ID
+                    ? manifest.getLowerBound() >= manifest.getIncumbentObjective()
+                    : boundTrees.getLiveTree(treeId, round).endRound == round;
+            checkCondition(!hasEnded, "tree %d is recorded as finished but has %d open subtrees", treeId, count);
+        });
+        long openCount = openCounts.values().stream().reduce(0L, Long::sum);
+        checkValue("open_subtree_count", manifest.getOpenSubtreeCount(), openCount);
+    }
+
+    private void checkLowerBound(int round, NodeBounds provenBounds) throws IOException {
+        for (StoredBound bound :
+                storedBounds.subList(storedBoundOffsets.get(round), storedBoundOffsets.get(round + 1))) {
+            NodeCertificate certificate = bound.certificate();
+            provenBounds.addBound(Step.decodeMainTreePath(certificate.getNodeList()), certificate.getBound());
+        }
+        Manifest manifest = manifests.get(round);
+        checkValue("lower_bound", manifest.getLowerBound(), computeLowerBound(manifest, provenBounds));
+    }
+
+    private int computeLowerBound(Manifest manifest, NodeBounds provenBounds) throws IOException {
+        int lowerBound = manifest.getIncumbentObjective();
+        for (BlobReference segment : manifest.getFrontierList()) {
+            for (TreeSubtrees open : records.readSegment(segment)) {
+                SubtreeCursor cursor = new SubtreeCursor(open.getSubtrees(), Step.MAIN_TREE_CHILD_COUNT);
+                while (open.getTreeId() == MAIN_TREE_ID && cursor.moveToNext()) {
+                    lowerBound = Math.min(lowerBound, provenBounds.getSubtreeBound(cursor));
+                    if (lowerBound <= provenBounds.getRootBound()) {
+                        // No subtree is below the root's bound, so the first subtree usually settles the minimum.
+                        return lowerBound;
+                    }
+                }
+            }
+        }
+        return lowerBound;
+    }
+}

@@ -1,0 +1,33 @@
+package io.roundpack.verifier.ledger;
+
+import static java.util.stream.Collectors.joining;
+
+import io.roundpack.records.ledger.StepRecord;
+import io.roundpack.verifier.VerificationException;
+import java.util.List;
+
+/** One edge of a tree. All steps of a tree have the same child count, which is checked when they are decoded. */
+record Step(long branching, int childIndex) {
+    static final int MAIN_TREE_CHILD_COUNT = 2;
+
+    static Step decodeStep(long branching, int childCount, int childIndex, int expectedChildCount) {
+        if (childCount != expectedChildCount || childIndex < 0 || childIndex >= childCount) {
+            throw new VerificationException(
+                    "a step has child_index %d and child_count %d, but every node of its tree has %d children",
+                    childIndex, childCount, expectedChildCount);
+        }
+        return new Step(branching, childIndex);
+    }
+
+    static List<Step> decodeMainTreePath(List<StepRecord> steps) {
+        return steps.stream()
+                .map(step -> decodeStep(
+                        step.getBranching(), step.getChildCount(), step.getChildIndex(), MAIN_TREE_CHILD_COUNT))
+                .toList();
+    }
+
+    /** Returns the child indexes of {@code path}, such as /0/1/1. The root is /. */
+    static String formatPath(List<Step> path) {
+        return path.stream().map(step -> Integer.toString(step.childIndex)).collect(joining("/", "/", ""));
+    }
+}
