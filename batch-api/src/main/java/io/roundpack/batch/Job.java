@@ -11,7 +11,7 @@ import java.util.List;
  * @param owner the unit of fair sharing, fencing and cancellation, such as a run id
  * @param epoch a job fences its owner's jobs of lower epochs, both running and future ones
  * @param codeVersion the required {@link TaskFunction#getCodeVersion()}
- * @param tasks dispatched in this order, so long tasks belong first
+ * @param tasks long tasks belong first, for backends that dispatch in this order
  * @param sharedInputs blobs that every task may read; workers cache them by id across jobs
  * @param combineInput passed to every {@link TaskFunction#combineSummaries} call
  * @param timeLimit the time from submission, launch delay included, after which unfinished tasks are abandoned
