@@ -1,0 +1,144 @@
+package io.roundpack.batch.cluster.master;
+
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.grpc.BindableService;
+import io.roundpack.batch.BatchBackend;
+import io.roundpack.batch.Job;
+import io.roundpack.batch.JobResult;
+import io.roundpack.batch.Task;
+import io.roundpack.batch.cluster.protocol.Protocol;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus;
+import io.roundpack.batch.cluster.scheduler.Scheduler;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The batch backend of one master process. Every master runs one, whether or not it is the leader, and workers connect
+ * to all of them. A new leader can therefore dispatch at once.
+ */
+public final class BatchMaster implements BatchBackend, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BatchMaster.class);
+
+    /** The only thread that accesses {@link #scheduler}. */
+    private final ScheduledExecutorService eventLoop =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setNameFormat("batch-scheduler")
+                    .setDaemon(true)
+                    .build());
+
+    private final Map<CompletableFuture<JobResult>, Job> runningJobs = new ConcurrentHashMap<>();
+    private final LoadCounters counters = new LoadCounters();
+    private final Scheduler scheduler;
+    private final Future<?> ticks;
+    private boolean closed;
+
+    public BatchMaster(SchedulerOptions options) {
+        scheduler = new Scheduler(options, Ticker.systemTicker(), new Random());
+        long tickNanos = Scheduler.TICK_INTERVAL.toNanos();
+        ticks = eventLoop.scheduleWithFixedDelay(
+                () -> handleEvent(Scheduler::handleTick), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns the services that the master's gRPC server must offer. */
+    public List<BindableService> getServices() {
+        return List.of(
+                new SessionService(this::postEvent, counters), new SharedInputService(runningJobs.values(), counters));
+    }
+
+    @Override
+    public JobResult runJob(Job job) throws IOException, InterruptedException {
+        for (Task task : job.tasks()) {
+            if (task.input().size() > Protocol.MAX_PAYLOAD_BYTES) {
+                throw new IOException("A task input has %d bytes, above the limit of %d."
+                        .formatted(task.input().size(), Protocol.MAX_PAYLOAD_BYTES));
+            }
+        }
+        CompletableFuture<JobResult> result = new CompletableFuture<>();
+        runningJobs.put(result, job);
+        try {
+            submitJob(job, result);
+            return result.get();
+        } catch (ExecutionException e) {
+            throw new IOException("The scheduler failed during the job of owner " + job.owner() + ".", e.getCause());
+        } finally {
+            result.cancel(false);
+            runningJobs.remove(result);
+        }
+    }
+
+    /** Synchronized with {@link #close()}, so that every submitted job is ended. */
+    private synchronized void submitJob(Job job, CompletableFuture<JobResult> result) throws IOException {
+        if (closed) {
+            throw new IOException("The batch master is closed.");
+        }
+        postEvent(target -> target.submitJob(job, result));
+    }
+
+    @Override
+    public void cancelJobs(String owner) {
+        postEvent(target -> target.abortJobs(job -> job.owner().equals(owner), JobResult.Status.CANCELLED));
+    }
+
+    @Override
+    public int getWorkerCount() {
+        return getStatus().countSlots(ClusterStatus.WorkerHealth.AVAILABLE);
+    }
+
+    /** Returns a snapshot, which is empty once the master is closed. */
+    public ClusterStatus getStatus() {
+        try {
+            return CompletableFuture.supplyAsync(scheduler::getStatus, eventLoop)
+                    .join();
+        } catch (RejectedExecutionException e) {
+            return new ClusterStatus(List.of(), List.of(), Map.of(), Map.of());
+        }
+    }
+
+    LoadCounters getLoadCounters() {
+        return counters;
+    }
+
+    /** Ends the running jobs as {@link JobResult.Status#FENCED}, so that their submitters commit nothing more. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        ticks.cancel(false);
+        postEvent(target -> target.abortJobs(job -> true, JobResult.Status.FENCED));
+        eventLoop.shutdown();
+    }
+
+    private void postEvent(Consumer<Scheduler> event) {
+        try {
+            eventLoop.execute(() -> handleEvent(event));
+        } catch (RejectedExecutionException e) {
+            LOGGER.debug("Dropped an event, because the batch master is closed");
+        }
+    }
+
+    private void handleEvent(Consumer<Scheduler> event) {
+        long startNanos = System.nanoTime();
+        try {
+            event.accept(scheduler);
+        } catch (RuntimeException | Error e) {
+            // No submitter may wait forever on a job whose state is now unknown.
+            LOGGER.error("The scheduler failed to handle an event", e);
+            runningJobs.keySet().forEach(result -> result.completeExceptionally(e));
+        }
+        counters.schedulerNanos.add(System.nanoTime() - startNanos);
+    }
+}

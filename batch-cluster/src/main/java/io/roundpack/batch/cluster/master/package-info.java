@@ -1,0 +1,5 @@
+/** The scheduler on a real clock, behind gRPC. */
+@NullMarked
+package io.roundpack.batch.cluster.master;
+
+import org.jspecify.annotations.NullMarked;

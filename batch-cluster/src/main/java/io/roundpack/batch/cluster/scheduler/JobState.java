@@ -1,0 +1,281 @@
+package io.roundpack.batch.cluster.scheduler;
+
+import com.google.common.math.LongMath;
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.Attempt;
+import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.Job;
+import io.roundpack.batch.JobResult;
+import io.roundpack.batch.JobResult.Status;
+import io.roundpack.batch.cluster.protocol.AttemptReport;
+import io.roundpack.batch.cluster.protocol.Summary;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of one job: which tasks wait, run, are finished or must be repeated.
+ *
+ * <p>Invariant: a node is in {@link #queue} exactly if it is runnable and has fewer active and completed attempts than
+ * required. {@link #updateQueue} restores this after each change to a node.
+ */
+final class JobState {
+    private static final int MAX_FAILURE_COUNT = 4;
+    /** Bounds the damage from a task that crashes its worker process. Unrelated losses practically never reach it. */
+    private static final int MAX_LOSS_COUNT = 24;
+
+    private static final long MAX_COMBINATION_RESERVE_NANOS =
+            Duration.ofSeconds(1).toNanos();
+
+    final Job job;
+    final WorkerGroup group;
+    final TaskQueue queue = new TaskQueue();
+    final JobAttempts attempts;
+    final TaskSelector selector;
+    final CompletableFuture<JobResult> result;
+
+    private final SchedulerContext context;
+    private final TaskGraph graph;
+    private final SummaryReplicator replicator;
+    private final long launchNanos;
+    private final long deadlineNanos;
+    /** Precedes the deadline by the time reserved for combining the summaries of the finished tasks. */
+    private final long taskDeadlineNanos;
+
+    private boolean hasAbandonedNode;
+    private @Nullable Status abortStatus;
+
+    JobState(SchedulerContext context, Job job, CompletableFuture<JobResult> result) {
+        this.context = context;
+        this.job = job;
+        this.result = result;
+        group = context.workers.getGroup(job.codeVersion());
+        attempts = new JobAttempts(context, job);
+        selector = new TaskSelector(context, group, queue, attempts);
+        replicator = new SummaryReplicator(context, group);
+        graph = new TaskGraph(job, context.options.isEnabled(Feature.TREE_MERGE));
+        graph.tasks.forEach(queue::addTask);
+
+        long nowNanos = context.getNowNanos();
+        long limitNanos = TimeUnit.NANOSECONDS.convert(job.timeLimit());
+        launchNanos = nowNanos + context.options.launchDelay().toNanos();
+        deadlineNanos = LongMath.saturatedAdd(nowNanos, limitNanos);
+        taskDeadlineNanos = deadlineNanos
+                - (graph.hasCombinations() ? Math.min(MAX_COMBINATION_RESERVE_NANOS, limitNanos / 10) : 0);
+    }
+
+    boolean isLaunched() {
+        return context.getNowNanos() >= launchNanos;
+    }
+
+    void startAttempt(TaskState task, WorkerState worker) {
+        attempts.startAttempt(
+                new AttemptState(context.allocateId(), this, task, worker, context.getNowNanos()),
+                graph.getMaxInlineSummaryBytes(task, worker));
+        updateQueue(task);
+    }
+
+    void preemptAttempt(AttemptState attempt) {
+        attempts.stopAttempt(attempt, Outcome.PREEMPTED);
+        updateQueue(attempt.task);
+    }
+
+    void handleReport(AttemptState attempt, AttemptReport report) {
+        TaskState task = attempt.task;
+        if (report.hasOutput()) {
+            handleOutput(attempt, report);
+        } else if (attempt.stopOutcome != null) {
+            attempts.endAttempt(attempt, attempt.stopOutcome, report);
+        } else if (report.hasFencingEpoch()) {
+            attempts.endAttempt(attempt, Outcome.CANCELLED, report);
+            abortJob(Status.FENCED);
+        } else if (report.getUnavailableBlobIdsCount() > 0) {
+            attempts.endAttempt(attempt, Outcome.LOST, report);
+            discardSummaries(task, report.getUnavailableBlobIdsList());
+            task.lossCount++;
+            retryTask(task);
+        } else {
+            attempts.endAttempt(attempt, Outcome.FAILED, report);
+            task.failureCount++;
+            retryTask(task);
+        }
+    }
+
+    private void handleOutput(AttemptState attempt, AttemptReport report) {
+        TaskState task = attempt.task;
+        AttemptReport.Output output = report.getOutput();
+        if (task.output != null
+                && !task.hasAbandonedDescendant
+                && !task.output.getChecksum().equals(output.getChecksum())) {
+            String error = "The output checksum of %s is %s, but an earlier attempt returned %s."
+                    .formatted(task.node, formatChecksum(output), formatChecksum(task.output));
+            attempts.endAttempt(
+                    attempt, Outcome.FAILED, report.toBuilder().setError(error).build());
+            abortJob(Status.CHECKSUM_MISMATCH);
+            return;
+        }
+        if (!task.isRunnable()) {
+            attempts.endAttempt(attempt, task.output == null ? Outcome.CANCELLED : Outcome.DUPLICATE, report);
+            return;
+        }
+        attempts.endAttempt(attempt, task.output == null ? Outcome.SUCCEEDED : Outcome.DUPLICATE, report);
+        task.output = output;
+        task.completingWorkers.add(attempt.worker);
+        if (task.completingWorkers.size() < getRequiredCompletionCount(task)) {
+            updateQueue(task);
+            return;
+        }
+        if (output.getSummary().hasSource()) {
+            task.summaryHolders.add(attempt.worker);
+        }
+        finishNode(task, output.getSummary());
+    }
+
+    private static String formatChecksum(AttemptReport.Output output) {
+        return HexFormat.of().formatHex(output.getChecksum().toByteArray());
+    }
+
+    void handleLostAttempt(AttemptState attempt) {
+        attempts.endAttempt(attempt, Objects.requireNonNullElse(attempt.stopOutcome, Outcome.LOST), null);
+        attempt.task.lossCount++;
+        retryTask(attempt.task);
+    }
+
+    /** Replicates or recomputes the required summaries that {@code worker} held. */
+    void recoverSummaries(WorkerState worker) {
+        for (TaskState node : graph.nodes) {
+            if (node.summaryHolders.remove(worker) && !node.hasFinishedAncestor()) {
+                recoverSummary(node);
+            }
+        }
+    }
+
+    private void recoverSummary(TaskState node) {
+        if (!node.isFinished() || (node.hasRemoteSummary() && node.summaryHolders.isEmpty())) {
+            reopenNode(node);
+        } else {
+            replicator.replicateSummary(node);
+        }
+    }
+
+    private void discardSummaries(TaskState combination, List<ByteString> blobIds) {
+        for (TaskState child : combination.children) {
+            if (child.summary != null
+                    && blobIds.contains(child.summary.getSource().getBlobId())) {
+                reopenNode(child);
+            }
+        }
+    }
+
+    private void reopenNode(TaskState node) {
+        node.summary = null;
+        node.reopened = true;
+        node.summaryHolders.clear();
+        node.completingWorkers.clear();
+        node.children.forEach(this::recoverSummary);
+        updateQueue(node);
+        if (node.parent != null) {
+            updateQueue(node.parent);
+        }
+    }
+
+    private void retryTask(TaskState task) {
+        if (!task.isFinished() && (task.failureCount >= MAX_FAILURE_COUNT || task.lossCount >= MAX_LOSS_COUNT)) {
+            abandonNode(task);
+        }
+        updateQueue(task);
+    }
+
+    private void abandonNode(TaskState node) {
+        hasAbandonedNode = true;
+        for (TaskState ancestor = node.parent; ancestor != null; ancestor = ancestor.parent) {
+            ancestor.hasAbandonedDescendant = true;
+        }
+        finishNode(node, Summary.getDefaultInstance());
+    }
+
+    private void finishNode(TaskState node, Summary summary) {
+        node.summary = summary;
+        stopRedundantWork(node);
+        replicator.replicateSummary(node);
+        if (node.parent != null && node.parent.isRunnable()) {
+            startCombination(node.parent);
+        }
+    }
+
+    /** Includes descendants, which run if their summaries were lost after the combination had read them. */
+    private void stopRedundantWork(TaskState node) {
+        List.copyOf(node.activeAttempts).forEach(attempt -> attempts.stopAttempt(attempt, Outcome.CANCELLED));
+        queue.removeTask(node);
+        node.children.stream().filter(child -> !child.isFinished()).forEach(this::stopRedundantWork);
+    }
+
+    /** A combination takes milliseconds, so its first attempt does not wait for a slot. */
+    private void startCombination(TaskState combination) {
+        List<TaskState> inputs = combination.children.stream()
+                .filter(TaskState::hasNonEmptySummary)
+                .toList();
+        if (inputs.isEmpty()) {
+            finishNode(combination, Summary.getDefaultInstance());
+        } else if (inputs.size() == 1 && !inputs.get(0).hasRemoteSummary()) {
+            finishNode(combination, Objects.requireNonNull(inputs.get(0).summary));
+        } else if (combination.activeAttempts.isEmpty()) {
+            replicator.selectCombiner(combination).ifPresent(combiner -> startAttempt(combination, combiner));
+            updateQueue(combination);
+        }
+    }
+
+    private void updateQueue(TaskState task) {
+        if (task.activeAttempts.size() + task.completingWorkers.size() < getRequiredCompletionCount(task)
+                && task.isRunnable()) {
+            queue.addTask(task);
+        } else {
+            queue.removeTask(task);
+        }
+    }
+
+    private int getRequiredCompletionCount(TaskState task) {
+        return context.options.isEnabled(Feature.DUPLICATE_ATTEMPTS) && !task.isCombination() ? 2 : 1;
+    }
+
+    void abortJob(Status status) {
+        if (abortStatus == null) {
+            abortStatus = status;
+        }
+    }
+
+    void enforceTimeLimit() {
+        long nowNanos = context.getNowNanos();
+        if (nowNanos >= deadlineNanos) {
+            abortJob(Status.INCOMPLETE);
+        } else if (nowNanos >= taskDeadlineNanos) {
+            graph.tasks.stream().filter(TaskState::isRunnable).forEach(this::abandonNode);
+        }
+    }
+
+    /** Ends the job and returns its result, if it is finished or aborted. */
+    Optional<JobResult> tryClose() {
+        if (result.isCancelled()) {
+            abortJob(Status.CANCELLED);
+        }
+        if (abortStatus == null && !graph.isFinished()) {
+            return Optional.empty();
+        }
+        Status status = Objects.requireNonNullElse(abortStatus, hasAbandonedNode ? Status.INCOMPLETE : Status.COMPLETE);
+        List<Attempt> history = attempts.closeJob();
+        return Optional.of(new JobResult(
+                status, graph.collectResults(), graph.collectSummaries(), history, attempts.getElapsedTime()));
+    }
+
+    ClusterStatus.JobStatus getStatus() {
+        int completeCount =
+                (int) graph.tasks.stream().filter(task -> task.output != null).count();
+        return new ClusterStatus.JobStatus(
+                job.owner(), job.epoch(), graph.tasks.size(), completeCount, queue.size(), attempts.active.size());
+    }
+}

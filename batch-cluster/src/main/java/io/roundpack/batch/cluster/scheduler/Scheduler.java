@@ -1,0 +1,194 @@
+package io.roundpack.batch.cluster.scheduler;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
+import io.roundpack.batch.Attempt;
+import io.roundpack.batch.Job;
+import io.roundpack.batch.JobResult;
+import io.roundpack.batch.cluster.protocol.AttemptReport;
+import io.roundpack.batch.cluster.protocol.MasterMessage;
+import io.roundpack.batch.cluster.protocol.WorkerMessage;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs jobs on workers. Not thread-safe: the caller delivers all events on one thread, and calls {@link #handleTick()}
+ * every {@link #TICK_INTERVAL}. The same events at the same times give the same messages and results.
+ *
+ * <p>Nothing here is durable. After a master fails, the submitter repeats its job on another master.
+ */
+public final class Scheduler {
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+    private static final long WORKER_CHECK_NANOS = Duration.ofMillis(100).toNanos();
+    /** A gap between ticks beyond this means that the master was paused, and its workers' messages are still queued. */
+    private static final long MASTER_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A JVM cannot stop a thread that ignores its interrupt, so only killing the worker recovers the slot. */
+    private static final long STOP_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private final SchedulerContext context;
+    private final WorkerRegistry workers;
+    private final RandomGenerator random;
+    private final Set<JobState> jobs = new LinkedHashSet<>();
+    private final Map<WorkerGroup, FairDispatcher> dispatchers = new LinkedHashMap<>();
+    private final Map<String, Long> ownerEpochs = new HashMap<>();
+    private final Map<Attempt.Outcome, Long> attemptCounts = new EnumMap<>(Attempt.Outcome.class);
+    private final Map<JobResult.Status, Long> jobCounts = new EnumMap<>(JobResult.Status.class);
+    private long lastWorkerCheckNanos;
+
+    public Scheduler(SchedulerOptions options, Ticker ticker, RandomGenerator random) {
+        this.random = random;
+        context = new SchedulerContext(options, ticker, random.nextLong() | 1);
+        workers = context.workers;
+    }
+
+    /**
+     * Starts {@code job} and completes {@code result} at its end. Cancelling {@code result} cancels the job. Dependent
+     * actions of {@code result} must not call the scheduler.
+     */
+    public void submitJob(Job job, CompletableFuture<JobResult> result) {
+        JobState state = new JobState(context, job, result);
+        jobs.add(state);
+        getDispatcher(state).addJob(state);
+        long epoch = ownerEpochs.merge(job.owner(), job.epoch(), Math::max);
+        abortJobs(other -> other.owner().equals(job.owner()) && other.epoch() < epoch, JobResult.Status.FENCED);
+    }
+
+    /** Ends the selected jobs with {@code status} and the results so far. */
+    public void abortJobs(Predicate<Job> isSelected, JobResult.Status status) {
+        jobs.stream().filter(state -> isSelected.test(state.job)).forEach(state -> state.abortJob(status));
+        advanceJobs();
+    }
+
+    /** Handles a message. Those that arrive after their session has ended are ignored. */
+    public void handleMessage(WorkerLink link, WorkerMessage message) {
+        WorkerState worker = workers.findWorker(link);
+        if (worker != null) {
+            workers.renewLease(worker, context.getNowNanos());
+            if (message.hasReport()) {
+                handleReport(worker, message.getReport());
+                advanceJobs();
+            }
+        } else if (message.hasRegistration()) {
+            workers.addWorker(link, message.getRegistration(), context.getNowNanos())
+                    .sendMessage(MasterMessage.newBuilder().setMasterId(context.masterId));
+            advanceJobs();
+        }
+    }
+
+    public void handleDisconnect(WorkerLink link) {
+        WorkerState worker = workers.findWorker(link);
+        if (worker != null) {
+            removeWorker(worker);
+            advanceJobs();
+        }
+    }
+
+    public void handleTick() {
+        long nowNanos = context.getNowNanos();
+        long intervalNanos = nowNanos - lastWorkerCheckNanos;
+        if (intervalNanos >= WORKER_CHECK_NANOS) {
+            lastWorkerCheckNanos = nowNanos;
+            if (intervalNanos > MASTER_PAUSE_NANOS) {
+                workers.getWorkers().forEach(worker -> workers.renewLease(worker, nowNanos));
+            }
+            workers.checkLeases(nowNanos).forEach(this::removeWorker);
+            killWorkers(nowNanos, Math.min(intervalNanos, MASTER_PAUSE_NANOS));
+        }
+        dispatchers.values().forEach(FairDispatcher::enforceShares);
+        for (JobState job : jobs) {
+            job.enforceTimeLimit();
+            job.selector.findStragglers();
+        }
+        advanceJobs();
+    }
+
+    public ClusterStatus getStatus() {
+        List<ClusterStatus.WorkerStatus> workerStatuses = workers.getWorkers().stream()
+                .map(worker -> new ClusterStatus.WorkerStatus(
+                        worker.registration.getName(),
+                        worker.registration.getCodeVersion(),
+                        worker.health,
+                        worker.registration.getSlotCount(),
+                        worker.attempts.size(),
+                        worker.getSlowdown()))
+                .toList();
+        return new ClusterStatus(
+                workerStatuses,
+                jobs.stream().map(JobState::getStatus).toList(),
+                Maps.immutableEnumMap(attemptCounts),
+                Maps.immutableEnumMap(jobCounts));
+    }
+
+    private void handleReport(WorkerState worker, AttemptReport report) {
+        AttemptState attempt = worker.attempts.remove(report.getAttemptId());
+        if (attempt == null) {
+            return;
+        }
+        if (report.hasOutput()) {
+            worker.consecutiveFailureCount = 0;
+        } else if (report.hasError() && attempt.stopOutcome == null) {
+            workers.recordFailure(worker, context.getNowNanos());
+        }
+        attempt.job.selector.recordRunTime(attempt, report);
+        if (jobs.contains(attempt.job)) {
+            attempt.job.handleReport(attempt, report);
+        }
+        worker.group.reindexWorker(worker);
+    }
+
+    private void removeWorker(WorkerState worker) {
+        workers.removeWorker(worker);
+        jobs.forEach(job -> job.recoverSummaries(worker));
+        for (AttemptState attempt : worker.attempts.values()) {
+            if (jobs.contains(attempt.job)) {
+                attempt.job.handleLostAttempt(attempt);
+            }
+        }
+    }
+
+    private void killWorkers(long nowNanos, long intervalNanos) {
+        SchedulerOptions options = context.options;
+        double killProbability = jobs.isEmpty()
+                ? 0
+                : options.workerKillFraction()
+                        * (double) intervalNanos
+                        / (double) options.workerKillInterval().toNanos();
+        Predicate<AttemptState> ignoresStop =
+                attempt -> attempt.stopOutcome != null && nowNanos - attempt.stopNanos > STOP_TIMEOUT_NANOS;
+        for (WorkerState worker : workers.getWorkers()) {
+            if (killProbability > 0 && random.nextDouble() < killProbability) {
+                worker.sendMessage(MasterMessage.newBuilder().setKillReason("fault injection"));
+            } else if (worker.attempts.values().stream().anyMatch(ignoresStop)) {
+                worker.sendMessage(MasterMessage.newBuilder().setKillReason("an attempt ignores its interrupt"));
+            }
+        }
+    }
+
+    /** Ends the jobs that are finished or aborted, and fills the idle slots. */
+    private void advanceJobs() {
+        for (JobState job : List.copyOf(jobs)) {
+            job.tryClose().ifPresent(result -> {
+                jobs.remove(job);
+                getDispatcher(job).removeJob(job);
+                job.result.complete(result);
+                jobCounts.merge(result.status(), 1L, Long::sum);
+                result.attempts().forEach(attempt -> attemptCounts.merge(attempt.outcome(), 1L, Long::sum));
+            });
+        }
+        dispatchers.values().forEach(FairDispatcher::dispatchTasks);
+    }
+
+    private FairDispatcher getDispatcher(JobState job) {
+        return dispatchers.computeIfAbsent(job.group, group -> new FairDispatcher(context, group));
+    }
+}

@@ -1,0 +1,151 @@
+package io.roundpack.batch.cluster.scheduler;
+
+import io.roundpack.batch.cluster.protocol.AttemptReport;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Predicts run times, and decides which task of one job a worker runs next. See journal/stragglers.md. */
+final class TaskSelector {
+    /** A duplicate must be predicted to win by this factor, plus {@link #MIN_SPECULATION_GAIN_NANOS}. */
+    private static final double MIN_SPECULATION_SPEEDUP = 1.2;
+
+    private static final double MIN_SPECULATION_GAIN_NANOS = 1e8;
+    /** An overdue attempt is predicted to need this multiple of its delay so far. */
+    private static final double OVERDUE_FACTOR = 2;
+
+    private static final int MAX_ACTIVE_ATTEMPTS_PER_TASK = 3;
+    /** Bounds the cost of wrong predictions while other tasks wait for slots. */
+    private static final double MAX_SPECULATIVE_FRACTION = 0.1;
+    /** Fixed costs dominate a shorter attempt, so it says little about the worker's speed. */
+    private static final long MIN_SAMPLE_NANOS = 20_000_000;
+
+    private final SchedulerContext context;
+    private final WorkerGroup group;
+    private final TaskQueue queue;
+    private final JobAttempts attempts;
+    /** The candidates for speculation, latest predicted end first. */
+    private final List<TaskState> stragglers = new ArrayList<>();
+
+    private double slotShare = 1;
+    private double totalRunNanos;
+    private double totalPredictedNanos;
+
+    TaskSelector(SchedulerContext context, WorkerGroup group, TaskQueue queue, JobAttempts attempts) {
+        this.context = context;
+        this.group = group;
+        this.queue = queue;
+        this.attempts = attempts;
+    }
+
+    void setSlotShare(double slotCount) {
+        slotShare = Math.max(1, slotCount);
+    }
+
+    boolean hasCandidates() {
+        return queue.size() > 0 || !stragglers.isEmpty();
+    }
+
+    /** Returns the task that the caller must start on {@code worker}, if any. */
+    Optional<TaskState> selectTask(WorkerState worker) {
+        return takeStraggler(worker).or(() -> findQueuedTask(worker));
+    }
+
+    private Optional<TaskState> findQueuedTask(WorkerState worker) {
+        Predicate<TaskState> isEligible = task -> isEligible(task, worker);
+        if (worker.isSlow() && context.options.isEnabled(Feature.SPEED_AWARE_DISPATCH)) {
+            return queue.findShortTask((long) (predictQueueDrainNanos() / worker.getSlowdown()), isEligible);
+        }
+        return queue.findFirstTask(isEligible);
+    }
+
+    /** Keeps retries off failing workers and duplicates off the original's worker, unless there is no other choice. */
+    private boolean isEligible(TaskState task, WorkerState worker) {
+        if (task.failureCount + task.lossCount > 0 && worker.consecutiveFailureCount > 0) {
+            return group.countHealthyWorkers(1) == 0;
+        }
+        return !task.hasAttemptOn(worker) || group.countHealthyWorkers(2) < 2;
+    }
+
+    private Optional<TaskState> takeStraggler(WorkerState worker) {
+        if (queue.size() > 0 && attempts.getSpeculativeCount() > MAX_SPECULATIVE_FRACTION * slotShare) {
+            return Optional.empty();
+        }
+        long nowNanos = context.getNowNanos();
+        for (Iterator<TaskState> iterator = stragglers.iterator(); iterator.hasNext(); ) {
+            TaskState task = iterator.next();
+            if (isWorthDuplicating(task, worker.getSlowdown(), nowNanos)
+                    && !task.hasAttemptOn(worker)
+                    && isEligible(task, worker)) {
+                iterator.remove();
+                return Optional.of(task);
+            }
+        }
+        return Optional.empty();
+    }
+
+    void findStragglers() {
+        stragglers.clear();
+        if (!context.options.isEnabled(Feature.SPECULATION)) {
+            return;
+        }
+        long nowNanos = context.getNowNanos();
+        attempts.active.stream()
+                .map(attempt -> attempt.task)
+                .filter(task -> isWorthDuplicating(task, group.getMedianSlowdown(), nowNanos))
+                .distinct()
+                .sorted(Comparator.comparingDouble(task -> -predictRemainingNanos(task, nowNanos)))
+                .forEach(stragglers::add);
+    }
+
+    private boolean isWorthDuplicating(TaskState task, double slowdown, long nowNanos) {
+        if (task.activeAttempts.isEmpty() || task.activeAttempts.size() >= MAX_ACTIVE_ATTEMPTS_PER_TASK) {
+            return false;
+        }
+        double duplicateNanos = MIN_SPECULATION_SPEEDUP * predictRunNanos(task, slowdown) + MIN_SPECULATION_GAIN_NANOS;
+        return predictRemainingNanos(task, nowNanos) > Math.max(duplicateNanos, predictQueueDrainNanos());
+    }
+
+    private double predictRemainingNanos(TaskState task, long nowNanos) {
+        double minNanos = Double.POSITIVE_INFINITY;
+        for (AttemptState attempt : task.activeAttempts) {
+            if (attempt.worker.health != WorkerHealth.UNRESPONSIVE) {
+                double remainingNanos =
+                        predictRunNanos(task, attempt.predictedSlowdown) - (double) (nowNanos - attempt.startNanos);
+                minNanos = Math.min(minNanos, Math.max(remainingNanos, -OVERDUE_FACTOR * remainingNanos));
+            }
+        }
+        return minNanos;
+    }
+
+    /** Scales by the job's own overrun, so that tasks that all take longer than expected are not stragglers. */
+    private double predictRunNanos(TaskState task, double slowdown) {
+        double overrunFactor = totalRunNanos > totalPredictedNanos ? totalRunNanos / totalPredictedNanos : 1;
+        return (double) task.expectedNanos * slowdown * overrunFactor;
+    }
+
+    private double predictQueueDrainNanos() {
+        return queue.getTotalExpectedNanos() * group.getMedianSlowdown() / slotShare;
+    }
+
+    /** Learns the speed of the attempt's worker. A stopped attempt gives only a lower bound on the slowdown. */
+    void recordRunTime(AttemptState attempt, AttemptReport report) {
+        long runNanos = report.getRunNanos();
+        long referenceNanos = report.hasOutput() ? report.getOutput().getReferenceNanos() : attempt.task.expectedNanos;
+        if (attempt.task.isCombination() || referenceNanos < MIN_SAMPLE_NANOS) {
+            return;
+        }
+        double predictedNanos = (double) referenceNanos * attempt.predictedSlowdown;
+        if (report.hasOutput()) {
+            totalRunNanos += (double) runNanos;
+            totalPredictedNanos += predictedNanos;
+        }
+        if (report.hasOutput() || runNanos > predictedNanos) {
+            attempt.worker.addSpeedSample(runNanos, referenceNanos);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.roundpack.batch.cluster.scheduler;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.CombineTree;
+import io.roundpack.batch.cluster.protocol.AttemptReport;
+import io.roundpack.batch.cluster.protocol.Summary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A node of a job's combine tree: one of the job's tasks, or the combination of its children's summaries. */
+final class TaskState {
+    final CombineTree.Node node;
+    final ByteString input;
+    final long expectedNanos;
+    final List<TaskState> children;
+    /** The attempts that are neither reported nor stopped. */
+    final List<AttemptState> activeAttempts = new ArrayList<>(1);
+    /** One entry for each attempt that completed since the node last became runnable. */
+    final List<WorkerState> completingWorkers = new ArrayList<>(1);
+    /** The workers that have, or were told to fetch, a summary that is not inline. */
+    final List<WorkerState> summaryHolders = new ArrayList<>(2);
+
+    @Nullable
+    TaskState parent;
+    /** The worker that collects the children's summaries and runs the first attempt. */
+    @Nullable
+    WorkerState combiner;
+    /** The first complete output. It outlives a lost summary, so that the repeated attempt is compared with it. */
+    AttemptReport.@Nullable Output output;
+    /** Set while the node is finished. An abandoned node has an empty summary. */
+    @Nullable
+    Summary summary;
+
+    /** Whether the node's summary has ever been lost. */
+    boolean reopened;
+    /** Whether attempts of this combination may have had different inputs, so that their checksums may differ. */
+    boolean hasAbandonedDescendant;
+
+    int failureCount;
+    int lossCount;
+
+    TaskState(CombineTree.Node node, ByteString input, long expectedNanos, List<TaskState> children) {
+        this.node = node;
+        this.input = input;
+        this.expectedNanos = expectedNanos;
+        this.children = children;
+    }
+
+    boolean isCombination() {
+        return node.level() > 0;
+    }
+
+    boolean isFinished() {
+        return summary != null;
+    }
+
+    /** Returns whether the node's summary is still required, and all of its inputs exist. */
+    boolean isRunnable() {
+        return !isFinished() && !hasFinishedAncestor() && children.stream().allMatch(TaskState::isFinished);
+    }
+
+    boolean hasFinishedAncestor() {
+        return parent != null && (parent.isFinished() || parent.hasFinishedAncestor());
+    }
+
+    boolean hasRemoteSummary() {
+        return summary != null && summary.hasSource();
+    }
+
+    boolean hasNonEmptySummary() {
+        return summary != null && (summary.hasSource() || !summary.getContent().isEmpty());
+    }
+
+    boolean hasAttemptOn(WorkerState worker) {
+        return completingWorkers.contains(worker)
+                || activeAttempts.stream().anyMatch(attempt -> attempt.worker == worker);
+    }
+
+    /** Returns the summary of a finished node, with the addresses from which {@code reader} can fetch it. */
+    Summary locateSummary(WorkerState reader) {
+        Summary.Builder located = Objects.requireNonNull(summary).toBuilder();
+        summaryHolders.stream()
+                .filter(holder -> holder.connected && holder != reader)
+                .sorted(Comparator.comparing(holder -> !holder.isAvailable()))
+                .forEach(holder -> located.getSourceBuilder().addPeerAddresses(holder.registration.getPeerAddress()));
+        return located.build();
+    }
+}

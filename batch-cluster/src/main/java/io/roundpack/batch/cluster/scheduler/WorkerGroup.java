@@ -1,0 +1,106 @@
+package io.roundpack.batch.cluster.scheduler;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The workers of one code version, with an index of the idle ones. */
+final class WorkerGroup {
+    /** A worker without a speed sample has not compiled the task code yet. */
+    private static final double COLD_START_FACTOR = 1.5;
+
+    /** The sort key is a copy, because a worker's state changes while it is in the index. */
+    private record IdleEntry(boolean failing, double slowdown, WorkerState worker) {}
+
+    private final boolean speedAware;
+    private final Set<WorkerState> workers = new LinkedHashSet<>();
+    private final Map<WorkerState, IdleEntry> idleEntries = new HashMap<>();
+    private final NavigableSet<IdleEntry> idleIndex = new TreeSet<>(Comparator.comparing(IdleEntry::failing)
+            .thenComparingDouble(IdleEntry::slowdown)
+            .thenComparingLong(entry -> entry.worker().id));
+
+    private int availableSlotCount;
+    private double medianSlowdown = 1;
+    private double initialSlowdown = 1;
+
+    WorkerGroup(boolean speedAware) {
+        this.speedAware = speedAware;
+    }
+
+    void addWorker(WorkerState worker) {
+        workers.add(worker);
+        availableSlotCount += worker.registration.getSlotCount();
+        reindexWorker(worker);
+    }
+
+    void removeWorker(WorkerState worker) {
+        workers.remove(worker);
+        reindexWorker(worker);
+    }
+
+    /** Must follow every change to the attempts, health or failure count of {@code worker}. */
+    void reindexWorker(WorkerState worker) {
+        IdleEntry oldEntry = idleEntries.remove(worker);
+        if (oldEntry != null) {
+            idleIndex.remove(oldEntry);
+        }
+        if (worker.hasIdleSlot()) {
+            IdleEntry entry =
+                    new IdleEntry(worker.consecutiveFailureCount > 0, speedAware ? worker.getSlowdown() : 1, worker);
+            idleEntries.put(worker, entry);
+            idleIndex.add(entry);
+        }
+    }
+
+    /** Recomputes the slot count and the median slowdown, which may be stale between calls. */
+    void refreshStatistics() {
+        availableSlotCount = workers.stream()
+                .filter(WorkerState::isAvailable)
+                .mapToInt(worker -> worker.registration.getSlotCount())
+                .sum();
+        double[] slowdowns = workers.stream()
+                .filter(WorkerState::hasSpeedSample)
+                .mapToDouble(WorkerState::getSlowdown)
+                .sorted()
+                .toArray();
+        if (slowdowns.length > 0) {
+            medianSlowdown = slowdowns[(slowdowns.length - 1) / 2];
+            initialSlowdown = COLD_START_FACTOR * medianSlowdown;
+            workers.stream().filter(worker -> !worker.hasSpeedSample()).forEach(this::reindexWorker);
+        }
+    }
+
+    /** Returns the best workers with an idle slot: those whose last attempt did not fail, fastest first. */
+    List<WorkerState> getIdleWorkers(int maxCount) {
+        return idleIndex.stream().limit(maxCount).map(IdleEntry::worker).toList();
+    }
+
+    /** Counts the available workers whose last attempt did not fail, up to {@code maxCount}. */
+    long countHealthyWorkers(int maxCount) {
+        return workers.stream()
+                .filter(worker -> worker.isAvailable() && worker.consecutiveFailureCount == 0)
+                .limit(maxCount)
+                .count();
+    }
+
+    boolean isMostlyHealthy() {
+        return 2 * countHealthyWorkers(workers.size()) >= workers.size();
+    }
+
+    int getAvailableSlotCount() {
+        return availableSlotCount;
+    }
+
+    double getMedianSlowdown() {
+        return medianSlowdown;
+    }
+
+    double getInitialSlowdown() {
+        return initialSlowdown;
+    }
+}

@@ -1,0 +1,77 @@
+package io.roundpack.batch.cluster.scheduler;
+
+import io.roundpack.batch.cluster.protocol.MasterMessage;
+import io.roundpack.batch.cluster.protocol.Registration;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One session of a worker process. A worker that reconnects gets a new state. */
+final class WorkerState {
+    /** The run time over which old speed samples lose half their weight. */
+    private static final double SPEED_WINDOW_NANOS = 3e9;
+
+    final long id;
+    final Registration registration;
+    final WorkerLink link;
+    final WorkerGroup group;
+    /** The attempts that occupy a slot: those not yet reported, including stopped ones. */
+    final Map<Long, AttemptState> attempts = new LinkedHashMap<>();
+
+    boolean connected = true;
+    WorkerHealth health = WorkerHealth.AVAILABLE;
+    long lastMessageNanos;
+    long lastHeartbeatSentNanos;
+    long exclusionEndNanos;
+    int consecutiveFailureCount;
+
+    private double weightedRunNanos;
+    private double weightedReferenceNanos;
+
+    WorkerState(long id, Registration registration, WorkerLink link, WorkerGroup group, long nowNanos) {
+        this.id = id;
+        this.registration = registration;
+        this.link = link;
+        this.group = group;
+        lastMessageNanos = nowNanos;
+        lastHeartbeatSentNanos = nowNanos;
+    }
+
+    void sendMessage(MasterMessage.Builder message) {
+        if (connected) {
+            link.sendMessage(message.build());
+        }
+    }
+
+    boolean isAvailable() {
+        return connected && health == WorkerHealth.AVAILABLE;
+    }
+
+    boolean hasIdleSlot() {
+        return isAvailable() && attempts.size() < registration.getSlotCount();
+    }
+
+    boolean isPeer() {
+        return !registration.getPeerAddress().isEmpty();
+    }
+
+    boolean hasSpeedSample() {
+        return weightedReferenceNanos > 0;
+    }
+
+    /** Returns the estimated run time per unit of reference time. */
+    double getSlowdown() {
+        return hasSpeedSample() ? weightedRunNanos / weightedReferenceNanos : group.getInitialSlowdown();
+    }
+
+    /** Returns whether a typical worker could run two tasks in less time than this one needs for one. */
+    boolean isSlow() {
+        return getSlowdown() > 2 * group.getMedianSlowdown();
+    }
+
+    void addSpeedSample(long runNanos, long referenceNanos) {
+        double decay = SPEED_WINDOW_NANOS / (SPEED_WINDOW_NANOS + runNanos);
+        weightedRunNanos = weightedRunNanos * decay + runNanos;
+        weightedReferenceNanos = weightedReferenceNanos * decay + referenceNanos;
+    }
+}
