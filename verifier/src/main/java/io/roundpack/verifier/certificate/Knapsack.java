@@ -97,7 +97,7 @@ public final class Knapsack {
         return conflicts;
     }
 
-    int getPositionCount() {
+    public int getPositionCount() {
         return types.length;
     }
 

@@ -5,7 +5,6 @@ import static io.roundpack.verifier.VerificationException.checkValue;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -73,7 +72,6 @@ public final class PackingRules {
      *
      * @return the knapsack that must have no load above its threshold; empty if the bound is already proved
      */
-    @CanIgnoreReturnValue
     public Optional<Knapsack> checkArithmetic(NodeCertificate claim) {
         BoundCertificate certificate = parsePayload(claim.getCertificate(), BoundCertificate.parser(), "certificate");
         int bound = certificate.getBound();
@@ -87,13 +85,6 @@ public final class PackingRules {
             case PRICES -> Optional.of(Knapsack.deriveClaim(types, certificate.getPrices(), bound));
             case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
         };
-    }
-
-    /** Checks the arithmetic of a pricing tree's definition, and that the recorded tree has a child for each type. */
-    public void checkPricingTree(NodeCertificate definition, int childCount) {
-        int pricedTypeCount =
-                checkArithmetic(definition).map(Knapsack::getPositionCount).orElse(childCount);
-        checkValue("root_child_count", childCount, pricedTypeCount);
     }
 
     /** Branching preserves the total demand, so the root's volume is that of every node. */

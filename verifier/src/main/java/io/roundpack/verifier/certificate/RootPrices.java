@@ -1,13 +1,14 @@
 package io.roundpack.verifier.certificate;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.jr.ob.JSON;
 import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** The format of root-prices.json, which docs/verification.md specifies. */
 public final class RootPrices {
@@ -21,19 +22,24 @@ public final class RootPrices {
     public static byte[] formatCertificate(Instance instance, NodeCertificate rootCertificate) {
         BoundCertificate certificate =
                 PackingRules.parsePayload(rootCertificate.getCertificate(), BoundCertificate.parser(), "certificate");
-        ObjectNode document = JsonNodeFactory.instance
-                .objectNode()
-                .put("format_version", FORMAT_VERSION)
-                .put("bound", certificate.getBound());
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("format_version", FORMAT_VERSION);
+        fields.put("bound", certificate.getBound());
         if (certificate.hasVolume()) {
-            document.put("argument", "volume")
-                    .put("dimension", certificate.getVolume().getDimension());
+            fields.put("argument", "volume");
+            fields.put("dimension", certificate.getVolume().getDimension());
         } else {
-            ArrayNode itemPrices = document.put("argument", "prices").putArray("item_prices");
-            for (int type : TypeTable.groupItems(instance)) {
-                itemPrices.add(certificate.getPrices().getPrices(type));
-            }
+            fields.put("argument", "prices");
+            fields.put(
+                    "item_prices",
+                    Arrays.stream(TypeTable.groupItems(instance))
+                            .mapToLong(certificate.getPrices()::getPrices)
+                            .toArray());
         }
-        return (document + "\n").getBytes(UTF_8);
+        try {
+            return JSON.std.asBytes(fields);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -1,25 +1,34 @@
 package io.roundpack.verifier.ledger;
 
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
-import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.store.BlobId;
-import io.roundpack.verifier.ledger.ProofTask.ClosingTask;
-import io.roundpack.verifier.ledger.ProofTask.StoredBoundShard;
-import java.util.ArrayList;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.certificate.PackingRules;
+import io.roundpack.verifier.proto.ClosingTask;
+import io.roundpack.verifier.proto.ProofTask;
+import io.roundpack.verifier.proto.StoredBoundShard;
+import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * A run whose records are consistent. The lower bound of each manifest holds if the claims in {@code storedBounds} and
- * {@code closingTasks} are true, which {@link ProofChecker} decides.
+ * A run whose records are consistent. The lower bound of each manifest holds if the stored bounds and the bounds of the
+ * closed subtrees are true, which {@link ProofChecker} decides.
+ *
+ * @param closedSubtreeCount the subtrees of the main tree that tasks closed
  */
 public record AuditedRun(
-        Instance instance,
+        RecordReader records,
+        PackingRules rules,
         List<Manifest> manifests,
         List<BlobId> manifestIds,
         List<StoredBound> storedBounds,
-        List<ClosingTask> closingTasks) {
+        long closedSubtreeCount) {
     /** About half a second of search. */
     private static final long NODES_PER_SHARD = 10_000_000;
 
@@ -28,20 +37,45 @@ public record AuditedRun(
     /**
      * A bound whose certificate is in the ledger.
      *
+     * @param needsSearch whether the bound rests on a knapsack, as opposed to arithmetic that the audit has checked
      * @param estimatedNodeCount the solver's effort; an untrusted hint for dividing the work
      */
-    public record StoredBound(NodeCertificate certificate, long estimatedNodeCount) {}
-
-    /** Returns tasks that together decide all claims. */
-    public List<ProofTask> listProofTasks() {
-        List<ProofTask> tasks = new ArrayList<>(closingTasks);
-        for (StoredBound bound : storedBounds) {
-            int shardCount =
-                    (int) Longs.constrainToRange(bound.estimatedNodeCount / NODES_PER_SHARD, 1, MAX_SHARD_COUNT);
-            for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-                tasks.add(new StoredBoundShard(bound.certificate, shardIndex, shardCount));
-            }
+    public record StoredBound(NodeCertificate certificate, boolean needsSearch, long estimatedNodeCount) {
+        private Iterator<ProofTask> iterateShards() {
+            int shardCount = (int) Longs.constrainToRange(estimatedNodeCount / NODES_PER_SHARD, 1, MAX_SHARD_COUNT);
+            StoredBoundShard.Builder shard =
+                    StoredBoundShard.newBuilder().setCertificate(certificate).setShardCount(shardCount);
+            return IntStream.range(0, shardCount)
+                    .mapToObj(index -> ProofTask.newBuilder()
+                            .setShard(shard.setShardIndex(index))
+                            .build())
+                    .iterator();
         }
-        return tasks;
+    }
+
+    public List<StoredBound> listPriceBounds() {
+        return storedBounds.stream().filter(StoredBound::needsSearch).toList();
+    }
+
+    /** Returns tasks that together decide all open claims. It reads one ledger at a time. */
+    public Iterator<ProofTask> iterateProofTasks() {
+        Iterator<Integer> rounds = IntStream.range(1, manifests.size()).iterator();
+        return Iterators.concat(
+                Iterators.concat(Iterators.transform(rounds, this::iterateClosingTasks)),
+                Iterators.concat(Iterators.transform(listPriceBounds().iterator(), StoredBound::iterateShards)));
+    }
+
+    private Iterator<ProofTask> iterateClosingTasks(int round) {
+        ClosingTask.Builder closingTask = ClosingTask.newBuilder().setParent(manifests.get(round - 1));
+        try {
+            return records.readMessage(manifests.get(round).getLedger(), RoundLedger.parser()).getTasksList().stream()
+                    .filter(task -> task.getClosedBoundsCount() > 0)
+                    .map(task -> ProofTask.newBuilder()
+                            .setClosingTask(closingTask.setRecord(task))
+                            .build())
+                    .iterator();
+        } catch (IOException e) {
+            throw new VerificationException(e, "round " + round);
+        }
     }
 }

@@ -4,25 +4,26 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 import static io.roundpack.verifier.ledger.RoundCoverage.MAIN_TREE_ID;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
-import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.records.ledger.TreeSubtrees;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.Commit;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.certificate.Knapsack;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
-import io.roundpack.verifier.ledger.ProofTask.ClosingTask;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -36,9 +37,11 @@ public final class LedgerAudit {
     private final List<Manifest> manifests = new ArrayList<>();
     private final BoundTrees boundTrees = new BoundTrees();
     private final List<StoredBound> storedBounds = new ArrayList<>();
-    private final List<ClosingTask> closingTasks = new ArrayList<>();
+
     /** The size of {@link #storedBounds} before each round and after the last. */
     private final List<Integer> storedBoundOffsets = new ArrayList<>(List.of(0));
+
+    private long closedSubtreeCount;
 
     @FunctionalInterface
     private interface RoundCheck {
@@ -62,8 +65,7 @@ public final class LedgerAudit {
     private AuditedRun auditRounds() throws IOException {
         checkCondition(!manifestIds.isEmpty(), "the store holds no committed round");
         checkRounds(streamRounds(), this::readManifest);
-        RunSpec spec = records.readMessage(manifests.get(0).getSpec(), RunSpec.parser());
-        PackingRules rules = PackingRules.parseProblem(spec.getProblem());
+        PackingRules rules = records.readRules(manifests.get(0).getSpec());
         checkRounds(streamRounds(), round -> applyLedger(round, rules));
 
         Map<Integer, Map<Integer, Long>> openCountDeltas = new ConcurrentHashMap<>();
@@ -81,7 +83,8 @@ public final class LedgerAudit {
             checkOpenCounts(round, openCounts);
             checkLowerBound(round, provenBounds);
         });
-        return new AuditedRun(rules.getInstance(), manifests, manifestIds, storedBounds, closingTasks);
+        checkRounds(streamRounds(), round -> checkRootCertificate(round, rules));
+        return new AuditedRun(records, rules, manifests, manifestIds, storedBounds, closedSubtreeCount);
     }
 
     private IntStream streamRounds() {
@@ -126,19 +129,16 @@ public final class LedgerAudit {
         if (round == 0) {
             checkValue("task_count", manifest.getTaskCount(), 0);
             checkValue("the depth of initial_bound", ledger.getInitialBound().getNodeCount(), 0);
-            rules.checkArithmetic(ledger.getInitialBound());
-            storedBounds.add(new StoredBound(ledger.getInitialBound(), 0));
+            addStoredBound(ledger.getInitialBound(), rules, 0);
         }
         ManifestChain.checkTasks(manifest, getPreviousManifest(round), ledger);
-        for (TaskRecord task : ledger.getTasksList()) {
-            if (task.getClosedBoundsCount() > 0) {
-                closingTasks.add(new ClosingTask(
-                        round, task.toBuilder().clearReplayInput().build()));
-            }
-        }
+        closedSubtreeCount += ledger.getTasksList().stream()
+                .mapToLong(TaskRecord::getClosedBoundsCount)
+                .sum();
         for (BoundTrees.Tree tree : boundTrees.applyLedger(round, ledger)) {
-            rules.checkPricingTree(tree.toCertificate(), tree.record.getRootChildCount());
-            storedBounds.add(new StoredBound(tree.toCertificate(), tree.estimatedNodeCount));
+            addStoredBound(tree.toCertificate(), rules, tree.estimatedNodeCount)
+                    .ifPresent(knapsack -> checkValue(
+                            "root_child_count", tree.record.getRootChildCount(), knapsack.getPositionCount()));
         }
         storedBoundOffsets.add(storedBounds.size());
         for (int treeId : ledger.getPruningTreeIdsList()) {
@@ -146,6 +146,26 @@ public final class LedgerAudit {
                     ? storedBounds.get(0).certificate().getBound()
                     : boundTrees.getProvenTree(treeId, round).getBound();
             ManifestChain.checkClosingBound(bound, manifest);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private Optional<Knapsack> addStoredBound(NodeCertificate certificate, PackingRules rules, long nodeCount) {
+        Optional<Knapsack> knapsack = rules.checkArithmetic(certificate);
+        storedBounds.add(new StoredBound(certificate, knapsack.isPresent(), nodeCount));
+        return knapsack;
+    }
+
+    /** No lower bound depends on this copy, but root-prices.json publishes it, so it must be true as well. */
+    private void checkRootCertificate(int round, PackingRules rules) throws IOException {
+        BlobReference reference = manifests.get(round).getRootCertificate();
+        if (round > 0 && reference.equals(getPreviousManifest(round).getRootCertificate())) {
+            return;
+        }
+        NodeCertificate certificate = records.readMessage(reference, NodeCertificate.parser());
+        checkValue("the depth of root_certificate", certificate.getNodeCount(), 0);
+        if (storedBounds.stream().noneMatch(bound -> bound.certificate().equals(certificate))) {
+            addStoredBound(certificate, rules, 0);
         }
     }
 

@@ -2,14 +2,16 @@ package io.roundpack.verifier.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
-import io.roundpack.model.Instance;
+import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.store.BlobReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.PackingRules;
-import io.roundpack.verifier.ledger.ProofTask.ClosingTask;
-import io.roundpack.verifier.ledger.ProofTask.StoredBoundShard;
+import io.roundpack.verifier.proto.ProofTask;
+import io.roundpack.verifier.proto.StoredBoundShard;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -22,49 +24,66 @@ import java.util.function.Consumer;
 /** Re-proves the claims that an audit leaves open. Thread-safe. */
 public final class ProofChecker {
     private final PackingRules rules;
+    private final BlobReader blobs;
     private final CertificateProducer producer;
 
     /** The untrusted source of certificate streams. It must be thread-safe, and call {@code sink} sequentially. */
     @FunctionalInterface
     public interface CertificateProducer {
-        void replayTask(int round, int taskIndex, Consumer<NodeCertificate> sink) throws IOException;
+        void replayTask(Manifest parent, TaskRecord task, BlobReader blobs, Consumer<NodeCertificate> sink)
+                throws IOException;
     }
 
     /** The number of certificates that were proved, and of the knapsack nodes that this took. */
     public record ProofCounts(long certificateCount, long nodeCount) {
         public static final ProofCounts ZERO = new ProofCounts(0, 0);
 
-        public ProofCounts plus(ProofCounts other) {
+        public ProofCounts addCounts(ProofCounts other) {
             return new ProofCounts(certificateCount + other.certificateCount, nodeCount + other.nodeCount);
         }
     }
 
-    public ProofChecker(Instance instance, CertificateProducer producer) {
-        this.rules = new PackingRules(instance);
+    public ProofChecker(PackingRules rules, BlobReader blobs, CertificateProducer producer) {
+        this.rules = rules;
+        this.blobs = blobs;
         this.producer = producer;
     }
 
     /** Checks {@code tasks} concurrently. The first failure cancels the others. */
-    public ProofCounts checkTasks(List<ProofTask> tasks, int threadCount) throws InterruptedException {
+    public ProofCounts checkTasks(Iterator<ProofTask> tasks, int threadCount) throws InterruptedException {
         ExecutorService executor = Executors.newFixedThreadPool(threadCount);
         try {
             CompletionService<ProofCounts> results = new ExecutorCompletionService<>(executor);
-            for (ProofTask task : tasks) {
-                var unused = results.submit(() -> checkTask(task));
+            for (int thread = 0; thread < threadCount; thread++) {
+                var unused = results.submit(() -> drainTasks(tasks));
             }
             ProofCounts total = ProofCounts.ZERO;
-            for (int remaining = tasks.size(); remaining > 0; remaining--) {
-                total = total.plus(results.take().get());
+            for (int thread = 0; thread < threadCount; thread++) {
+                total = total.addCounts(results.take().get());
             }
             return total;
         } catch (ExecutionException e) {
-            if (e.getCause() instanceof VerificationException failure) {
-                throw failure;
-            }
-            throw new IllegalStateException("A proof task failed: " + Throwables.getRootCause(e), e);
+            throw e.getCause() instanceof VerificationException failure
+                    ? failure
+                    : new VerificationException(e, "a proof task failed");
         } finally {
             executor.shutdownNow();
         }
+    }
+
+    private ProofCounts drainTasks(Iterator<ProofTask> sharedTasks) throws InterruptedException {
+        ProofCounts total = ProofCounts.ZERO;
+        while (!Thread.interrupted()) {
+            ProofTask task;
+            synchronized (sharedTasks) {
+                if (!sharedTasks.hasNext()) {
+                    return total;
+                }
+                task = sharedTasks.next();
+            }
+            total = total.addCounts(checkTask(task));
+        }
+        throw new InterruptedException();
     }
 
     /**
@@ -73,17 +92,16 @@ public final class ProofChecker {
      * @throws VerificationException if a certificate is false or missing
      */
     public ProofCounts checkTask(ProofTask task) {
-        if (task instanceof StoredBoundShard shard) {
-            return checkShard(shard.certificate(), shard.shardIndex(), shard.shardCount());
+        if (task.hasShard()) {
+            StoredBoundShard shard = task.getShard();
+            return checkShard(shard.getCertificate(), shard.getShardIndex(), shard.getShardCount());
         }
-        ClosingTask closingTask = (ClosingTask) task;
+        Manifest parent = task.getClosingTask().getParent();
+        TaskRecord record = task.getClosingTask().getRecord();
         try {
-            return checkStream(closingTask);
+            return checkStream(parent, record);
         } catch (IOException | VerificationException e) {
-            throw new VerificationException(
-                    e,
-                    "round " + closingTask.round() + ", task "
-                            + closingTask.record().getIndex());
+            throw new VerificationException(e, "round " + (parent.getRound() + 1) + ", task " + record.getIndex());
         }
     }
 
@@ -95,25 +113,25 @@ public final class ProofChecker {
                     .orElse(0L);
             return new ProofCounts(shardIndex == 0 ? 1 : 0, nodeCount);
         } catch (VerificationException e) {
-            throw new VerificationException(e, "node " + Step.formatPath(path));
+            throw new VerificationException(e, "bound " + certificate.getBound() + " of node " + Step.formatPath(path));
         }
     }
 
     /** Proves each certificate as it arrives and keeps only its bound, so a stream of any size fits in memory. */
-    private ProofCounts checkStream(ClosingTask task) throws IOException {
+    private ProofCounts checkStream(Manifest parent, TaskRecord task) throws IOException {
         NodeBounds provenBounds = new NodeBounds();
         AtomicReference<ProofCounts> counts = new AtomicReference<>(ProofCounts.ZERO);
-        producer.replayTask(task.round(), task.record().getIndex(), certificate -> {
-            counts.accumulateAndGet(checkShard(certificate, 0, 1), ProofCounts::plus);
+        producer.replayTask(parent, task, blobs, certificate -> {
+            counts.accumulateAndGet(checkShard(certificate, 0, 1), ProofCounts::addCounts);
             provenBounds.addBound(Step.decodeMainTreePath(certificate.getNodeList()), certificate.getBound());
         });
-        SubtreeCursor closed = new SubtreeCursor(task.record().getClosed(), Step.MAIN_TREE_CHILD_COUNT);
+        SubtreeCursor closed = new SubtreeCursor(task.getClosed(), Step.MAIN_TREE_CHILD_COUNT);
         for (int index = 0; closed.moveToNext(); index++) {
             int provenBound = provenBounds.getSubtreeBound(closed);
-            if (provenBound < task.record().getClosedBounds(index)) {
+            if (provenBound < task.getClosedBounds(index)) {
                 throw new VerificationException(
                         "subtree %s is closed with bound %d, but the replayed certificates prove only %d",
-                        Step.formatPath(closed.getPath()), task.record().getClosedBounds(index), provenBound);
+                        Step.formatPath(closed.getPath()), task.getClosedBounds(index), provenBound);
             }
         }
         return requireNonNull(counts.get());

@@ -6,15 +6,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.FrontierSegment;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.records.ledger.TreeSubtrees;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
+import io.roundpack.verifier.certificate.PackingRules;
 import java.io.IOException;
 import java.util.List;
 
 /** Resolves blob references. {@code blobs} checks each blob against its hash. */
-record RecordReader(BlobReader blobs) {
-    ByteString readBytes(BlobReference reference) throws IOException {
+public record RecordReader(BlobReader blobs) {
+    public ByteString readBytes(BlobReference reference) throws IOException {
         ByteString content = ByteString.EMPTY;
         if (!reference.getSha256().isEmpty()) {
             checkValue("the length of a sha256", reference.getSha256().size(), BlobId.BYTE_COUNT);
@@ -24,8 +26,13 @@ record RecordReader(BlobReader blobs) {
         return content;
     }
 
-    <T> T readMessage(BlobReference reference, Parser<T> parser) throws IOException {
+    public <T> T readMessage(BlobReference reference, Parser<T> parser) throws IOException {
         return parser.parseFrom(readBytes(reference));
+    }
+
+    /** Returns the rules for the problem of a {@link RunSpec}. */
+    public PackingRules readRules(BlobReference spec) throws IOException {
+        return PackingRules.parseProblem(readMessage(spec, RunSpec.parser()).getProblem());
     }
 
     List<TreeSubtrees> readSegment(BlobReference reference) throws IOException {

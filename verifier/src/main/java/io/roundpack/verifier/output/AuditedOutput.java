@@ -1,0 +1,192 @@
+package io.roundpack.verifier.output;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
+import io.roundpack.model.files.PlanCsv;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.records.ledger.BlobReference;
+import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.certificate.RootPrices;
+import io.roundpack.verifier.ledger.AuditedRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Output files that agree with each other and with a run's ledger.
+ *
+ * @param plan the content of placement.csv
+ * @param manifest the round that result.json describes
+ */
+public record AuditedOutput(Plan plan, Manifest manifest) {
+    private static final String RESULT_FILE_NAME = "result.json";
+    private static final String ROUNDS_FILE_NAME = "rounds.jsonl";
+    private static final int RESULT_FORMAT_VERSION = 1;
+
+    /**
+     * Audits the files in {@code directory}.
+     *
+     * @throws VerificationException if a file is missing, damaged or inconsistent with {@code run}
+     */
+    public static AuditedOutput auditFiles(Path directory, AuditedRun run) throws IOException {
+        JsonRecord result = JsonRecord.parseObject(RESULT_FILE_NAME, readText(directory, RESULT_FILE_NAME));
+        result.checkField("format_version", RESULT_FORMAT_VERSION);
+        int round = result.getIndex("rounds", run.manifests().size());
+        result.checkField("manifest_sha256", run.manifestIds().get(round).toString());
+        byte[] instanceJson = readFile(directory, InstanceJson.FILE_NAME);
+        byte[] placementCsv = readFile(directory, PlanCsv.PLACEMENT_FILE_NAME);
+        AuditedOutput output = new AuditedOutput(
+                parsePlan(instanceJson, placementCsv), run.manifests().get(round));
+        output.checkInstance(run.rules().getInstance());
+        result.checkField(
+                "instance_sha256", Hashing.sha256().hashBytes(instanceJson).toString());
+        result.checkField(
+                "placement_sha256", Hashing.sha256().hashBytes(placementCsv).toString());
+        output.checkResult(result);
+        output.checkDerivedFiles(directory, run);
+        checkRoundLog(readText(directory, ROUNDS_FILE_NAME).lines().toList(), run.manifests(), round);
+        return output;
+    }
+
+    private static byte[] readFile(Path directory, String fileName) throws IOException {
+        checkCondition(Files.exists(directory.resolve(fileName)), "%s is missing", fileName);
+        return Files.readAllBytes(directory.resolve(fileName));
+    }
+
+    private static String readText(Path directory, String fileName) throws IOException {
+        return new String(readFile(directory, fileName), UTF_8);
+    }
+
+    /** Parsing re-derives the items from the VMs and the policy, and checks every capacity and affinity rule. */
+    private static Plan parsePlan(byte[] instanceJson, byte[] placementCsv) {
+        try {
+            return PlanCsv.parsePlacement(placementCsv, InstanceJson.parseWorkload(instanceJson));
+        } catch (BadInputException e) {
+            throw new VerificationException(e, "invalid file");
+        }
+    }
+
+    private void checkInstance(Instance solved) {
+        Instance published = plan.getWorkload().getInstance();
+        checkCondition(
+                Arrays.equals(published.copyCapacities(), solved.copyCapacities())
+                        && published.getItemCount() == solved.getItemCount()
+                        && IntStream.range(0, solved.getItemCount())
+                                .allMatch(item -> Arrays.equals(published.copyDemands(item), solved.copyDemands(item))
+                                        && Arrays.equals(
+                                                published.copyConflictGroups(item), solved.copyConflictGroups(item))),
+                "%s differs from the problem that the ledger solves",
+                InstanceJson.FILE_NAME);
+    }
+
+    private void checkResult(JsonRecord result) {
+        int hostCount = plan.getHostCount();
+        int gap = hostCount - manifest.getLowerBound();
+        // A plan with few migrations is found after the last round, so it need not equal the incumbent.
+        checkCondition(
+                gap >= 0 && hostCount <= manifest.getIncumbentObjective(),
+                "%s uses %d hosts, outside the ledger's range [%d, %d]",
+                PlanCsv.PLACEMENT_FILE_NAME,
+                hostCount,
+                manifest.getLowerBound(),
+                manifest.getIncumbentObjective());
+        result.checkField("input_sha256", plan.getWorkload().getSource().sha256());
+        result.checkField("hosts", hostCount);
+        checkCommittedState(result, manifest);
+        result.checkField("gap", gap);
+        result.checkField("status", gap == 0 ? "optimal" : "feasible");
+        result.checkField("nodes", countNodes(manifest));
+    }
+
+    private void checkDerivedFiles(Path directory, AuditedRun run) throws IOException {
+        NodeCertificate certificate =
+                run.records().readMessage(manifest.getRootCertificate(), NodeCertificate.parser());
+        checkContent(
+                directory,
+                RootPrices.FILE_NAME,
+                RootPrices.formatCertificate(run.rules().getInstance(), certificate));
+        if (plan.getWorkload().hasCurrentHosts()) {
+            checkContent(directory, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
+            checkContent(directory, PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(plan));
+        }
+    }
+
+    private static void checkContent(Path directory, String fileName, byte[] expected) throws IOException {
+        int offset = Arrays.mismatch(readFile(directory, fileName), expected);
+        checkCondition(
+                offset < 0, "%s differs at byte %d from what the ledger and the placement imply", fileName, offset);
+    }
+
+    private static void checkRoundLog(List<String> lines, List<Manifest> manifests, int resultRound) {
+        checkCondition(
+                lines.size() > resultRound && lines.size() <= manifests.size(),
+                "%s has %d lines for %d committed rounds",
+                ROUNDS_FILE_NAME,
+                lines.size(),
+                manifests.size());
+        for (int round = 0; round < lines.size(); round++) {
+            JsonRecord line = JsonRecord.parseObject(ROUNDS_FILE_NAME + ", line " + (round + 1), lines.get(round));
+            Manifest manifest = manifests.get(round);
+            line.checkField("round", round);
+            line.checkField("hosts", manifest.getIncumbentObjective());
+            checkCommittedState(line, manifest);
+            line.checkField("tasks", manifest.getTaskCount());
+            line.checkField("attempts", manifest.getTimings().getAttemptCount());
+            line.checkField("nodes", countNodes(manifest) - (round == 0 ? 0 : countNodes(manifests.get(round - 1))));
+            line.checkField("open_subtrees", manifest.getOpenSubtreeCount());
+            line.checkField(
+                    "frontier_bytes",
+                    manifest.getFrontierList().stream()
+                            .mapToLong(BlobReference::getSize)
+                            .sum());
+            line.checkField("cut_short", manifest.getCutShort());
+        }
+    }
+
+    private static void checkCommittedState(JsonRecord record, Manifest manifest) {
+        record.checkField("lower_bound", manifest.getLowerBound());
+        record.checkField(
+                "state_digest",
+                HexFormat.of().formatHex(manifest.getStateDigest().toByteArray()));
+    }
+
+    private static long countNodes(Manifest manifest) {
+        return manifest.getMainNodeCount() + manifest.getBoundNodeCount();
+    }
+
+    /** Checks that reading {@code inputFile} with the run's options gives exactly the content of instance.json. */
+    public void checkInputFile(Path inputFile) throws IOException {
+        Workload workload = plan.getWorkload();
+        String sha256 = MoreFiles.asByteSource(inputFile).hash(Hashing.sha256()).toString();
+        checkCondition(
+                sha256.equals(workload.getSource().sha256()),
+                "%s is not the run's input: its SHA-256 is %s, expected %s",
+                inputFile,
+                sha256,
+                workload.getSource().sha256());
+        try {
+            checkCondition(
+                    WorkloadReader.readWorkload(inputFile, workload.getSource().options())
+                            .equals(workload),
+                    "%s does not follow from %s and the recorded options",
+                    InstanceJson.FILE_NAME,
+                    inputFile);
+        } catch (BadInputException e) {
+            throw new VerificationException(e, "the recorded options do not apply to the input");
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.roundpack.verifier.output;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.jr.ob.JSON;
+import io.roundpack.verifier.VerificationException;
+import java.io.IOException;
+import java.util.Map;
+
+/** A JSON object under audit. {@code location} names it in error messages. */
+record JsonRecord(String location, Map<String, Object> fields) {
+    /** Rejects duplicate keys and trailing text, with which another reader could see different values. */
+    static JsonRecord parseObject(String location, String text) {
+        try (JsonParser parser = JSON.std.createParser(text).enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)) {
+            Map<String, Object> fields = JSON.std.mapFrom(parser);
+            checkCondition(fields != null && parser.nextToken() == null, "%s must hold one JSON object", location);
+            return new JsonRecord(location, fields);
+        } catch (IOException e) {
+            throw new VerificationException(e, location);
+        }
+    }
+
+    void checkField(String name, Object expected) throws IOException {
+        String actualJson = JSON.std.asString(fields.get(name));
+        String expectedJson = JSON.std.asString(expected);
+        checkCondition(
+                actualJson.equals(expectedJson), "%s: %s is %s, expected %s", location, name, actualJson, expectedJson);
+    }
+
+    int getIndex(String name, int size) {
+        if (fields.get(name) instanceof Integer index && index >= 0 && index < size) {
+            return index;
+        }
+        throw new VerificationException(
+                "%s: %s (%s) must be in [0, %d] to match the store", location, name, fields.get(name), size - 1);
+    }
+}
