@@ -1,0 +1,219 @@
+package io.roundpack.batch.slurm;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.Attempt;
+import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.CombineTree;
+import io.roundpack.batch.JobResult;
+import io.roundpack.batch.Task;
+import io.roundpack.batch.TaskOutput;
+import io.roundpack.batch.slurm.JobDirectory.Claim;
+import io.roundpack.batch.slurm.proto.AttemptOutput;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts of one job and the policy for retries and speculation. No I/O; times count from the submission. */
+final class AttemptTracker {
+    private static final int MAX_FAILURE_COUNT = 3;
+
+    /** Also counts lost attempts, since a task that crashes its JVM looks like one. */
+    private static final int MAX_ATTEMPT_COUNT = 8;
+
+    // Slurm takes minutes to notice a hung node. A duplicate costs a new array, so it is for clear stragglers only.
+    private static final int STRAGGLER_FACTOR = 3;
+    private static final Duration STRAGGLER_MARGIN = Duration.ofSeconds(10);
+
+    private final List<Task> tasks;
+    private final List<List<AttemptState>> attemptsByTask = new ArrayList<>();
+    private final Map<Integer, TaskOutput> outputs = new HashMap<>();
+    private boolean hasMismatch;
+
+    private static final class AttemptState {
+        private final AttemptId id;
+        private final boolean speculative;
+        /** Null while the attempt is queued. */
+        private @Nullable ElementId element;
+        /** Null while the attempt is queued or running. A lost attempt may still deliver an output. */
+        private @Nullable Outcome outcome;
+        /** Null until the output has been read. */
+        private @Nullable Duration runTime;
+
+        private Duration start = Duration.ZERO;
+        private Duration end = Duration.ZERO;
+        private String error = "";
+
+        AttemptState(AttemptId id, boolean speculative) {
+            this.id = id;
+            this.speculative = speculative;
+        }
+
+        void recordOutcome(Outcome newOutcome, String newError, Duration now) {
+            outcome = newOutcome;
+            error = newError;
+            end = now;
+        }
+
+        Attempt toAttempt(Duration now) {
+            Duration endTime = outcome == null ? now : end;
+            return new Attempt(
+                    id.taskIndex(),
+                    String.valueOf(element),
+                    start,
+                    endTime,
+                    Duration.ZERO,
+                    runTime == null ? endTime.minus(start) : runTime,
+                    speculative,
+                    outcome == null ? Outcome.CANCELLED : outcome,
+                    error);
+        }
+    }
+
+    AttemptTracker(List<Task> tasks) {
+        this.tasks = tasks;
+        tasks.forEach(task -> attemptsByTask.add(new ArrayList<>()));
+    }
+
+    /** Returns the first attempts, retries and speculative attempts that the caller must now enqueue. */
+    List<AttemptId> createAttempts(Duration now) {
+        List<AttemptId> created = new ArrayList<>();
+        for (int taskIndex = 0; taskIndex < tasks.size(); taskIndex++) {
+            List<AttemptState> attempts = attemptsByTask.get(taskIndex);
+            List<AttemptState> unfinished =
+                    attempts.stream().filter(attempt -> attempt.outcome == null).toList();
+            if (mayAttempt(taskIndex) && unfinished.stream().allMatch(attempt -> isStraggler(attempt, now))) {
+                AttemptId id = new AttemptId(taskIndex, attempts.size());
+                attempts.add(new AttemptState(id, !unfinished.isEmpty()));
+                created.add(id);
+            }
+        }
+        return created;
+    }
+
+    private boolean mayAttempt(int taskIndex) {
+        List<AttemptState> attempts = attemptsByTask.get(taskIndex);
+        return !outputs.containsKey(taskIndex)
+                && attempts.size() < MAX_ATTEMPT_COUNT
+                && attempts.stream()
+                                .filter(attempt -> attempt.outcome == Outcome.FAILED)
+                                .count()
+                        < MAX_FAILURE_COUNT;
+    }
+
+    private boolean isStraggler(AttemptState attempt, Duration now) {
+        Duration limit = tasks.get(attempt.id.taskIndex())
+                .expectedDuration()
+                .multipliedBy(STRAGGLER_FACTOR)
+                .plus(STRAGGLER_MARGIN);
+        return attempt.element != null && now.minus(attempt.start).compareTo(limit) > 0;
+    }
+
+    /** Records that an element claimed an attempt, and returns whether that is new. */
+    boolean recordClaim(Claim claim, Duration now) {
+        AttemptState attempt = getAttempt(claim);
+        if (attempt.element != null) {
+            return false;
+        }
+        attempt.element = claim.element();
+        attempt.start = now;
+        return true;
+    }
+
+    boolean hasOutput(Claim claim) {
+        return getAttempt(claim).runTime != null;
+    }
+
+    void recordOutput(Claim claim, AttemptOutput output, Duration now) {
+        recordClaim(claim, now);
+        AttemptState attempt = getAttempt(claim);
+        attempt.runTime = Duration.ofNanos(output.getRunNanos());
+        if (!output.getError().isEmpty()) {
+            attempt.recordOutcome(Outcome.FAILED, output.getError(), now);
+            return;
+        }
+        TaskOutput taskOutput = new TaskOutput(output.getResult(), output.getSummary());
+        TaskOutput earlierOutput = outputs.putIfAbsent(attempt.id.taskIndex(), taskOutput);
+        if (earlierOutput == null || earlierOutput.equals(taskOutput)) {
+            attempt.recordOutcome(earlierOutput == null ? Outcome.SUCCEEDED : Outcome.DUPLICATE, "", now);
+        } else {
+            hasMismatch = true;
+            attempt.recordOutcome(
+                    Outcome.FAILED, "The output of attempt " + claim + " differs from an earlier attempt's.", now);
+        }
+    }
+
+    /** Marks running attempts as lost. {@code elements} must have been queried after their claims were recorded. */
+    void recordElements(Map<ElementId, ElementStatus> elements, Duration now) {
+        streamAttempts().forEach(attempt -> {
+            if (attempt.element != null && attempt.outcome == null) {
+                ElementStatus status = elements.getOrDefault(attempt.element, ElementStatus.UNLISTED);
+                if (!status.isActive()) {
+                    attempt.recordOutcome(
+                            status.isPreempted() ? Outcome.PREEMPTED : Outcome.LOST,
+                            "Slurm job " + attempt.element.jobId() + " is " + status + ".",
+                            now);
+                }
+            }
+        });
+    }
+
+    /** Counts the queued and running attempts of tasks that have no result. */
+    int countNeededAttempts() {
+        return (int) streamAttempts()
+                .filter(attempt -> attempt.outcome == null && !outputs.containsKey(attempt.id.taskIndex()))
+                .count();
+    }
+
+    /** Counts the running attempts whose task has a result. Their elements cannot claim another attempt yet. */
+    int countSupersededAttempts() {
+        return (int) streamAttempts()
+                .filter(attempt -> attempt.element != null
+                        && attempt.outcome == null
+                        && outputs.containsKey(attempt.id.taskIndex()))
+                .count();
+    }
+
+    /** Returns the job's status if it has ended. Call {@link #createAttempts} first. */
+    Optional<JobResult.Status> findFinalStatus() {
+        if (hasMismatch) {
+            return Optional.of(JobResult.Status.CHECKSUM_MISMATCH);
+        }
+        if (outputs.size() == tasks.size()) {
+            return Optional.of(JobResult.Status.COMPLETE);
+        }
+        return countNeededAttempts() == 0 ? Optional.of(JobResult.Status.INCOMPLETE) : Optional.empty();
+    }
+
+    JobResult createResult(JobResult.Status status, Duration now) {
+        Map<CombineTree.Node, ByteString> summaries = new HashMap<>();
+        outputs.forEach((taskIndex, output) -> summaries.put(CombineTree.Node.ofTask(taskIndex), output.summary()));
+        return new JobResult(
+                status,
+                IntStream.range(0, tasks.size())
+                        .mapToObj(
+                                index -> Optional.ofNullable(outputs.get(index)).map(TaskOutput::result))
+                        .toList(),
+                summaries,
+                streamAttempts()
+                        .filter(attempt -> attempt.element != null)
+                        .map(attempt -> attempt.toAttempt(now))
+                        .toList(),
+                now);
+    }
+
+    private AttemptState getAttempt(Claim claim) {
+        return attemptsByTask
+                .get(claim.attempt().taskIndex())
+                .get(claim.attempt().number());
+    }
+
+    private Stream<AttemptState> streamAttempts() {
+        return attemptsByTask.stream().flatMap(List::stream);
+    }
+}

@@ -1,0 +1,13 @@
+package io.roundpack.batch.slurm;
+
+/**
+ * One execution of an array element. Slurm keeps the job id when it requeues an element and raises its restart count.
+ *
+ * @param jobId the array's job id and the element's index, as in 1234_7
+ */
+record ElementId(String jobId, int restartCount) {
+    @Override
+    public String toString() {
+        return jobId + "-" + restartCount;
+    }
+}

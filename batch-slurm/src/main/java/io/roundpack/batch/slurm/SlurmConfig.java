@@ -1,0 +1,36 @@
+package io.roundpack.batch.slurm;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How one owner's jobs are submitted.
+ *
+ * @param directory holds the jobs' files; has the same path on every compute node
+ * @param elementCommand a program that passes its one extra argument to {@link ElementRunner#runElement}
+ * @param workerCount the most elements that a job uses at once
+ * @param sbatchOptions the site's options, such as the partition and the account
+ * @param environment the environment of Slurm's programs, normally this process's
+ * @param queryInterval the time between squeue calls, each of which loads the cluster's controller
+ */
+public record SlurmConfig(
+        Path directory,
+        List<String> elementCommand,
+        int workerCount,
+        List<String> sbatchOptions,
+        Map<String, String> environment,
+        Duration queryInterval) {
+    public static final Duration DEFAULT_QUERY_INTERVAL = Duration.ofSeconds(5);
+
+    public SlurmConfig {
+        checkArgument(workerCount > 0, "workerCount (%s) must be positive.", workerCount);
+        directory = directory.toAbsolutePath();
+        elementCommand = List.copyOf(elementCommand);
+        sbatchOptions = List.copyOf(sbatchOptions);
+        environment = Map.copyOf(environment);
+    }
+}

@@ -1,0 +1,46 @@
+package io.roundpack.batch.slurm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.Attempt;
+import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.JobResult.Status;
+import io.roundpack.batch.Task;
+import io.roundpack.batch.slurm.JobDirectory.Claim;
+import io.roundpack.batch.slurm.proto.AttemptOutput;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AttemptTrackerTest {
+    private static AttemptOutput createOutput(String result) {
+        return AttemptOutput.newBuilder()
+                .setResult(ByteString.copyFromUtf8(result))
+                .build();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, COMPLETE, DUPLICATE", "b, CHECKSUM_MISMATCH, FAILED"})
+    void stragglerIsDuplicatedOnceAndBothOutputsAreCompared(
+            String lateResult, Status expectedStatus, Outcome expectedOutcome) {
+        Duration taskDuration = Duration.ofSeconds(5);
+        Duration lateTime = Duration.ofMinutes(1);
+        AttemptTracker tracker = new AttemptTracker(List.of(new Task(ByteString.EMPTY, taskDuration)));
+        Claim straggler = new Claim(tracker.createAttempts(Duration.ZERO).get(0), new ElementId("1_0", 0));
+        tracker.recordClaim(straggler, Duration.ZERO);
+        assertThat(tracker.createAttempts(taskDuration)).isEmpty();
+
+        Claim duplicate = new Claim(tracker.createAttempts(lateTime).get(0), new ElementId("2_0", 0));
+        assertThat(tracker.createAttempts(lateTime)).isEmpty();
+        tracker.recordOutput(duplicate, createOutput("a"), lateTime);
+        tracker.recordOutput(straggler, createOutput(lateResult), lateTime);
+
+        assertThat(tracker.findFinalStatus()).contains(expectedStatus);
+        assertThat(tracker.createResult(expectedStatus, lateTime).attempts())
+                .extracting(Attempt::speculative, Attempt::outcome)
+                .containsExactly(tuple(false, expectedOutcome), tuple(true, Outcome.SUCCEEDED));
+    }
+}

@@ -1,0 +1,207 @@
+package io.roundpack.batch.slurm;
+
+import static io.roundpack.batch.slurm.PrivateSlurmCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.Attempt;
+import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.Job;
+import io.roundpack.batch.JobResult;
+import io.roundpack.batch.JobResult.Status;
+import io.roundpack.batch.Task;
+import io.roundpack.store.Blob;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SlurmBackendTest {
+    private static final Duration LONG_LIMIT = Duration.ofMinutes(2);
+    private static final Blob SHARED_INPUT = Blob.of(ByteString.copyFromUtf8("shared"));
+    private static final List<String> ECHO_COMMAND = List.of(
+            System.getProperty("java.home") + "/bin/java",
+            "-XX:TieredStopAtLevel=1",
+            "-cp",
+            System.getProperty("java.class.path"),
+            EchoElement.class.getName());
+
+    @TempDir
+    private static Path clusterDirectory;
+
+    @AutoClose
+    private static PrivateSlurmCluster cluster;
+
+    @TempDir
+    private Path sharedDirectory;
+
+    @TempDir
+    private Path signalDirectory;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = PrivateSlurmCluster.startCluster(clusterDirectory);
+    }
+
+    @AfterEach
+    void checkThatNoElementIsLeft() {
+        cluster.waitUntilQueueIsEmpty();
+    }
+
+    private Path getBackendDirectory() {
+        return sharedDirectory.resolve("it's $HOME 100%a");
+    }
+
+    private SlurmBackend createBackend(List<String> elementCommand, String... sbatchOptions) throws Exception {
+        Map<String, String> environment = new HashMap<>(cluster.getEnvironment());
+        environment.putAll(Map.of("SQUEUE_PARTITION", "other", "SCANCEL_PARTITION", "other"));
+        return new SlurmBackend(new SlurmConfig(
+                getBackendDirectory(),
+                elementCommand,
+                400,
+                List.of(sbatchOptions),
+                environment,
+                Duration.ofMillis(300)));
+    }
+
+    private static Job createJob(long epoch, Duration timeLimit, String... inputs) {
+        List<Task> tasks = Arrays.stream(inputs)
+                .map(input -> new Task(ByteString.copyFromUtf8(input), LONG_LIMIT))
+                .toList();
+        return new Job("run", epoch, EchoElement.VERSION, tasks, List.of(SHARED_INPUT), ByteString.EMPTY, timeLimit);
+    }
+
+    /** Starts a job of one echo task and one blocking task, and returns once only the second is running. */
+    private Future<JobResult> startBlockedJob(SlurmBackend backend) {
+        FutureTask<JobResult> result =
+                new FutureTask<>(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a", "block:" + signalDirectory)));
+        new Thread(result).start();
+        waitForBlockedAttempt(1);
+        return result;
+    }
+
+    private void waitForBlockedAttempt(int attemptCount) {
+        waitUntil(() -> MoreFiles.listFiles(signalDirectory).size() == attemptCount
+                && cluster.listElements("RUNNING").size() == 1);
+    }
+
+    @Test
+    void jobWithMoreTasksThanMaxArraySizeRunsAsOneArray() throws Exception {
+        JobResult result;
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            assertThat(backend.getWorkerCount()).isEqualTo(PrivateSlurmCluster.MAX_ARRAY_SIZE);
+            result = backend.runJob(createJob(
+                    1, LONG_LIMIT, "echo:a", "echo:b", "echo:c", "echo:d", "echo:e", "read:" + SHARED_INPUT.id()));
+        }
+
+        assertThat(result.status()).isEqualTo(Status.COMPLETE);
+        assertThat(result.combineSummaries(ByteString::copyFrom).toStringUtf8()).isEqualTo("abcdeshared");
+        assertThat(result.attempts()).hasSize(6);
+        assertThat(result.attempts().stream()
+                        .map(attempt -> attempt.worker().replaceAll("_.*", ""))
+                        .distinct())
+                .hasSize(1);
+        assertThat(getBackendDirectory()).isDirectoryNotContaining(Files::isDirectory);
+    }
+
+    @Test
+    void cancelledRequeuedAndSuspendedElementsAreReplaced() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            Future<JobResult> result = startBlockedJob(backend);
+            cluster.runCommand("scancel", cluster.listElements("RUNNING").get(0));
+            waitForBlockedAttempt(2);
+            cluster.runCommand(
+                    "scontrol", "suspend", cluster.listElements("RUNNING").get(0));
+            waitForBlockedAttempt(3);
+            cluster.runCommand(
+                    "scontrol", "requeue", cluster.listElements("RUNNING").get(0));
+            waitForBlockedAttempt(4);
+            Files.createFile(signalDirectory.resolve(EchoElement.RELEASE_FILE));
+
+            assertThat(result.get().status()).isEqualTo(Status.COMPLETE);
+            assertThat(result.get().combineSummaries(ByteString::copyFrom).toStringUtf8())
+                    .isEqualTo("areleased");
+            assertThat(result.get().attempts())
+                    .extracting(Attempt::outcome)
+                    .containsExactly(
+                            Outcome.SUCCEEDED, Outcome.LOST, Outcome.PREEMPTED, Outcome.LOST, Outcome.SUCCEEDED);
+        }
+    }
+
+    @Test
+    void taskThatAlwaysFailsLeavesTheOtherResults() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            JobResult result = backend.runJob(createJob(1, LONG_LIMIT, "fail:planted", "echo:a"));
+
+            assertThat(result.status()).isEqualTo(Status.INCOMPLETE);
+            assertThat(result.results()).containsExactly(Optional.empty(), Optional.of(ByteString.copyFromUtf8("a")));
+            assertThat(result.attempts())
+                    .filteredOn(attempt -> attempt.error().contains("planted"))
+                    .hasSize(3);
+        }
+    }
+
+    @Test
+    void jobThatNeverLeavesTheQueueEndsAtItsTimeLimit() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--begin=now+1hour")) {
+            JobResult result = backend.runJob(createJob(1, Duration.ofSeconds(2), "echo:a"));
+
+            assertThat(result.status()).isEqualTo(Status.INCOMPLETE);
+            assertThat(result.attempts()).isEmpty();
+        }
+    }
+
+    @Test
+    void cancellationKeepsTheResultsSoFar() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            Future<JobResult> result = startBlockedJob(backend);
+            backend.cancelJobs("run");
+
+            assertThat(result.get().status()).isEqualTo(Status.CANCELLED);
+            assertThat(result.get().results()).extracting(Optional::isPresent).containsExactly(true, false);
+        }
+    }
+
+    @Test
+    void laterEpochFencesRunningAndFutureJobs() throws Exception {
+        try (SlurmBackend stale = createBackend(ECHO_COMMAND);
+                SlurmBackend current = createBackend(ECHO_COMMAND)) {
+            Future<JobResult> staleResult = startBlockedJob(stale);
+
+            assertThat(current.runJob(createJob(2, LONG_LIMIT, "echo:a")).status())
+                    .isEqualTo(Status.COMPLETE);
+            assertThat(staleResult.get().status()).isEqualTo(Status.FENCED);
+            assertThat(stale.runJob(createJob(1, LONG_LIMIT, "echo:a")).status())
+                    .isEqualTo(Status.FENCED);
+        }
+    }
+
+    @Test
+    void rejectedOptionsFailBeforeAnyJob() {
+        assertThatIOException()
+                .isThrownBy(() -> createBackend(ECHO_COMMAND, "--partition=absent"))
+                .withMessageContaining("invalid partition specified: absent");
+    }
+
+    @Test
+    void elementsThatCannotStartFailTheJobWithTheirOutput() throws Exception {
+        try (SlurmBackend backend = createBackend(List.of("/absent/java"))) {
+            assertThatIOException()
+                    .isThrownBy(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a")))
+                    .withMessageContainingAll("ended without starting a task", "/absent/java");
+        }
+    }
+}
