@@ -3,12 +3,10 @@ package io.roundpack.engine;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.engine.proto.RoundInput;
 import io.roundpack.engine.proto.TaskInput;
-import io.roundpack.engine.proto.TaskResult;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.engine.task.RoundContext;
@@ -24,7 +22,6 @@ import io.roundpack.search.SearchState;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -94,15 +91,6 @@ public final class SearchTaskFunction implements TaskFunction {
                         task.getReplayInput(),
                         (nodePath, bound, certificate) ->
                                 stream.accept(TreeRecords.encodeCertificate(nodePath, bound, certificate)));
-    }
-
-    /** Returns how long the task that produced {@code output} takes on the reference core. */
-    public static Duration getReferenceDuration(TaskOutput output) {
-        try {
-            return Duration.ofNanos(TaskResult.parseFrom(output.result()).getWorkUnits());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalArgumentException("output does not hold a TaskResult.", e);
-        }
     }
 
     SearchProblem loadProblem(ByteString specSha256, BlobReader blobs) throws IOException {

@@ -20,6 +20,7 @@ public final class FeedbackController {
     private final Usage mainUsage = new Usage();
     private final Usage boundUsage = new Usage();
     private int completeTaskCount;
+    private long coverByteCount;
 
     /** Totals over the complete tasks of one kind of tree. */
     private static final class Usage {
@@ -72,6 +73,7 @@ public final class FeedbackController {
         usage.workUnits += Math.min(task.budget(), result.getWorkUnits());
         usage.nodeCount += result.getNodeCount();
         usage.taskCount++;
+        coverByteCount += result.getCovers().getSerializedSize();
         usage.subtreeCount += task.inputIndexes().size();
     }
 
@@ -84,6 +86,9 @@ public final class FeedbackController {
         long budget = boundsMoved || isStarved()
                 ? previous.getSuggestedBudget() / SHRINK_FACTOR
                 : LongMath.saturatedMultiply(previous.getSuggestedBudget(), 2);
+        if (coverByteCount > 0) {
+            next.setCoverBytesPerTask((int) (coverByteCount / (mainUsage.taskCount + boundUsage.taskCount)));
+        }
         if (mainUsage.taskCount > 0) {
             next.setMainNodeCost(mainUsage.workUnits / Math.max(mainUsage.nodeCount, mainUsage.taskCount));
             budget = Math.max(budget, MIN_MAIN_NODES_PER_ROUND * next.getMainNodeCost());

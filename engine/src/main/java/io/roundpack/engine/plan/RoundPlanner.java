@@ -3,6 +3,7 @@ package io.roundpack.engine.plan;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.proto.RoundInput;
 import io.roundpack.engine.proto.TaskInput;
@@ -150,8 +151,13 @@ public final class RoundPlanner {
 
     private List<Long> divideBudget(int slotCount, long minTaskBudget, int maxWaveCount) {
         // Every task returns a stack of open siblings, so fewer tasks make a smaller frontier.
-        boolean usesWaves = options.isEnabled(PlanningOptions.Policy.TASK_WAVES) && !nearByteLimit;
-        return TaskWaves.divideBudget(request.budget(), slotCount, minTaskBudget, usesWaves ? maxWaveCount : 1);
+        long freeBytes = options.frontierByteLimit() - state.proof().frontier().getByteCount();
+        long bytesPerWave = (long) (request.mainTreeSlotCount() + request.boundTreeSlotCount())
+                * Math.max(1, state.feedback().getCoverBytesPerTask());
+        long waveCount = options.isEnabled(PlanningOptions.Policy.TASK_WAVES)
+                ? Longs.constrainToRange(freeBytes / bytesPerWave, 1, maxWaveCount)
+                : 1;
+        return TaskWaves.divideBudget(request.budget(), slotCount, minTaskBudget, (int) waveCount);
     }
 
     private void planTree(int treeId, BitSet blocked, List<Long> budgets, int taskWidth) {

@@ -58,17 +58,25 @@ public final class CommitLog {
 
     /** Fences all earlier drivers, and only then reads the last manifest, which can no longer change. */
     public static CommitLog openLog(RunStore store, Blob spec) throws IOException {
+        if (store.countCommits() > 0) {
+            // A caller with the wrong spec must not fence the running driver.
+            checkSpec(readManifest(store, store.readCommit(0).manifestId()), spec);
+        }
         CommitLog log = new CommitLog(store, store.acquireEpoch(), spec);
         int commitCount = store.countCommits();
         if (commitCount > 0) {
             BlobId manifestId = store.readCommit(commitCount - 1).manifestId();
             log.lastManifestId = manifestId;
             log.lastManifest = readManifest(store, manifestId);
-            checkArgument(
-                    log.lastManifest.getSpec().equals(Blobs.createReference(spec)),
-                    "The store holds a run with a different problem or different options.");
+            checkSpec(log.lastManifest, spec);
         }
         return log;
+    }
+
+    private static void checkSpec(Manifest manifest, Blob spec) {
+        checkArgument(
+                manifest.getSpec().equals(Blobs.createReference(spec)),
+                "The store holds a run with a different problem or different options.");
     }
 
     public static Manifest readManifest(BlobReader reader, BlobId manifestId) throws IOException {

@@ -19,6 +19,7 @@ import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.BlobId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -52,7 +53,10 @@ public record RoundContext(SearchProblem problem, SearchState state, Map<Integer
             problem.checkSolution(solution);
             result.setImprovedSolution(encodeSolution(solution));
         });
-        return new TaskOutput(result.setWorkUnits(budget.getUsed()).build().toByteString(), task.getFindings());
+        return new TaskOutput(
+                result.setWorkUnits(budget.getUsed()).build().toByteString(),
+                task.getFindings(),
+                Duration.ofNanos(budget.getUsed()));
     }
 
     public static SolutionRecord encodeSolution(Solution solution) {

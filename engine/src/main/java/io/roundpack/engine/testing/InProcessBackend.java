@@ -88,7 +88,7 @@ public final class InProcessBackend implements BatchBackend {
             int index = results.size();
             TaskOutput output = function.runTask(task.input(), reader);
             Duration start = idleTimes.remove();
-            Duration end = start.plus(SearchTaskFunction.getReferenceDuration(output));
+            Duration end = start.plus(output.referenceDuration());
             Attempt.Outcome outcome = Attempt.Outcome.SUCCEEDED;
             if (random.nextDouble() < faults.hangProbability() || end.compareTo(job.timeLimit()) > 0) {
                 outcome = Attempt.Outcome.CANCELLED;
@@ -113,7 +113,9 @@ public final class InProcessBackend implements BatchBackend {
         }
         JobResult.Status status =
                 summaries.size() == results.size() ? JobResult.Status.COMPLETE : JobResult.Status.INCOMPLETE;
-        return new JobResult(status, results, summaries, attempts, Collections.max(idleTimes));
+        Duration elapsed = Collections.max(idleTimes);
+        clockNanos += elapsed.toNanos();
+        return new JobResult(status, results, summaries, attempts, elapsed);
     }
 
     private static Attempt createAttempt(int taskIndex, Duration start, Duration end, Attempt.Outcome outcome) {
