@@ -21,11 +21,19 @@ record JsonRecord(String location, Map<String, Object> fields) {
         }
     }
 
-    void checkField(String name, Object expected) throws IOException {
-        String actualJson = JSON.std.asString(fields.get(name));
-        String expectedJson = JSON.std.asString(expected);
+    void checkField(String name, Object expected) {
+        Object actual = fields.get(name);
         checkCondition(
-                actualJson.equals(expectedJson), "%s: %s is %s, expected %s", location, name, actualJson, expectedJson);
+                actual != null && widenInteger(actual).equals(widenInteger(expected)),
+                "%s: %s is %s, expected %s",
+                location,
+                name,
+                actual,
+                expected);
+    }
+
+    private static Object widenInteger(Object value) {
+        return value instanceof Integer integer ? Long.valueOf(integer) : value;
     }
 
     int getIndex(String name, int size) {
