@@ -1,5 +1,7 @@
 package io.roundpack.batch.cluster.scheduler;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
@@ -74,6 +76,7 @@ final class JobState {
     }
 
     void startAttempt(TaskState task, WorkerState worker) {
+        checkState(task.isRunnable(), "%s is not runnable.", task.node);
         attempts.startAttempt(
                 new AttemptState(context.allocateId(), this, task, worker, context.getNowNanos()),
                 graph.getMaxInlineSummaryBytes(task, worker));

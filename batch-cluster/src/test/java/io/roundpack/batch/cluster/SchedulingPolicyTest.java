@@ -1,0 +1,198 @@
+package io.roundpack.batch.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.Attempt;
+import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.JobResult;
+import io.roundpack.batch.JobResult.Status;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
+import io.roundpack.batch.cluster.scheduler.Feature;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.batch.cluster.simulation.FaultModel;
+import io.roundpack.batch.cluster.simulation.HardwareModel;
+import io.roundpack.batch.cluster.simulation.SimulatedCluster;
+import io.roundpack.batch.cluster.simulation.SimulatedWorker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** All durations here are virtual. A task takes between 1 and 2.2 s on a normal worker. */
+class SchedulingPolicyTest {
+    private static final EchoFunction ECHO = EchoFunction.DEFAULT;
+    private static final SchedulerOptions DEFAULT = SchedulerOptions.DEFAULT;
+    private static final Duration ONE_HOUR = Duration.ofHours(1);
+
+    @Test
+    void speculationBoundsTheDelayFromASlowWorker() {
+        assertThat(runWithSlowWorker(DEFAULT).elapsed()).isLessThan(Duration.ofSeconds(7));
+        assertThat(runWithSlowWorker(DEFAULT.withFeature(Feature.SPECULATION, false))
+                        .elapsed())
+                .isGreaterThan(Duration.ofSeconds(50));
+    }
+
+    @Test
+    void theTasksOfASilentWorkerRunAgainWithinFiveSeconds() {
+        EchoFunction function = new EchoFunction("echo-1", Duration.ofMinutes(1), 0, input -> false);
+        SimulatedCluster cluster = createCluster(function, DEFAULT, 2);
+        cluster.getWorkers().get(0).pauseProcess(ONE_HOUR);
+
+        List<Attempt> attempts = cluster.runJob(function.createJob(1)).attempts();
+
+        assertThat(attempts).extracting(Attempt::outcome).containsExactly(Outcome.LOST, Outcome.SUCCEEDED);
+        assertThat(attempts.get(1).start()).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aJobEndsAtItsTimeLimitWhenEveryWorkerHangs() {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 4);
+        cluster.getWorkers().forEach(worker -> worker.pauseProcess(ONE_HOUR));
+
+        JobResult result = cluster.runJob(ECHO.createJob("owner", 1, 8, Duration.ofSeconds(20)));
+
+        assertThat(result.status()).isEqualTo(Status.INCOMPLETE);
+        assertThat(result.results()).allMatch(Optional::isEmpty);
+        assertThat(result.elapsed()).isBetween(Duration.ofSeconds(20), Duration.ofMillis(20_020));
+    }
+
+    @Test
+    void aTaskThatAlwaysFailsLeavesTheOthersComplete() {
+        SimulatedCluster cluster = createCluster(ECHO.withFailures("3"::equals), DEFAULT, 2);
+
+        JobResult result = cluster.runJob(ECHO.createJob(8));
+
+        assertThat(result.status()).isEqualTo(Status.INCOMPLETE);
+        assertThat(result.results().get(3)).isEmpty();
+        assertThat(result.results()).filteredOn(Optional::isPresent).hasSize(7);
+        assertThat(filterAttempts(result, Outcome.FAILED))
+                .hasSize(4)
+                .allMatch(attempt -> attempt.error().contains("planted"));
+    }
+
+    @Test
+    void workersThatAlwaysFailAreExcludedAndFailNoTask() {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 20);
+        cluster.getWorkers().subList(0, 6).forEach(worker -> worker.startProcess(ECHO.withFailures(input -> true)));
+
+        JobResult result = cluster.runJob(ECHO.createJob(100));
+
+        assertThat(result.status()).isEqualTo(Status.COMPLETE);
+        assertThat(filterAttempts(result, Outcome.FAILED)).hasSize(6 * 3);
+        assertThat(cluster.getStatus().countSlots(WorkerHealth.EXCLUDED)).isEqualTo(6);
+    }
+
+    @Test
+    void duplicateAttemptsCompleteEveryTaskOnTwoWorkers() {
+        JobResult result = createCluster(ECHO, DEFAULT.withFeature(Feature.DUPLICATE_ATTEMPTS, true), 3)
+                .runJob(ECHO.createJob(20));
+
+        assertThat(filterAttempts(result, Outcome.DUPLICATE)).hasSize(20);
+        assertThat(result.attempts())
+                .extracting(Attempt::taskIndex, Attempt::worker)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void differingDuplicatesAreAnError() {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT.withFeature(Feature.DUPLICATE_ATTEMPTS, true), 2);
+        cluster.getWorkers()
+                .get(1)
+                .startProcess(new EchoFunction(ECHO.codeVersion(), ECHO.taskDuration(), 1, input -> false));
+
+        JobResult result = cluster.runJob(ECHO.createJob(1));
+
+        assertThat(result.status()).isEqualTo(Status.CHECKSUM_MISMATCH);
+        assertThat(result.attempts()).anyMatch(attempt -> attempt.error().contains("checksum"));
+    }
+
+    @Test
+    void noTaskStartsBeforeTheLaunchDelay() {
+        JobResult result = createCluster(ECHO, DEFAULT.withLaunchDelay(Duration.ofSeconds(30)), 4)
+                .runJob(ECHO.createJob(4));
+
+        assertThat(filterAttempts(result, Outcome.SUCCEEDED))
+                .hasSize(4)
+                .allMatch(attempt -> attempt.start().toSeconds() == 30);
+    }
+
+    @Test
+    void aHigherEpochFencesRunningAndLaterJobsOfItsOwnerOnly() {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 4);
+        List<Status> statuses = new ArrayList<>();
+        cluster.submitJob(ECHO.createJob("a", 1, 100, ONE_HOUR), result -> statuses.add(result.status()));
+
+        statuses.add(cluster.runJob(ECHO.createJob("a", 2, 4, ONE_HOUR)).status());
+        statuses.add(cluster.runJob(ECHO.createJob("a", 1, 4, ONE_HOUR)).status());
+        statuses.add(cluster.runJob(ECHO.createJob("b", 1, 4, ONE_HOUR)).status());
+
+        assertThat(statuses).containsExactly(Status.FENCED, Status.COMPLETE, Status.FENCED, Status.COMPLETE);
+    }
+
+    @Test
+    void aCancelledJobReturnsTheResultsSoFar() {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 1);
+        cluster.scheduleAction(Duration.ofSeconds(3), () -> cluster.cancelJobs("owner"));
+
+        JobResult result = cluster.runJob(ECHO.createJob(10));
+
+        assertThat(result.status()).isEqualTo(Status.CANCELLED);
+        assertThat(result.results())
+                .startsWith(Optional.of(ByteString.copyFromUtf8("0")))
+                .endsWith(Optional.empty());
+    }
+
+    @Test
+    void jobsOfTwoCodeVersionsRunOnlyOnTheirOwnWorkers() {
+        EchoFunction upgraded = new EchoFunction("echo-2", ECHO.taskDuration(), 0, input -> false);
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 2);
+        cluster.getWorkers().get(1).startProcess(upgraded);
+        cluster.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(cluster.runJob(ECHO.createJob(4)).attempts())
+                .extracting(Attempt::worker)
+                .containsOnly("worker-0");
+        assertThat(cluster.runJob(upgraded.createJob(4)).attempts())
+                .extracting(Attempt::worker)
+                .containsOnly("worker-1");
+    }
+
+    @Test
+    void ownersGetEqualSharesByPreemptionAlsoAfterWorkersLeave() {
+        EchoFunction function = new EchoFunction("echo-1", Duration.ofMinutes(1), 0, input -> false);
+        SimulatedCluster cluster = createCluster(function, DEFAULT, 36);
+        for (String owner : List.of("a", "b", "c")) {
+            cluster.submitJob(function.createJob(owner, 1, 100, ONE_HOUR), result -> {});
+        }
+
+        cluster.advanceTime(Duration.ofSeconds(3));
+        assertThat(cluster.getStatus().jobs())
+                .extracting(ClusterStatus.JobStatus::attemptCount)
+                .containsExactly(12, 12, 12);
+
+        cluster.getWorkers().subList(0, 27).forEach(SimulatedWorker::stopProcess);
+        cluster.advanceTime(Duration.ofSeconds(3));
+        assertThat(cluster.getStatus().jobs())
+                .extracting(ClusterStatus.JobStatus::attemptCount)
+                .containsExactly(3, 3, 3);
+    }
+
+    private static JobResult runWithSlowWorker(SchedulerOptions options) {
+        SimulatedCluster cluster = createCluster(ECHO, options, 10);
+        cluster.getWorkers().get(0).setSlowdown(50);
+        return cluster.runJob(ECHO.createJob(10));
+    }
+
+    private static SimulatedCluster createCluster(EchoFunction function, SchedulerOptions options, int machineCount) {
+        return new SimulatedCluster(function, options, HardwareModel.ofSize(machineCount, 1), FaultModel.NONE, 1);
+    }
+
+    private static List<Attempt> filterAttempts(JobResult result, Outcome outcome) {
+        return result.attempts().stream()
+                .filter(attempt -> attempt.outcome() == outcome)
+                .toList();
+    }
+}
