@@ -9,10 +9,13 @@ import java.util.List;
 /** A mutable assignment of items to hosts, which may exceed capacities and violate conflicts. */
 final class Assignment {
     static final int NO_HOST = -1;
+    /** Leaves room in an {@code int} for the demands of an exchange. */
+    private static final int MAXIMUM_EXCESS = 1 << 30;
 
     final ScaledItems items;
     private final PackingNode node;
     private final IntList[] itemsByHost;
+    private final IntList unassignedItems = new IntList();
     private final int[] hostByItem;
     /** Scaled load minus capacity, by host and dimension. Positive if and only if the exact load is too high. */
     private final int[][] excesses;
@@ -20,39 +23,52 @@ final class Assignment {
     private final int[] conflictCounts;
     private int hostCount;
 
-    /** Creates an assignment in which no item has a host. */
-    Assignment(ScaledItems items, int hostCount) {
+    /** Assigns the first {@code hostCount} of {@code loads}. Copies beyond a type's count are skipped. */
+    Assignment(ScaledItems items, List<Pattern> loads, int hostCount) {
+        this(items, findHosts(items, loads, hostCount), hostCount);
+    }
+
+    /** Assigns each item to its entry of {@code hosts}, which is below {@code hostCount} or {@link #NO_HOST}. */
+    Assignment(ScaledItems items, int[] hosts, int hostCount) {
         this.items = items;
         this.hostCount = hostCount;
         node = items.node;
         itemsByHost = new IntList[hostCount];
         hostByItem = new int[items.itemCount];
-        Arrays.fill(hostByItem, NO_HOST);
         excesses = new int[hostCount][items.dimensionCount];
         conflictCounts = new int[hostCount];
         for (int host = 0; host < hostCount; host++) {
             itemsByHost[host] = new IntList();
+        }
+        for (int item = 0; item < hosts.length; item++) {
+            addItem(item, hosts[item]);
+        }
+        for (int host = 0; host < hostCount; host++) {
             updateExcesses(host);
         }
     }
 
-    /** Assigns the first {@code hostCount} of {@code loads}. Copies beyond a type's count are skipped. */
-    static Assignment fromPatterns(ScaledItems items, List<Pattern> loads, int hostCount) {
-        Assignment assignment = new Assignment(items, hostCount);
+    private static int[] findHosts(ScaledItems items, List<Pattern> loads, int hostCount) {
+        int[] hosts = new int[items.itemCount];
+        Arrays.fill(hosts, NO_HOST);
         int[] unplacedCounts = items.node.copyCounts();
         for (int host = 0; host < Math.min(hostCount, loads.size()); host++) {
             for (int type : loads.get(host).toArray()) {
                 if (unplacedCounts[type] > 0) {
-                    assignment.moveItem(items.firstItemByType[type] + --unplacedCounts[type], host);
+                    hosts[items.firstItemByType[type] + --unplacedCounts[type]] = host;
                 }
             }
-            assignment.updateExcesses(host);
         }
-        return assignment;
+        return hosts;
     }
 
     int getHostCount() {
         return hostCount;
+    }
+
+    /** Returns the initial host count, which {@link #addHost} must not exceed. */
+    int getHostLimit() {
+        return itemsByHost.length;
     }
 
     int getHost(int item) {
@@ -61,7 +77,7 @@ final class Assignment {
 
     /** Returns the live list, which callers may reorder but not otherwise modify. */
     IntList getItems(int host) {
-        return itemsByHost[host];
+        return host == NO_HOST ? unassignedItems : itemsByHost[host];
     }
 
     /** Returns the live array of excesses by dimension, which callers must not modify. */
@@ -84,30 +100,45 @@ final class Assignment {
     /** Moves {@code item} to {@code host} or {@link #NO_HOST}. Call {@link #updateExcesses} on both hosts afterwards. */
     void moveItem(int item, int host) {
         int oldHost = hostByItem[item];
+        getItems(oldHost).removeValue(item);
         if (oldHost != NO_HOST) {
-            itemsByHost[oldHost].removeValue(item);
-            conflictCounts[oldHost] -= countConflicts(item, oldHost);
+            conflictCounts[oldHost] -= items.countConflicts(item, itemsByHost[oldHost]);
         }
+        addItem(item, host);
+    }
+
+    private void addItem(int item, int host) {
         hostByItem[item] = host;
+        getItems(host).add(item);
         if (host != NO_HOST) {
-            conflictCounts[host] += countConflicts(item, host);
-            itemsByHost[host].add(item);
+            conflictCounts[host] += items.countConflicts(item, itemsByHost[host]);
         }
     }
 
-    /** Returns how many other items on {@code host} conflict with {@code item}. */
-    int countConflicts(int item, int host) {
-        int type = items.types[item];
-        if (!node.hasAnyConflict(type)) {
-            return 0;
+    /** Moves {@code outgoing} from {@code host} to {@code otherHost}, which may be {@link #NO_HOST}, and {@code incoming} back. */
+    void exchangeItems(int host, IntList outgoing, int otherHost, IntList incoming) {
+        for (int index = 0; index < outgoing.size(); index++) {
+            moveItem(outgoing.get(index), otherHost);
         }
+        for (int index = 0; index < incoming.size(); index++) {
+            moveItem(incoming.get(index), host);
+        }
+        updateExcesses(host);
+        if (otherHost != NO_HOST) {
+            updateExcesses(otherHost);
+        }
+    }
+
+    /** Returns the number of conflicting pairs on {@code host} once {@code incoming} has replaced {@code outgoing}. */
+    int countConflictsAfter(int host, IntList outgoing, IntList incoming) {
         IntList hostItems = itemsByHost[host];
-        int count = 0;
-        for (int index = 0; index < hostItems.size(); index++) {
-            int otherItem = hostItems.get(index);
-            count += otherItem != item && node.hasConflict(type, items.types[otherItem]) ? 1 : 0;
-        }
-        return count;
+        int removedCount = conflictCounts[host] == 0
+                ? 0
+                : items.countConflicts(outgoing, hostItems) - items.countConflicts(outgoing, outgoing) / 2;
+        int addedCount = items.countConflicts(incoming, hostItems)
+                - items.countConflicts(incoming, outgoing)
+                + items.countConflicts(incoming, incoming) / 2;
+        return conflictCounts[host] - removedCount + addedCount;
     }
 
     void updateExcesses(int host) {
@@ -122,8 +153,32 @@ final class Assignment {
                 remainder &= Long.MAX_VALUE;
             }
             double excess = carryCount < 0 ? (double) (remainder | Long.MIN_VALUE) : carryCount * 0x1p63 + remainder;
-            excesses[host][dimension] = (int) Math.ceil(excess * items.scales[dimension]);
+            excesses[host][dimension] = (int) Math.min(MAXIMUM_EXCESS, Math.ceil(excess * items.scales[dimension]));
         }
+    }
+
+    /** Adds an empty host and returns its index. */
+    int addHost() {
+        updateExcesses(hostCount);
+        return hostCount++;
+    }
+
+    /** Removes the host whose items have the lowest sum of {@code prices}, and returns the index that it had. */
+    int removeCheapestHost(double[] prices) {
+        int cheapestHost = 0;
+        double lowestPrice = Double.POSITIVE_INFINITY;
+        for (int host = 0; host < hostCount; host++) {
+            double price = 0;
+            for (int index = 0; index < itemsByHost[host].size(); index++) {
+                price += prices[itemsByHost[host].get(index)];
+            }
+            if (price < lowestPrice) {
+                lowestPrice = price;
+                cheapestHost = host;
+            }
+        }
+        removeHost(cheapestHost);
+        return cheapestHost;
     }
 
     /** Unassigns the items of {@code host} and gives its index to the last host. */

@@ -36,6 +36,12 @@ final class IntList {
         values[index] = values[--size];
     }
 
+    void swap(int firstIndex, int secondIndex) {
+        int value = values[firstIndex];
+        values[firstIndex] = values[secondIndex];
+        values[secondIndex] = value;
+    }
+
     void clear() {
         size = 0;
     }

@@ -9,7 +9,31 @@ import java.util.Optional;
 
 /** Searches for feasible placements. Every result is a pure function of the arguments. */
 public final class LocalSearch {
-    private LocalSearch() {}
+    /** Work units per item of the first overload search, which is enough for an easy instance. */
+    private static final double FIRST_WORK_PER_ITEM = 100_000;
+    /** Each pass of the pool search gets this many times the work of the one before. */
+    private static final double PASS_GROWTH = 3;
+    /** The part of a pass that is left to the overload search. */
+    private static final double OVERLOAD_SHARE = 0.2;
+
+    private final ScaledItems items;
+    private final int lowerBound;
+    private final SeededRandom random;
+    private final WorkBudget budget;
+    /** The best feasible placement found, or the start before there is one. */
+    private List<Pattern> loads;
+    /** Only a placement with fewer hosts is of interest. */
+    private int upperBound;
+
+    private LocalSearch(
+            PackingNode node, List<Pattern> start, int lowerBound, int upperBound, long seed, WorkBudget budget) {
+        items = new ScaledItems(node);
+        loads = start;
+        this.lowerBound = Math.max(1, lowerBound);
+        this.upperBound = upperBound;
+        random = new SeededRandom(seed);
+        this.budget = budget;
+    }
 
     /**
      * Returns the best feasible placement found with fewer hosts than {@code start}. The search stops at {@code
@@ -17,33 +41,62 @@ public final class LocalSearch {
      */
     public static Optional<List<Pattern>> reduceHosts(
             PackingNode node, List<Pattern> start, int lowerBound, long seed, WorkBudget budget) {
-        Assignment assignment = Assignment.fromPatterns(new ScaledItems(node), start, start.size());
-        OverloadSearch search = new OverloadSearch(assignment, new SeededRandom(seed), budget);
-        Optional<List<Pattern>> best = Optional.empty();
-        while (assignment.getHostCount() > Math.max(1, lowerBound)) {
-            assignment.removeHost(assignment.getHostCount() - 1);
-            if (!search.findFeasible()) {
-                break;
-            }
-            best = Optional.of(assignment.toPatterns());
-        }
-        return best;
+        return new LocalSearch(node, start, lowerBound, start.size(), seed, budget).search();
     }
 
     /**
      * Returns a feasible placement on at most {@code hostCount} hosts, if one is found within {@code budget}.
      *
      * @param partial the loads to start from, all of which may change. Copies that they lack are added; surplus copies
-     *     and loads beyond {@code hostCount} are dropped.
+     *     are dropped, and so are the smallest loads if there are more than {@code hostCount}.
      */
     public static Optional<List<Pattern>> complete(
             PackingNode node, List<Pattern> partial, int hostCount, long seed, WorkBudget budget) {
-        if (hostCount < 1) {
-            return hostCount == 0 && node.countItems() == 0 ? Optional.of(List.of()) : Optional.empty();
+        if (node.countItems() == 0 && hostCount >= 0) {
+            return Optional.of(List.of());
         }
-        Assignment assignment = Assignment.fromPatterns(new ScaledItems(node), partial, hostCount);
-        return new OverloadSearch(assignment, new SeededRandom(seed), budget).findFeasible()
-                ? Optional.of(assignment.toPatterns())
-                : Optional.empty();
+        return new LocalSearch(node, partial, hostCount, hostCount + 1, seed, budget).search();
+    }
+
+    private Optional<List<Pattern>> search() {
+        int initialUpperBound = upperBound;
+        double work = FIRST_WORK_PER_ITEM * (items.itemCount + 1);
+        if (upperBound > lowerBound) {
+            runOverloadSearch(loads, upperBound - 1, budget.createSlice((long) work));
+        }
+        while (upperBound > lowerBound && !budget.isExhausted()) {
+            work *= PASS_GROWTH;
+            // The last pass also takes what would be too little for a longer one.
+            long passWork = budget.getRemaining() < PASS_GROWTH * work ? budget.getRemaining() : (long) work;
+            WorkBudget passBudget = budget.createSlice(passWork);
+            PoolSearch poolSearch = new PoolSearch(
+                    new Assignment(items, loads, upperBound),
+                    lowerBound,
+                    random,
+                    passBudget.createSlice(1 + (long) ((1 - OVERLOAD_SHARE) * passWork)));
+            List<Pattern> partial = poolSearch.run();
+            runOverloadSearch(partial, Math.max(lowerBound, Math.min(upperBound - 1, partial.size() + 1)), passBudget);
+        }
+        return upperBound < initialUpperBound ? Optional.of(loads) : Optional.empty();
+    }
+
+    /** Completes {@code partial} on {@code hostCount} hosts, then removes one host after another. */
+    private void runOverloadSearch(List<Pattern> partial, int hostCount, WorkBudget slice) {
+        Assignment assignment = new Assignment(items, partial, Math.max(hostCount, partial.size()));
+        while (assignment.getHostCount() > hostCount) {
+            assignment.removeCheapestHost(items.squaredNorms);
+        }
+        OverloadSearch search = new OverloadSearch(assignment, random);
+        while (search.findFeasible(slice)) {
+            loads = assignment.toPatterns();
+            upperBound = loads.size();
+            slice.charge(30L * items.itemCount);
+            if (upperBound <= lowerBound) {
+                return;
+            }
+            while (assignment.getHostCount() >= upperBound) {
+                assignment.removeCheapestHost(items.squaredNorms);
+            }
+        }
     }
 }

@@ -4,117 +4,240 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 
-/** Minimizes weighted overload on a fixed number of hosts by moving and swapping single items. */
+/**
+ * Makes an assignment feasible on a fixed number of hosts. Each step exchanges a subset of a violated host's items
+ * with a subset of another host's, to lower the weighted overload. The weight of a constraint grows while it is
+ * violated and decays afterwards, which drives the search out of local minima.
+ */
 final class OverloadSearch {
-    private static final int CONFLICT_EXCESS = ScaledItems.CAPACITY / 16;
+    private static final double WEIGHT_GROWTH = 1.2;
+    private static final double WEIGHT_RETENTION = 0.8;
+    private static final double SUFFICIENT_GAIN = 0.5;
+    private static final float MAXIMUM_WEIGHT = 1e6f;
+    private static final float CONFLICT_PENALTY = ExchangeBlock.computePenalty(ScaledItems.CAPACITY / 16f);
+    /** Discounts current costs, so that rounding errors never pass for an improvement. */
+    private static final float COST_DISCOUNT = 0.9999f;
+
+    private static final int MAXIMUM_SUBSET_SIZE = 3;
+    private static final int ENTRIES_PER_BLOCK = 1024;
 
     private final Assignment assignment;
     private final ScaledItems items;
+    private final int dimensionCount;
     private final SeededRandom random;
-    private final WorkBudget budget;
-    /** By host, then dimension; the last entry weighs conflicts. */
-    private final double[][] weights;
+    /** By host, then dimension. One more element weighs the host's conflicts. */
+    private final float[][] weights;
 
-    OverloadSearch(Assignment assignment, SeededRandom random, WorkBudget budget) {
+    private final int slotsPerHost;
+    private final SubsetList entries;
+    private final int[] entryCounts;
+    private final ExchangeBlock[] blocks;
+    private final float[] scores = new float[ENTRIES_PER_BLOCK];
+    private final IntList outgoing = new IntList();
+    private final IntList incoming = new IntList();
+    private long stepCount;
+    private long unchargedWork;
+    private float bestScore;
+    private int bestOutgoing;
+    private int bestIncoming;
+
+    OverloadSearch(Assignment assignment, SeededRandom random) {
         this.assignment = assignment;
         this.random = random;
-        this.budget = budget;
         items = assignment.items;
-        weights = new double[assignment.getHostCount()][items.dimensionCount + 1];
-        for (double[] row : weights) {
-            Arrays.fill(row, 1);
+        dimensionCount = items.dimensionCount;
+        int hostCount = assignment.getHostCount();
+        weights = new float[hostCount][dimensionCount + 1];
+        for (float[] hostWeights : weights) {
+            Arrays.fill(hostWeights, 1);
+        }
+        double itemsPerHost = (double) items.itemCount / hostCount;
+        slotsPerHost = itemsPerHost < 3.2 ? 8 : itemsPerHost < 5.2 ? 16 : itemsPerHost < 20 ? 32 : 64;
+        entryCounts = new int[hostCount];
+        int entryCount = hostCount * slotsPerHost;
+        entries = new SubsetList(dimensionCount, entryCount);
+        blocks = new ExchangeBlock[(entryCount + ENTRIES_PER_BLOCK - 1) / ENTRIES_PER_BLOCK];
+        for (int block = 0; block < blocks.length; block++) {
+            blocks[block] = new ExchangeBlock(
+                    dimensionCount, Math.min(ENTRIES_PER_BLOCK, entryCount - block * ENTRIES_PER_BLOCK));
         }
     }
 
-    /** Assigns every item and returns whether the assignment became feasible within the budget. */
-    boolean findFeasible() {
-        int hostCount = assignment.getHostCount();
-        for (int item = 0; item < items.itemCount; item++) {
-            if (assignment.getHost(item) == Assignment.NO_HOST) {
-                int host = random.nextInt(hostCount);
-                assignment.moveItem(item, host);
-                assignment.updateExcesses(host);
-            }
+    /** Assigns every item and returns whether the assignment became feasible. A further call continues the search. */
+    boolean findFeasible(WorkBudget budget) {
+        int[] unassignedItems = assignment.getItems(Assignment.NO_HOST).toArray();
+        Arrays.sort(unassignedItems);
+        for (int item : unassignedItems) {
+            assignGreedily(item);
         }
-        long stepCount = 0;
-        for (int host = 0, feasibleCount = 0; feasibleCount < hostCount; host = (host + 1) % hostCount) {
-            feasibleCount++;
-            if (assignment.isViolated(host)) {
+        updateAllHosts();
+        IntList violatedHosts = new IntList();
+        for (collectViolatedHosts(violatedHosts); !violatedHosts.isEmpty(); collectViolatedHosts(violatedHosts)) {
+            for (int index = 0; index < violatedHosts.size(); index++) {
+                budget.charge(unchargedWork);
+                unchargedWork = 0;
                 if (budget.isExhausted()) {
                     return false;
                 }
-                feasibleCount = 0;
-                improveHost(host);
-                if (++stepCount % hostCount == 0) {
-                    for (double[] row : weights) {
-                        Arrays.setAll(row, index -> 1 + 0.8 * (row[index] - 1));
-                    }
+                if (assignment.isViolated(violatedHosts.get(index))) {
+                    runStep(violatedHosts.get(index));
                 }
             }
         }
         return true;
     }
 
-    private void improveHost(int host) {
-        int none = items.itemCount;
-        double bestChange = -1e-6;
-        int[] best = null;
-        double hostCost = computeCost(host, none, none);
-        for (int other = 0; other < assignment.getHostCount(); other++) {
-            double oldCost = hostCost + computeCost(other, none, none);
-            IntList otherItems = assignment.getItems(other);
-            for (int index = 0; other != host && index <= otherItems.size(); index++) {
-                int incoming = index < otherItems.size() ? otherItems.get(index) : none;
-                for (int position = 0; position < assignment.getItems(host).size(); position++) {
-                    int outgoing = assignment.getItems(host).get(position);
-                    double change =
-                            computeCost(host, outgoing, incoming) + computeCost(other, incoming, outgoing) - oldCost;
-                    if (change < bestChange) {
-                        bestChange = change;
-                        best = new int[] {outgoing, other, incoming};
-                    }
+    private void assignGreedily(int item) {
+        int bestHost = 0;
+        float lowestIncrease = Float.POSITIVE_INFINITY;
+        for (int host = 0; host < assignment.getHostCount() && lowestIncrease > 0; host++) {
+            int[] excesses = assignment.getExcesses(host);
+            float increase = CONFLICT_PENALTY * items.countConflicts(item, assignment.getItems(host));
+            for (int dimension = 0; dimension < dimensionCount; dimension++) {
+                increase += Math.max(0, excesses[dimension] + items.demands[item * dimensionCount + dimension]);
+            }
+            if (increase < lowestIncrease) {
+                lowestIncrease = increase;
+                bestHost = host;
+            }
+            unchargedWork += 2L * dimensionCount;
+        }
+        assignment.moveItem(item, bestHost);
+        assignment.updateExcesses(bestHost);
+    }
+
+    private void collectViolatedHosts(IntList violatedHosts) {
+        violatedHosts.clear();
+        for (int host = 0; host < assignment.getHostCount(); host++) {
+            if (assignment.isViolated(host)) {
+                violatedHosts.add(host);
+            }
+        }
+        violatedHosts.shuffle(random);
+        unchargedWork += 3L * assignment.getHostCount();
+    }
+
+    private void runStep(int host) {
+        float cost = computeCost(host);
+        bestScore = cost;
+        int blockCount = (assignment.getHostCount() * slotsPerHost - 1) / ENTRIES_PER_BLOCK + 1;
+        int firstBlock = random.nextInt(blockCount);
+        double sufficientScore = (1 - SUFFICIENT_GAIN) * cost;
+        for (int offset = 0; offset < blockCount && bestScore > sufficientScore; offset++) {
+            for (int slot = 1; slot < entryCounts[host] && bestScore > 0; slot++) {
+                scoreExchanges(host * slotsPerHost + slot, (firstBlock + offset) % blockCount);
+            }
+        }
+        if (bestScore < cost) {
+            int otherHost = bestIncoming / slotsPerHost;
+            collectExchange(bestOutgoing, bestIncoming);
+            assignment.exchangeItems(host, outgoing, otherHost, incoming);
+            updateHost(otherHost);
+        }
+        raiseWeights(host);
+        updateHost(host);
+        if (++stepCount % (assignment.getHostCount() + 16) == 0) {
+            for (float[] hostWeights : weights) {
+                for (int index = 0; index < hostWeights.length; index++) {
+                    hostWeights[index] = (float) (1 + WEIGHT_RETENTION * (hostWeights[index] - 1));
                 }
             }
+            updateAllHosts();
         }
-        budget.charge(5L
-                * items.dimensionCount
-                * items.itemCount
-                * assignment.getItems(host).size());
-        if (best != null) {
-            assignment.moveItem(best[0], best[1]);
-            if (best[2] != none) {
-                assignment.moveItem(best[2], host);
-            }
-            assignment.updateExcesses(host);
-            assignment.updateExcesses(best[1]);
+    }
+
+    /** Scores each exchange as the new cost of both hosts minus the current cost of the other host. */
+    private void scoreExchanges(int outgoingEntry, int blockIndex) {
+        int host = outgoingEntry / slotsPerHost;
+        ExchangeBlock block = blocks[blockIndex];
+        System.arraycopy(block.initialScores, 0, scores, 0, block.initialScores.length);
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            int demand = entries.sums[outgoingEntry * dimensionCount + dimension];
+            block.addTargetCosts(dimension, demand, scores);
+            block.addSourceCosts(
+                    dimension, assignment.getExcesses(host)[dimension] - demand, weights[host][dimension], scores);
         }
-        for (int index = 0; index <= items.dimensionCount; index++) {
-            int excess = index < items.dimensionCount
-                    ? assignment.getExcesses(host)[index]
-                    : assignment.getConflictCount(host);
-            if (excess > 0) {
-                weights[host][index] = Math.min(1e6, weights[host][index] * 1.2);
+        unchargedWork += (dimensionCount + 1L) * (40 + block.initialScores.length / 5);
+        for (int index = block.findScoreBelow(scores, 0, bestScore);
+                index >= 0;
+                index = block.findScoreBelow(scores, index + 1, bestScore)) {
+            int incomingEntry = blockIndex * ENTRIES_PER_BLOCK + index;
+            if (incomingEntry / slotsPerHost != host) {
+                float score =
+                        scores[index] + (items.hasConflicts ? computeConflictCost(outgoingEntry, incomingEntry) : 0);
+                if (score < bestScore) {
+                    bestScore = score;
+                    bestOutgoing = outgoingEntry;
+                    bestIncoming = incomingEntry;
+                }
             }
         }
     }
 
-    private double computeCost(int host, int removed, int added) {
-        int conflictCount = assignment.getConflictCount(host);
-        if (removed != items.itemCount) {
-            conflictCount -= assignment.countConflicts(removed, host);
+    private float computeConflictCost(int outgoingEntry, int incomingEntry) {
+        int host = outgoingEntry / slotsPerHost;
+        int otherHost = incomingEntry / slotsPerHost;
+        collectExchange(outgoingEntry, incomingEntry);
+        unchargedWork += 40 + 10L * assignment.getItems(host).size();
+        return CONFLICT_PENALTY
+                * (weights[host][dimensionCount] * assignment.countConflictsAfter(host, outgoing, incoming)
+                        + weights[otherHost][dimensionCount]
+                                * assignment.countConflictsAfter(otherHost, incoming, outgoing));
+    }
+
+    private void collectExchange(int outgoingEntry, int incomingEntry) {
+        entries.collectMembers(outgoingEntry, assignment.getItems(outgoingEntry / slotsPerHost), outgoing);
+        entries.collectMembers(incomingEntry, assignment.getItems(incomingEntry / slotsPerHost), incoming);
+    }
+
+    private float computeCost(int host) {
+        float cost = CONFLICT_PENALTY * weights[host][dimensionCount] * assignment.getConflictCount(host);
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            cost += weights[host][dimension]
+                    * ExchangeBlock.computePenalty(assignment.getExcesses(host)[dimension]);
         }
-        if (added != items.itemCount) {
-            conflictCount += assignment.countConflicts(added, host);
-            if (removed != items.itemCount && items.node.hasConflict(items.types[added], items.types[removed])) {
-                conflictCount--;
+        return COST_DISCOUNT * cost;
+    }
+
+    private void raiseWeights(int host) {
+        for (int index = 0; index <= dimensionCount; index++) {
+            int violation =
+                    index < dimensionCount ? assignment.getExcesses(host)[index] : assignment.getConflictCount(host);
+            if (violation > 0) {
+                weights[host][index] = Math.min(MAXIMUM_WEIGHT, (float) (weights[host][index] * WEIGHT_GROWTH));
             }
         }
-        double cost = weights[host][items.dimensionCount] * conflictCount * CONFLICT_EXCESS;
-        int[] excesses = assignment.getExcesses(host);
-        for (int dimension = 0; dimension < excesses.length; dimension++) {
-            int[] demands = items.demands[dimension];
-            cost += weights[host][dimension] * Math.max(0, excesses[dimension] + demands[added] - demands[removed]);
+    }
+
+    private void updateAllHosts() {
+        for (int host = 0; host < entryCounts.length; host++) {
+            updateHost(host);
         }
-        return cost;
+    }
+
+    private void updateHost(int host) {
+        int first = host * slotsPerHost;
+        ExchangeBlock block = blocks[first / ENTRIES_PER_BLOCK];
+        int start = first % ENTRIES_PER_BLOCK;
+        Arrays.fill(block.initialScores, start, start + slotsPerHost, Float.POSITIVE_INFINITY);
+        if (host >= assignment.getHostCount()) {
+            return;
+        }
+        IntList hostItems = assignment.getItems(host);
+        hostItems.shuffle(random);
+        int count = entries.enumerateSubsets(
+                first, hostItems, items.demands, MAXIMUM_SUBSET_SIZE, slotsPerHost, 2 * ScaledItems.CAPACITY);
+        entryCounts[host] = count;
+        Arrays.fill(block.initialScores, start, start + count, -computeCost(host));
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            Arrays.fill(block.weights[dimension], start, start + count, weights[host][dimension]);
+            int excess = assignment.getExcesses(host)[dimension];
+            for (int slot = 0; slot < count; slot++) {
+                int demand = entries.sums[(first + slot) * dimensionCount + dimension];
+                block.demands[dimension][start + slot] = demand;
+                block.remainingExcesses[dimension][start + slot] = excess - demand;
+            }
+        }
+        unchargedWork += 100 + 3L * count * dimensionCount;
     }
 }
