@@ -63,6 +63,16 @@ public final class PackDirectory implements BlobReader {
         return listFileNames(PackId::isPackName).stream().map(PackId::parseName).toList();
     }
 
+    /** Returns the packs whose index lists {@code blobId}. */
+    public List<PackId> findPacks(BlobId blobId) throws IOException {
+        indexNewPacks();
+        long prefix = getPrefix(blobId);
+        return indexedPacks.stream()
+                .filter(pack -> pack.findEntry(prefix) >= 0)
+                .map(pack -> pack.id)
+                .toList();
+    }
+
     /** Deletes the packs of epochs before {@code currentEpoch} that no commit retains. */
     public void collectPacks(long currentEpoch, Set<PackId> retainedPacks) throws IOException {
         for (PackId id : listPacks()) {

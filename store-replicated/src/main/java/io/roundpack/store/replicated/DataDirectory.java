@@ -1,0 +1,162 @@
+package io.roundpack.store.replicated;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Longs;
+import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.store.PackDirectory;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.AppliedEntry;
+import io.roundpack.store.replicated.proto.MasterFormat;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/** The layout of a master's data directory, which one process holds locked. */
+final class DataDirectory implements Closeable {
+    private static final int FORMAT_VERSION = 1;
+    /** More than a log segment and a typical pack, so that a nearly full disk does not pass the write test. */
+    private static final int MIN_FREE_BYTES = 16 << 20;
+
+    private final Path root;
+    private final FileChannel lockChannel;
+    private final Map<Long, PackDirectory> packsByRun = new ConcurrentHashMap<>();
+    private @Nullable TermIndex writtenEntry;
+
+    DataDirectory(ReplicaOptions options) throws IOException {
+        root = options.dataDirectory();
+        AtomicFiles.createDirectories(root);
+        lockChannel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lockChannel.tryLock() == null) {
+                throw new IOException("Another master is using the data directory " + root);
+            }
+            checkFormat(options);
+        } catch (IOException | RuntimeException e) {
+            lockChannel.close();
+            throw e;
+        }
+    }
+
+    Path getRaftDirectory() {
+        return root.resolve("raft");
+    }
+
+    PackDirectory getPacks(long runNumber) {
+        return packsByRun.computeIfAbsent(runNumber, number -> new PackDirectory(getRunDirectory(number)));
+    }
+
+    /** Frees the memory of a run's pack index. The next read rebuilds it. */
+    void evictPacks(long runNumber) {
+        packsByRun.remove(runNumber);
+    }
+
+    List<Long> listRunNumbers() throws IOException {
+        try (Stream<Path> entries = Files.list(root.resolve("runs"))) {
+            return entries.map(entry -> Longs.tryParse(entry.getFileName().toString()))
+                    .filter(Objects::nonNull)
+                    .toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        }
+    }
+
+    void deleteRun(long runNumber) throws IOException {
+        evictPacks(runNumber);
+        MoreFiles.deleteRecursively(getRunDirectory(runNumber), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    /** Fails if the disk is full or read-only, which must not be mistaken for a damaged log. */
+    void checkWritable() throws IOException {
+        long freeBytes = Files.getFileStore(root).getUsableSpace();
+        if (freeBytes < MIN_FREE_BYTES) {
+            throw new IOException("The disk of %s is full: %d bytes are free, expected at least %d"
+                    .formatted(root, freeBytes, MIN_FREE_BYTES));
+        }
+        Files.delete(Files.createTempFile(root, ".write-test", AtomicFiles.TEMPORARY_SUFFIX));
+    }
+
+    /** Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. */
+    void writeAppliedEntry(TermIndex entry) throws IOException {
+        if (!entry.equals(writtenEntry)) {
+            AppliedEntry message = AppliedEntry.newBuilder()
+                    .setTerm(entry.getTerm())
+                    .setIndex(entry.getIndex())
+                    .build();
+            AtomicFiles.writeFile(root.resolve("applied"), ChecksummedFiles.encodeMessage(message));
+            writtenEntry = entry;
+        }
+    }
+
+    Optional<TermIndex> readAppliedEntry() throws IOException {
+        if (Files.notExists(root.resolve("applied"))) {
+            return Optional.empty();
+        }
+        AppliedEntry message = ChecksummedFiles.readMessage(root.resolve("applied"), AppliedEntry.parser());
+        return Optional.of(TermIndex.valueOf(message.getTerm(), message.getIndex()));
+    }
+
+    /** Renames an unreadable log, so that the master rejoins with an empty one, and returns its new path. */
+    Path quarantineLog() throws IOException {
+        Path target = Files.createTempDirectory(root, "raft-damaged-");
+        return Files.move(getRaftDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockChannel.close();
+    }
+
+    @Override
+    public String toString() {
+        return root.toString();
+    }
+
+    private Path getRunDirectory(long runNumber) {
+        return root.resolve("runs").resolve(Long.toString(runNumber));
+    }
+
+    private void checkFormat(ReplicaOptions options) throws IOException {
+        // A single master has no peer from which it could fill an empty log.
+        if (options.getMasterCount() == 1 && Files.notExists(getRaftDirectory())) {
+            if (!listRunNumbers().isEmpty()) {
+                throw new IOException(root + " holds runs, but their log " + getRaftDirectory() + " is missing");
+            }
+            if (options.startMode() != StartMode.CREATE) {
+                throw new IOException(root + " holds no cluster, and the master was not started to create one");
+            }
+        }
+        Path file = root.resolve("format");
+        MasterFormat expected = MasterFormat.newBuilder()
+                .setVersion(FORMAT_VERSION)
+                .setMasterCount(options.getMasterCount())
+                .build();
+        if (Files.notExists(file)) {
+            AtomicFiles.writeFile(file, ChecksummedFiles.encodeMessage(expected));
+        }
+        MasterFormat actual = ChecksummedFiles.readMessage(file, MasterFormat.parser());
+        if (!actual.equals(expected)) {
+            throw new IOException("%s has format version %d for %d masters, expected version %d for %d masters"
+                    .formatted(
+                            file,
+                            actual.getVersion(),
+                            actual.getMasterCount(),
+                            FORMAT_VERSION,
+                            expected.getMasterCount()));
+        }
+    }
+}

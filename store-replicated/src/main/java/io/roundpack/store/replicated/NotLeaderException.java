@@ -1,0 +1,10 @@
+package io.roundpack.store.replicated;
+
+import java.io.IOException;
+
+/** This master is not the leader, or cannot confirm that it is. The outcome of a write is unknown. */
+public final class NotLeaderException extends IOException {
+    NotLeaderException(String message) {
+        super(message);
+    }
+}

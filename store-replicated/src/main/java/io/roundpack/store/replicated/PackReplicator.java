@@ -1,0 +1,136 @@
+package io.roundpack.store.replicated;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.protobuf.ByteString;
+import io.roundpack.rpc.Rpc;
+import io.roundpack.store.Blob;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.BlobUnavailableException;
+import io.roundpack.store.Pack;
+import io.roundpack.store.PackDirectory;
+import io.roundpack.store.PackId;
+import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.PackContent;
+import io.roundpack.store.replicated.proto.PutPackReply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves packs between this master's disk and the other masters. */
+final class PackReplicator {
+    private static final Logger LOG = LoggerFactory.getLogger(PackReplicator.class);
+    /** A pack holds one such blob and up to 4 MiB of others, and must fit in one message. */
+    private static final int MAX_BLOB_BYTES = Rpc.MAX_MESSAGE_BYTES - (8 << 20);
+
+    private final DataDirectory directory;
+    private final List<Peer> peers;
+    private final AtomicLong fetchedPackCount = new AtomicLong();
+
+    PackReplicator(DataDirectory directory, List<Peer> peers) {
+        this.directory = directory;
+        this.peers = peers;
+    }
+
+    PackDirectory getLocalPacks(long runNumber) {
+        return directory.getPacks(runNumber);
+    }
+
+    long getFetchedPackCount() {
+        return fetchedPackCount.get();
+    }
+
+    /** Returns once {@code blobs} are durable on {@code leader} and, if there are others, on one more master. */
+    List<PackId> replicateBlobs(RaftNode leader, long runNumber, long epoch, Collection<Blob> blobs)
+            throws IOException {
+        for (Blob blob : blobs) {
+            checkArgument(blob.content().size() <= MAX_BLOB_BYTES, "Blob %s exceeds %s bytes", blob, MAX_BLOB_BYTES);
+        }
+        List<Pack> packs = Pack.buildPacks(epoch, blobs);
+        for (Pack pack : packs) {
+            PackContent content = encodePack(runNumber, pack);
+            List<ListenableFuture<PutPackReply>> uploads =
+                    peers.stream().map(peer -> peer.putPack(content)).toList();
+            try {
+                getLocalPacks(runNumber).writePack(pack);
+            } catch (IOException e) {
+                // An interrupt, or the deletion of the run, also fails the write, and is no fault of the disk.
+                leader.getState().checkWriter(runNumber, epoch);
+                if (!Thread.currentThread().isInterrupted()) {
+                    leader.recordFailure(e);
+                }
+                throw e;
+            }
+            Quorum.awaitMajority(uploads, reply -> true, "store pack " + pack.id());
+        }
+        return packs.stream().map(Pack::id).toList();
+    }
+
+    /** Reads a blob, and first restores its pack from another master if the local copy is missing or damaged. */
+    ByteString readBlob(long runNumber, BlobId id) throws IOException {
+        try {
+            return getLocalPacks(runNumber).readBlob(id);
+        } catch (BlobUnavailableException e) {
+            if (!restorePack(
+                    FetchPackRequest.newBuilder()
+                            .setRunNumber(runNumber)
+                            .setBlobId(id.bytes())
+                            .build(),
+                    e.toString())) {
+                throw e;
+            }
+            LOG.warn("Repaired from another master: {}", e.getMessage());
+            return getLocalPacks(runNumber).readBlob(id);
+        }
+    }
+
+    /**
+     * Copies a pack from another master. Returns false if each of them answers that it has no intact copy, and fails
+     * if one that may have it does not answer.
+     */
+    boolean restorePack(long runNumber, PackId id) throws IOException {
+        FetchPackRequest request = FetchPackRequest.newBuilder()
+                .setRunNumber(runNumber)
+                .setPackName(id.toString())
+                .build();
+        return restorePack(request, "Pack " + id + " is missing or damaged in " + directory);
+    }
+
+    static PackContent encodePack(long runNumber, Pack pack) {
+        return PackContent.newBuilder()
+                .setRunNumber(runNumber)
+                .setPackName(pack.id().toString())
+                .setContent(pack.content())
+                .build();
+    }
+
+    private boolean restorePack(FetchPackRequest request, String localProblem) throws IOException {
+        // Responsive peers come first: a call to a silent one takes the whole timeout.
+        List<Peer> orderedPeers = new ArrayList<>();
+        peers.forEach(peer -> orderedPeers.add(peer.isResponsive() ? 0 : orderedPeers.size(), peer));
+        IOException peerError = null;
+        for (Peer peer : orderedPeers) {
+            Optional<Pack> pack = Optional.empty();
+            try {
+                pack = peer.fetchPack(request);
+            } catch (IOException e) {
+                peerError = e;
+            }
+            if (pack.isPresent()) {
+                getLocalPacks(request.getRunNumber()).writePack(pack.get());
+                fetchedPackCount.incrementAndGet();
+                return true;
+            }
+        }
+        if (peerError != null) {
+            throw new IOException(localProblem + "; cannot fetch it from " + peerError.getMessage(), peerError);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,88 @@
+package io.roundpack.store.replicated;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The configuration of Ratis. */
+final class RaftSettings {
+    static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+    static final int DEFAULT_SNAPSHOT_INTERVAL = 4096;
+
+    // A follower samples its timer once per timeout, so it notices a lost leader within twice the maximum.
+    private static final int MIN_ELECTION_TIMEOUT_MILLIS = 700;
+    private static final int MAX_ELECTION_TIMEOUT_MILLIS = 1200;
+    private static final int TYPICAL_ENTRY_BYTES = 256;
+    private static final int MAX_ENTRY_BYTES = 256 << 10;
+
+    private RaftSettings() {}
+
+    /** Masters are identified by index, so that their addresses may change between starts. */
+    static RaftPeerId getPeerId(int masterIndex) {
+        return RaftPeerId.valueOf("master-" + masterIndex);
+    }
+
+    static RaftGroup createGroup(int masterCount) {
+        return RaftGroup.valueOf(
+                GROUP_ID,
+                IntStream.range(0, masterCount)
+                        .mapToObj(index ->
+                                RaftPeer.newBuilder().setId(getPeerId(index)).build())
+                        .toList());
+    }
+
+    /** @param snapshotInterval the number of log entries after which a snapshot replaces them */
+    static RaftProperties createProperties(Path directory, int masterCount, int snapshotInterval) {
+        RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
+        boolean alone = masterCount == 1;
+        TimeDuration never = TimeDuration.valueOf(365, DAYS);
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(MIN_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ofMillis(MAX_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
+                properties, ofMillis(alone ? 5 : MIN_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
+                properties, ofMillis(alone ? 10 : MAX_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.Rpc.setSleepTime(properties, ofMillis(100));
+        // After a JVM pause Ratis steps down, and after a longer one it shuts down. Terms already fence a paused
+        // leader.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+                properties, alone ? never : ofMillis(2 * MAX_ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.setCloseThreshold(properties, never);
+
+        SizeInBytes segmentSize = SizeInBytes.valueOf((long) snapshotInterval * TYPICAL_ENTRY_BYTES);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segmentSize);
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, segmentSize);
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
+        RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(2 * MAX_ENTRY_BYTES));
+        // Entries that only record the commit index would double the number of fsyncs.
+        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotInterval);
+        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        return properties;
+    }
+
+    private static TimeDuration ofMillis(int millis) {
+        return TimeDuration.valueOf(millis, MILLISECONDS);
+    }
+}

@@ -1,0 +1,138 @@
+package io.roundpack.store.replicated;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a {@link RaftNode} running: restarts it after a storage failure, and replaces a log that is damaged. */
+final class RaftSupervisor implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftSupervisor.class);
+    /** Long enough for the other masters to elect a leader with a healthy disk. */
+    private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(3);
+
+    private final ReplicaOptions options;
+    private final DataDirectory directory;
+    private final List<Peer> peers;
+    private final int snapshotInterval;
+    private volatile @Nullable RaftNode node;
+    private volatile String failure = "The log is not loaded yet";
+    private long nextStartNanos = System.nanoTime();
+    private boolean closed;
+
+    RaftSupervisor(ReplicaOptions options, DataDirectory directory, List<Peer> peers, int snapshotInterval) {
+        this.options = options;
+        this.directory = directory;
+        this.peers = peers;
+        this.snapshotInterval = snapshotInterval;
+    }
+
+    Optional<RaftNode> findNode() {
+        return Optional.ofNullable(node);
+    }
+
+    /** Returns why {@link #findNode} is empty. */
+    String getFailure() {
+        return failure;
+    }
+
+    /** Returns the node if it believes that it leads. That is enough for a write, which Raft then confirms. */
+    RaftNode getLeaderNode() throws NotLeaderException {
+        return findNode()
+                .filter(current -> current.findLeaderTerm().isPresent())
+                .orElseThrow(this::rejectCall);
+    }
+
+    /**
+     * Returns the state after confirming that no later term has a leader, which makes a read linearizable. Ratis's own
+     * read index skips that confirmation while the commit index is unchanged (journal/master-recovery.md).
+     */
+    CatalogState readCurrentState() throws IOException {
+        RaftNode leader = getLeaderNode();
+        long term = leader.findLeaderTerm().orElseThrow(this::rejectCall);
+        Quorum.awaitMajority(
+                peers.stream().map(Peer::sendProbe).toList(),
+                reply -> reply.getLog().getTermVerified() && reply.getLog().getTerm() <= term,
+                "confirm the leader of term " + term);
+        return leader.getState();
+    }
+
+    /** Starts the first node. Only a single master fails here: one of three can be repaired by the others. */
+    synchronized void startFirstNode() throws IOException {
+        if (peers.isEmpty()) {
+            startNode();
+        } else {
+            superviseNode();
+        }
+    }
+
+    synchronized void superviseNode() {
+        try {
+            RaftNode current = node;
+            if (current == null) {
+                if (!closed && System.nanoTime() - nextStartNanos >= 0) {
+                    startNode();
+                }
+                return;
+            }
+            Optional<String> nodeFailure = current.findFailure();
+            if (nodeFailure.isPresent()) {
+                recordFailure("The storage in " + directory + " has failed: " + nodeFailure.get());
+                node = null;
+                current.close();
+            } else if (!current.getGuard().isCaughtUp()) {
+                current.observePeers(peers);
+            }
+        } catch (IOException e) {
+            recordFailure(String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        RaftNode current = node;
+        failure = "The master has stopped";
+        node = null;
+        if (current != null) {
+            current.close();
+        }
+    }
+
+    private void startNode() throws IOException {
+        directory.checkWritable();
+        try {
+            node = new RaftNode(options, directory, peers, snapshotInterval);
+        } catch (IOException e) {
+            if (peers.isEmpty() || !peers.stream().allMatch(RaftSupervisor::hasReadableLog)) {
+                throw e;
+            }
+            Path target = directory.quarantineLog();
+            LOG.warn("{}. Moved it to {}; restoring the log from the other masters", e.getMessage(), target);
+            node = new RaftNode(options, directory, peers, snapshotInterval);
+        }
+    }
+
+    private static boolean hasReadableLog(Peer peer) {
+        return peer.getLastProbe()
+                .map(Peer.Probe::reply)
+                .filter(reply -> reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0)
+                .isPresent();
+    }
+
+    private void recordFailure(String message) {
+        LOG.error("{}", message);
+        failure = message;
+        nextStartNanos = System.nanoTime() + RESTART_DELAY_NANOS;
+    }
+
+    private NotLeaderException rejectCall() {
+        return new NotLeaderException(node == null ? failure : "This master is not the leader");
+    }
+}

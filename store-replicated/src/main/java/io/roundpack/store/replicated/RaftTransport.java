@@ -1,0 +1,140 @@
+package io.roundpack.store.replicated;
+
+import com.google.common.collect.Maps;
+import com.google.common.net.HostAndPort;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/**
+ * Sends the messages of Ratis through the masters' own gRPC channels. They get the same port, authentication and TLS
+ * as every other call and pass the {@link RecoveryGuard}. Ratis's own gRPC transport would also apply Java
+ * deserialization to error replies (journal/master-recovery.md).
+ */
+final class RaftTransport implements RaftServerRpc, ServerFactory {
+    static final String PARAMETER_KEY = "roundpack.transport";
+
+    private final Map<RaftPeerId, Peer> peers;
+    private final RecoveryGuard guard;
+    private final HostAndPort address;
+    private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+
+    /** Ratis instantiates this class by name, and passes it the transport as a parameter. */
+    static final class Type implements RpcType {
+        @Override
+        public String name() {
+            return Type.class.getName();
+        }
+
+        @Override
+        public RpcFactory newFactory(Parameters parameters) {
+            return parameters.getNonNull(PARAMETER_KEY, RaftTransport.class);
+        }
+    }
+
+    RaftTransport(HostAndPort address, List<Peer> peers, RecoveryGuard guard) {
+        this.address = address;
+        this.peers = Maps.uniqueIndex(peers, peer -> RaftSettings.getPeerId(peer.getMasterIndex()));
+        this.guard = guard;
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        guard.checkVote(request);
+        return RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())
+                .callRaft(ReplicationGrpc.getRequestVoteMethod(), request.toByteArray()));
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        Peer peer = getPeer(request.getServerRequest());
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
+                peer.callRaft(ReplicationGrpc.getAppendEntriesMethod(), request.toByteArray()));
+        LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
+        if (appender != null
+                && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
+            // Ratis never lowers a match index, so it would not resend these entries. A new appender starts from none.
+            appender.getLeaderState().restart(appender);
+            throw new IOException(peer + " has lost its log entries from index " + reply.getNextIndex());
+        }
+        return reply;
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(getPeer(request.getServerRequest())
+                .callRaft(ReplicationGrpc.getInstallSnapshotMethod(), request.toByteArray()));
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        throw new IOException("Leadership is never transferred, since all masters have equal priority");
+    }
+
+    @Override
+    public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+        LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
+        appenders.put(follower.getId(), appender);
+        return appender;
+    }
+
+    @Override
+    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return this;
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new Type();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return InetSocketAddress.createUnresolved(address.getHost(), address.getPort());
+    }
+
+    // The replica owns the channels and reconnects them, and its host owns the server.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void close() {}
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> addedPeers) {}
+
+    @Override
+    public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
+
+    private Peer getPeer(RaftRpcRequestProto request) {
+        return Objects.requireNonNull(peers.get(RaftPeerId.valueOf(request.getReplyId())));
+    }
+}

@@ -1,0 +1,111 @@
+package io.roundpack.store.replicated;
+
+import com.google.common.collect.Comparators;
+import io.roundpack.store.replicated.proto.LogState;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restricts the Raft traffic of a master that has just started, because its disk may be an old copy or empty.
+ *
+ * <p>Every vote that this master ever cast, and every entry that it ever acknowledged, is known to another master. So
+ * the highest term and the newest log among all three bound what it may have forgotten. Until it has these bounds it
+ * takes no part in Raft. Then it follows no leader below that term, and supports no candidate below that log. While the
+ * other two form a quorum it does not vote at all before it has caught up. See journal/master-recovery.md.
+ */
+final class RecoveryGuard {
+    static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, -1);
+
+    private record Bounds(long term, TermIndex lastEntry) {}
+
+    private @Nullable Bounds bounds;
+    private boolean peersFormQuorum;
+    private boolean caughtUp;
+    private String problem = "Waiting for the other masters";
+
+    /** @param trustDisk whether to assume that the disk has forgotten nothing */
+    RecoveryGuard(boolean trustDisk) {
+        if (trustDisk) {
+            lowerBounds(new Bounds(0, EMPTY_LOG));
+        }
+    }
+
+    /** Takes the states of all three masters, each observed after this master started. */
+    synchronized void observeLogs(List<LogState> logs) {
+        long term = logs.stream().mapToLong(LogState::getTerm).max().orElseThrow();
+        List<TermIndex> lastEntries = logs.stream()
+                .map(log -> TermIndex.valueOf(log.getLastEntryTerm(), log.getLastEntryIndex()))
+                .toList();
+        TermIndex newestEntry = Collections.max(lastEntries);
+        int emptyCount = Collections.frequency(lastEntries, EMPTY_LOG);
+        if (emptyCount == 3 && logs.stream().noneMatch(LogState::getMayCreateCluster)) {
+            problem = "All masters have empty data directories, and none was started to create the cluster";
+        } else if (emptyCount == 2 && newestEntry.getIndex() >= newestEntry.getTerm()) {
+            // A shorter log can be the start of a new cluster, in which each leader has appended one entry.
+            problem = "Two masters have empty data directories, so commits may be lost. To continue from the third,"
+                    + " copy its data directory to one of them";
+        } else {
+            lowerBounds(new Bounds(term, newestEntry));
+        }
+    }
+
+    synchronized void setPeersFormQuorum(boolean peersFormQuorum) {
+        this.peersFormQuorum = peersFormQuorum;
+    }
+
+    /** Guards a request to append entries or to install a snapshot. */
+    synchronized void checkLeader(long leaderTerm) throws IOException {
+        if (bounds == null || leaderTerm < bounds.term()) {
+            throw new IOException("A restarted master does not follow the leader of term " + leaderTerm);
+        }
+    }
+
+    /** Guards a vote request, whether this master receives it or sends it and so votes for itself. */
+    synchronized void checkVote(RequestVoteRequestProto request) throws IOException {
+        TermIndex candidateEntry = TermIndex.valueOf(request.getCandidateLastEntry());
+        boolean allowed = bounds != null
+                && (request.getPreVote() || request.getCandidateTerm() > bounds.term())
+                && (caughtUp || (!peersFormQuorum && candidateEntry.compareTo(bounds.lastEntry()) >= 0));
+        if (!allowed) {
+            throw new IOException("A restarted master does not vote in term %d for a log that ends at %s"
+                    .formatted(request.getCandidateTerm(), candidateEntry));
+        }
+    }
+
+    /** Returns whether a log that is applied up to {@code lastApplied} holds all that this master may have forgotten. */
+    synchronized boolean isLogComplete(TermIndex lastApplied) {
+        return bounds != null && lastApplied.getIndex() >= 0 && lastApplied.compareTo(bounds.lastEntry()) >= 0;
+    }
+
+    synchronized void markCaughtUp() {
+        caughtUp = true;
+    }
+
+    synchronized boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    /** Returns the highest term in which this master may have voted before it started, once that is known. */
+    synchronized OptionalLong findTermBound() {
+        return bounds == null ? OptionalLong.empty() : OptionalLong.of(bounds.term());
+    }
+
+    synchronized String getProblem() {
+        return caughtUp ? "" : problem;
+    }
+
+    /** Every observation gives valid bounds. Keeping the lowest stops the target from moving under load. */
+    private void lowerBounds(Bounds observed) {
+        bounds = bounds == null
+                ? observed
+                : new Bounds(
+                        Math.min(bounds.term(), observed.term()),
+                        Comparators.min(bounds.lastEntry(), observed.lastEntry()));
+        problem = "Catching up with the committed log and its blobs";
+    }
+}

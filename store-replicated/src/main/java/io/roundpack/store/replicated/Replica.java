@@ -1,0 +1,231 @@
+package io.roundpack.store.replicated;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.BindableService;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.store.replicated.ReplicaStatus.Role;
+import io.roundpack.store.replicated.proto.Command;
+import io.roundpack.store.replicated.proto.LogState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One master's copy of the cluster's durable state. The host calls {@link #open}, adds {@link #getService} to the gRPC
+ * server at this master's address, and then calls {@link #start}.
+ */
+public final class Replica implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SCRUB_INTERVAL = Duration.ofHours(6);
+    private static final long CLOCK_SKEW_TOLERANCE_MILLIS = 500;
+    private static final long CLOSE_TIMEOUT_SECONDS = 30;
+
+    private final ReplicaOptions options;
+    private final DataDirectory directory;
+    private final List<Peer> peers;
+    private final ClusterClock clock;
+    private final RaftSupervisor supervisor;
+    private final PackReplicator replicator;
+    private final PackMaintenance maintenance;
+    private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setNameFormat("replica-%d")
+            .setDaemon(true)
+            .build());
+    /** The term that the listener was last told about; used by one thread. */
+    private OptionalLong announcedTerm = OptionalLong.empty();
+
+    /** One iteration of a background loop. */
+    @FunctionalInterface
+    private interface Step {
+        /** Returns the delay before the next iteration. */
+        Duration runOnce() throws IOException;
+    }
+
+    Replica(ReplicaOptions options, Credentials credentials, InstantSource wallClock, int snapshotInterval)
+            throws IOException {
+        this.options = options;
+        directory = new DataDirectory(options);
+        for (long runNumber : directory.listRunNumbers()) {
+            directory.getPacks(runNumber).deleteTemporaryFiles();
+        }
+        peers = IntStream.range(0, options.getMasterCount())
+                .filter(index -> index != options.masterIndex())
+                .mapToObj(index -> new Peer(options, index, credentials))
+                .toList();
+        clock = new ClusterClock(wallClock);
+        supervisor = new RaftSupervisor(options, directory, peers, snapshotInterval);
+        replicator = new PackReplicator(directory, peers);
+        maintenance = new PackMaintenance(directory, replicator);
+    }
+
+    /** Locks the data directory and checks its format. */
+    public static Replica open(ReplicaOptions options, Credentials credentials) throws IOException {
+        return new Replica(options, credentials, InstantSource.system(), RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+    }
+
+    public BindableService getService() {
+        return new ReplicationService(options, supervisor, directory, clock);
+    }
+
+    /** Loads the log and joins the cluster in the background. {@link #close} does not notify {@code listener}. */
+    public void start(LeadershipListener listener) throws IOException {
+        for (Peer peer : peers) {
+            startLoop("probe " + peer, () -> probePeer(peer));
+        }
+        supervisor.startFirstNode();
+        startLoop("supervise the log", () -> {
+            supervisor.superviseNode();
+            return POLL_INTERVAL;
+        });
+        startLoop("announce leadership", () -> announceLeadership(listener));
+        startLoop("synchronize packs", this::synchronizePacks);
+        startLoop("scrub packs", this::scrubPacks);
+        startLoop("record the clock skew", this::recordClockSkew);
+    }
+
+    public RunCatalog getCatalog() {
+        return new RunCatalog(supervisor, replicator, clock);
+    }
+
+    /** Returns the master that this one last knew as the leader. It is a hint, and may be out of date. */
+    public Optional<HostAndPort> findLeader() {
+        return supervisor
+                .findNode()
+                .flatMap(node -> IntStream.range(0, options.getMasterCount())
+                        .filter(node::isLedBy)
+                        .mapToObj(options.masterAddresses()::get)
+                        .findFirst());
+    }
+
+    public ReplicaStatus getStatus() {
+        RaftNode node = supervisor.findNode().orElse(null);
+        if (node == null) {
+            return new ReplicaStatus(Role.FAILED, 0, -1, replicator.getFetchedPackCount(), supervisor.getFailure());
+        }
+        LogState log = node.describeLog();
+        Role role = log.getLeader() ? Role.LEADER : Role.FOLLOWER;
+        String problem = "";
+        if (!log.getCaughtUp()) {
+            role = Role.RECOVERING;
+            problem = Stream.concat(
+                            Stream.of(node.getGuard().getProblem()),
+                            peers.stream().map(Peer::getProbeError))
+                    .filter(text -> !text.isEmpty())
+                    .collect(Collectors.joining("; "));
+        }
+        return new ReplicaStatus(
+                role, log.getTerm(), node.getLastApplied().getIndex(), replicator.getFetchedPackCount(), problem);
+    }
+
+    @Override
+    public void close() throws IOException {
+        threads.shutdownNow();
+        peers.forEach(Peer::close);
+        try (directory) {
+            supervisor.close();
+            if (!Uninterruptibles.awaitTerminationUninterruptibly(threads, CLOSE_TIMEOUT_SECONDS, SECONDS)) {
+                LOG.warn("A background thread of the replica is still running after {} s", CLOSE_TIMEOUT_SECONDS);
+            }
+        }
+    }
+
+    private Duration probePeer(Peer peer) {
+        peer.refreshProbe();
+        peer.getLastProbe().ifPresent(clock::observeProbe);
+        return PROBE_INTERVAL;
+    }
+
+    private Duration announceLeadership(LeadershipListener listener) {
+        OptionalLong term = supervisor.findNode().map(RaftNode::findLeaderTerm).orElse(OptionalLong.empty());
+        if (announcedTerm.isPresent() && !announcedTerm.equals(term)) {
+            LOG.info("Lost the leadership of term {}", announcedTerm.getAsLong());
+            announcedTerm = OptionalLong.empty();
+            listener.onLeadershipLost();
+        } else if (announcedTerm.isEmpty() && term.isPresent()) {
+            LOG.info("Gained the leadership of term {}", term.getAsLong());
+            announcedTerm = term;
+            listener.onLeadershipGained(term.getAsLong());
+        }
+        return POLL_INTERVAL;
+    }
+
+    /** The first complete pass over a complete log ends the recovery. */
+    private Duration synchronizePacks() throws IOException {
+        RaftNode node = supervisor.findNode().orElse(null);
+        if (node == null || !node.getGuard().isLogComplete(node.getLastApplied())) {
+            return POLL_INTERVAL;
+        }
+        maintenance.synchronizePacks(node);
+        if (peers.isEmpty()) {
+            directory.writeAppliedEntry(node.getLastApplied());
+        }
+        if (!node.getGuard().isCaughtUp()) {
+            node.getGuard().markCaughtUp();
+            LOG.info(
+                    "Caught up at log index {} after fetching {} packs",
+                    node.getLastApplied().getIndex(),
+                    replicator.getFetchedPackCount());
+        }
+        return MAINTENANCE_INTERVAL;
+    }
+
+    private Duration scrubPacks() throws IOException {
+        RaftNode node = supervisor.findNode().orElse(null);
+        if (node == null || !node.getGuard().isCaughtUp()) {
+            return MAINTENANCE_INTERVAL;
+        }
+        maintenance.scrubPacks(node);
+        return SCRUB_INTERVAL;
+    }
+
+    private Duration recordClockSkew() throws IOException {
+        RaftNode node = supervisor.findNode().orElse(null);
+        if (node != null && node.findLeaderTerm().isPresent()) {
+            long recordedMillis = node.getState().getClockSkewMillis();
+            long measuredMillis = clock.measureSkewMillis(recordedMillis);
+            if (Math.abs(measuredMillis - recordedMillis) > CLOCK_SKEW_TOLERANCE_MILLIS) {
+                node.submitCommand(
+                        Command.newBuilder().setClockSkewMillis(measuredMillis).build());
+            }
+        }
+        return MAINTENANCE_INTERVAL;
+    }
+
+    private void startLoop(String action, Step step) {
+        threads.execute(() -> {
+            while (!threads.isShutdown()) {
+                Duration delay = MAINTENANCE_INTERVAL;
+                try {
+                    delay = step.runOnce();
+                } catch (IOException e) {
+                    LOG.warn("Cannot {}: {}", action, e.toString());
+                } catch (RuntimeException e) {
+                    LOG.error("Cannot {}", action, e);
+                }
+                try {
+                    Thread.sleep(threads.isShutdown() ? 0 : delay.toMillis());
+                } catch (InterruptedException e) {
+                    return;
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,50 @@
+package io.roundpack.store.replicated;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The configuration of one master's replica.
+ *
+ * @param masterAddresses the gRPC address of every master, in the same order on each of them
+ * @param masterIndex this master's index in {@code masterAddresses}
+ */
+public record ReplicaOptions(
+        Path dataDirectory, List<HostAndPort> masterAddresses, int masterIndex, StartMode startMode) {
+    /** What a starting master may assume about the cluster. */
+    public enum StartMode {
+        /** Joins an existing cluster, with a current, old or empty disk. */
+        JOIN,
+        /** Like {@link #JOIN}, but creates the cluster if the disks of all masters are empty. */
+        CREATE,
+        /**
+         * Trusts this disk without hearing from both other masters, so that two masters can restart while the third is
+         * gone. It is not the default because it loses commits if the disk is an old copy. Use it only when no third
+         * master can be started, not even an empty one (journal/master-recovery.md).
+         */
+        TRUST_DISK
+    }
+
+    public ReplicaOptions {
+        masterAddresses = List.copyOf(masterAddresses);
+        int masterCount = masterAddresses.size();
+        checkArgument(
+                (masterCount == 1 || masterCount == 3)
+                        && Set.copyOf(masterAddresses).size() == masterCount,
+                "masterAddresses (%s) must hold 1 or 3 distinct addresses",
+                masterAddresses);
+        checkArgument(
+                masterIndex >= 0 && masterIndex < masterCount,
+                "masterIndex (%s) is not an index of masterAddresses (%s)",
+                masterIndex,
+                masterAddresses);
+    }
+
+    int getMasterCount() {
+        return masterAddresses.size();
+    }
+}

@@ -1,0 +1,138 @@
+package io.roundpack.store.replicated;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.stub.StreamObserver;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.Pack;
+import io.roundpack.store.PackDirectory;
+import io.roundpack.store.PackId;
+import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.PackContent;
+import io.roundpack.store.replicated.proto.ProbeReply;
+import io.roundpack.store.replicated.proto.ProbeRequest;
+import io.roundpack.store.replicated.proto.PutPackReply;
+import io.roundpack.store.replicated.proto.RaftMessage;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the calls of the other masters. */
+final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicationService.class);
+
+    private final ReplicaOptions options;
+    private final RaftSupervisor supervisor;
+    private final DataDirectory directory;
+    private final ClusterClock clock;
+
+    @FunctionalInterface
+    private interface RaftHandler {
+        byte[] handleRequest(RaftNode node, byte[] payload) throws IOException;
+    }
+
+    ReplicationService(ReplicaOptions options, RaftSupervisor supervisor, DataDirectory directory, ClusterClock clock) {
+        this.options = options;
+        this.supervisor = supervisor;
+        this.directory = directory;
+        this.clock = clock;
+    }
+
+    @Override
+    public void probe(ProbeRequest request, StreamObserver<ProbeReply> observer) {
+        sendReply(observer, () -> {
+            ProbeReply.Builder reply = ProbeReply.newBuilder()
+                    .setMasterIndex(options.masterIndex())
+                    .setMasterCount(options.getMasterCount());
+            supervisor.findNode().ifPresent(node -> reply.setLog(node.describeLog()));
+            clock.describeClocks(reply);
+            return reply.build();
+        });
+    }
+
+    @Override
+    public void requestVote(RaftMessage message, StreamObserver<RaftMessage> observer) {
+        sendRaftReply(message, observer, (node, payload) -> {
+            RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(payload);
+            node.getGuard().checkVote(request);
+            return node.getServer().requestVote(request).toByteArray();
+        });
+    }
+
+    @Override
+    public void appendEntries(RaftMessage message, StreamObserver<RaftMessage> observer) {
+        sendRaftReply(message, observer, (node, payload) -> {
+            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
+            node.getGuard().checkLeader(request.getLeaderTerm());
+            return node.getServer().appendEntries(request).toByteArray();
+        });
+    }
+
+    @Override
+    public void installSnapshot(RaftMessage message, StreamObserver<RaftMessage> observer) {
+        sendRaftReply(message, observer, (node, payload) -> {
+            InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
+            node.getGuard().checkLeader(request.getLeaderTerm());
+            return node.getServer().installSnapshot(request).toByteArray();
+        });
+    }
+
+    @Override
+    public void putPack(PackContent request, StreamObserver<PutPackReply> observer) {
+        sendReply(observer, () -> {
+            Pack pack = Pack.verifyContent(PackId.parseName(request.getPackName()), request.getContent(), "the upload");
+            directory.getPacks(request.getRunNumber()).writePack(pack);
+            return PutPackReply.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void fetchPack(FetchPackRequest request, StreamObserver<PackContent> observer) {
+        sendReply(observer, () -> {
+            PackDirectory packs = directory.getPacks(request.getRunNumber());
+            List<PackId> candidates = request.hasBlobId()
+                    ? packs.findPacks(new BlobId(request.getBlobId()))
+                    : List.of(PackId.parseName(request.getPackName()));
+            for (PackId id : candidates) {
+                try {
+                    return PackReplicator.encodePack(request.getRunNumber(), packs.readPack(id));
+                } catch (IOException e) {
+                    LOG.warn("Cannot send pack {} to another master: {}", id, e.toString());
+                }
+            }
+            throw Status.NOT_FOUND.asException();
+        });
+    }
+
+    private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
+        sendReply(observer, () -> {
+            RaftNode node = supervisor.findNode().orElseThrow(() -> new IOException(supervisor.getFailure()));
+            byte[] reply = handler.handleRequest(node, message.getPayload().toByteArray());
+            return RaftMessage.newBuilder()
+                    .setPayload(ByteString.copyFrom(reply))
+                    .build();
+        });
+    }
+
+    private static <T> void sendReply(StreamObserver<T> observer, Callable<T> handler) {
+        T reply;
+        try {
+            reply = handler.call();
+        } catch (Exception e) {
+            observer.onError(
+                    e instanceof StatusException
+                            ? e
+                            : Status.UNAVAILABLE.withDescription(e.toString()).asException());
+            return;
+        }
+        observer.onNext(reply);
+        observer.onCompleted();
+    }
+}

@@ -1,0 +1,147 @@
+package io.roundpack.store.replicated;
+
+import static io.roundpack.store.RunStoreContract.createBlob;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.store.BlobUnavailableException;
+import io.roundpack.store.RunStore;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DiskFaultTest extends ReplicaFixture {
+    private static final String PACKS = ".*\\.pack";
+    private static final String LOG_SEGMENTS = "log_.*";
+    private static final String SNAPSHOTS = "snapshot\\.[0-9_]*";
+
+    @ParameterizedTest
+    @EnumSource
+    void readRepairsADamagedPack(Damage damage) throws IOException {
+        int leader = startCluster(3);
+        commitRounds(2);
+        damage.applyTo(listFiles(leader, PACKS));
+
+        assertNoCommitIsLost();
+
+        assertThat(cluster.getStatus(leader).fetchedPackCount()).isGreaterThanOrEqualTo(6);
+    }
+
+    @Test
+    void scrubRepairsAPackThatNobodyReads() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        waitForPacks(follower);
+        cluster.stopMaster(follower);
+        Path pack = listFiles(follower, PACKS).get(0);
+        byte[] original = Files.readAllBytes(pack);
+        Damage.FLIPPED_BYTE.applyTo(List.of(pack));
+
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        ReplicaCluster.waitUntil(() -> Arrays.equals(Files.readAllBytes(pack), original));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FLIPPED_BYTE," + LOG_SEGMENTS,
+        "TRUNCATION," + LOG_SEGMENTS,
+        "FLIPPED_BYTE," + SNAPSHOTS,
+        "TRUNCATION,raft-meta.*"
+    })
+    void damagedRaftStorageIsRestoredAfterAFullRestart(Damage damage, String namePattern) throws IOException {
+        int leader = startCluster(3);
+        commitRounds(SNAPSHOT_INTERVAL + 4);
+        cluster.stopAll();
+        damage.applyTo(listFiles(leader, namePattern));
+
+        cluster.startAll(StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        cluster.stopMaster((leader + 1) % 3);
+        commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void singleMasterReportsADamagedPackByName(Damage damage) throws IOException {
+        startCluster(1);
+        Path pack = listFiles(0, PACKS).get(0);
+        damage.applyTo(List.of(pack));
+
+        assertThatThrownBy(this::assertNoCommitIsLost)
+                .isInstanceOf(BlobUnavailableException.class)
+                .hasMessageContaining(pack.toString());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void singleMasterRefusesADamagedLogAndKeepsItsPacks(Damage damage) throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        cluster.startAll(StartMode.JOIN);
+        assertNoCommitIsLost();
+        cluster.stopAll();
+        damage.applyTo(listFiles(0, LOG_SEGMENTS));
+
+        assertThatThrownBy(() -> cluster.startAll(StartMode.CREATE))
+                .hasMessageContaining("Cannot load the log in " + cluster.getDirectory(0));
+        assertThat(listFiles(0, PACKS)).hasSize(2);
+    }
+
+    @Test
+    void leaderThatCannotWriteGivesWayToAnother() throws IOException {
+        int leader = startCluster(3);
+        // A file in place of the run's directory fails every write, as a full disk does.
+        Path runDirectory = listFiles(leader, PACKS).get(0).getParent();
+        Files.move(runDirectory, root.resolve("moved"));
+        Files.createFile(runDirectory);
+
+        assertThatThrownBy(() -> commitRounds(1)).hasMessageContaining(runDirectory.toString());
+        commitRounds(1);
+
+        assertThat(cluster.waitForLeader()).isNotEqualTo(leader);
+        Files.delete(runDirectory);
+        cluster.waitForRecovery();
+        waitForPacks(leader);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void logAndUnnamedBlobsAndDeletedRunsAreCollected() throws IOException {
+        int leader = startCluster(3);
+        RunStore store = openLeaderStore();
+        store.putBlobs(store.acquireEpoch(), List.of(createBlob("never committed")));
+
+        commitRounds(10 * SNAPSHOT_INTERVAL);
+
+        for (int index = 0; index < 3; index++) {
+            waitForPacks(index);
+        }
+        cluster.getCatalog(leader).deleteRun(RUN_ID);
+        ReplicaCluster.waitUntil(() -> IntStream.range(0, 3)
+                .allMatch(index ->
+                        cluster.getDirectory(index).resolve("runs").toFile().list().length == 0));
+        cluster.stopAll();
+        assertThat(listFiles(leader, LOG_SEGMENTS)).hasSizeLessThanOrEqualTo(3);
+        assertThat(listFiles(leader, SNAPSHOTS)).hasSize(2);
+    }
+
+    @Test
+    void directoryOfASingleMasterCannotJoinThreeMasters() throws IOException {
+        startCluster(1);
+        cluster.close();
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+
+        assertThatThrownBy(() -> cluster.startMaster(0, StartMode.JOIN))
+                .hasMessageContaining("for 1 masters, expected version 1 for 3 masters");
+    }
+}

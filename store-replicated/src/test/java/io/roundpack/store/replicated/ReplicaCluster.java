@@ -1,0 +1,205 @@
+package io.roundpack.store.replicated;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.BindableService;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.Status;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Rpc;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Replicas in one process that talk over loopback. Each direction between two masters has its own port, so that a test
+ * can cut it alone.
+ */
+final class ReplicaCluster implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Path root;
+    private final int masterCount;
+    private final int snapshotInterval;
+    private final Credentials credentials = Credentials.createEphemeral();
+    private final Map<Link, Server> servers = new HashMap<>();
+    private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> termByLeader = new ConcurrentHashMap<>();
+    private final Map<Integer, Duration> clockOffsets = new ConcurrentHashMap<>();
+
+    private record Link(int caller, int callee) {}
+
+    /** Starts no master. */
+    ReplicaCluster(Path root, int masterCount, int snapshotInterval) throws IOException {
+        this.root = root;
+        this.masterCount = masterCount;
+        this.snapshotInterval = snapshotInterval;
+        for (int caller = 0; caller < masterCount; caller++) {
+            for (int callee = 0; callee < masterCount; callee++) {
+                Link link = new Link(caller, callee);
+                BindableService service = () ->
+                        ServerInterceptors.intercept(new ReplicationGrpc.ReplicationImplBase() {}, createRouter(link));
+                servers.put(
+                        link, Rpc.startServer(HostAndPort.fromParts("127.0.0.1", 0), credentials, List.of(service)));
+            }
+        }
+    }
+
+    static void waitUntil(Callable<Boolean> condition) {
+        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(condition);
+    }
+
+    void startAll(StartMode mode) throws IOException {
+        for (int index = 0; index < masterCount; index++) {
+            startMaster(index, mode);
+        }
+    }
+
+    void startMaster(int index, StartMode mode) throws IOException {
+        List<HostAndPort> addresses = IntStream.range(0, masterCount)
+                .mapToObj(callee -> HostAndPort.fromParts(
+                        "127.0.0.1", servers.get(new Link(index, callee)).getPort()))
+                .toList();
+        InstantSource wallClock = () -> Instant.now().plus(clockOffsets.getOrDefault(index, Duration.ZERO));
+        Replica replica = new Replica(
+                new ReplicaOptions(getDirectory(index), addresses, index, mode),
+                credentials,
+                wallClock,
+                snapshotInterval);
+        replicas.put(index, replica);
+        replica.start(new LeadershipListener() {
+            @Override
+            public void onLeadershipGained(long term) {
+                termByLeader.put(index, term);
+            }
+
+            @Override
+            public void onLeadershipLost() {
+                termByLeader.remove(index);
+            }
+        });
+    }
+
+    void stopMaster(int index) throws IOException {
+        replicas.remove(index).close();
+        termByLeader.remove(index);
+    }
+
+    void stopAll() throws IOException {
+        for (int index : List.copyOf(replicas.keySet())) {
+            stopMaster(index);
+        }
+    }
+
+    void cutCalls(int caller, int callee) {
+        cutLinks.add(new Link(caller, callee));
+    }
+
+    void isolateMaster(int index) {
+        for (int other = 0; other < masterCount; other++) {
+            cutCalls(index, other);
+            cutCalls(other, index);
+        }
+    }
+
+    void connectMasters(int first, int second) {
+        cutLinks.removeAll(Set.of(new Link(first, second), new Link(second, first)));
+    }
+
+    void healNetwork() {
+        cutLinks.clear();
+    }
+
+    void setClockOffset(int index, Duration offset) {
+        clockOffsets.put(index, offset);
+    }
+
+    Path getDirectory(int index) {
+        return root.resolve("master-" + index);
+    }
+
+    RunCatalog getCatalog(int index) {
+        return replicas.get(index).getCatalog();
+    }
+
+    ReplicaStatus getStatus(int index) {
+        return replicas.get(index).getStatus();
+    }
+
+    Set<Integer> getLeaders() {
+        return Set.copyOf(termByLeader.keySet());
+    }
+
+    /** Returns the index of a master that was told that it leads, and that a majority confirms. */
+    int waitForLeader() {
+        return await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(10))
+                .until(this::findConfirmedLeader, Optional::isPresent)
+                .orElseThrow();
+    }
+
+    /** Waits until every running master has caught up, and returns the leader's index. */
+    int waitForRecovery() {
+        waitUntil(() -> replicas.values().stream()
+                .allMatch(replica -> replica.getStatus().problem().isEmpty()));
+        return waitForLeader();
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopAll();
+        servers.values().forEach(Server::shutdownNow);
+    }
+
+    private Optional<Integer> findConfirmedLeader() {
+        return getLeaders().stream().filter(this::answersReads).findFirst();
+    }
+
+    private boolean answersReads(int index) {
+        try {
+            getCatalog(index).listRuns();
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private ServerInterceptor createRouter(Link link) {
+        return new ServerInterceptor() {
+            @Override
+            @SuppressWarnings("unchecked") // The handler belongs to the method of the call.
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                Replica callee = replicas.get(link.callee());
+                if (callee == null || cutLinks.contains(link)) {
+                    call.close(Status.UNAVAILABLE, new Metadata());
+                    return new ServerCall.Listener<>() {};
+                }
+                ServerCallHandler<?, ?> handler = callee.getService()
+                        .bindService()
+                        .getMethod(call.getMethodDescriptor().getFullMethodName())
+                        .getServerCallHandler();
+                return ((ServerCallHandler<Q, R>) handler).startCall(call, headers);
+            }
+        };
+    }
+}

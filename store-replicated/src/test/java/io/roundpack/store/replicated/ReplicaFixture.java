@@ -1,0 +1,117 @@
+package io.roundpack.store.replicated;
+
+import static io.roundpack.store.RunStoreContract.createBlob;
+import static io.roundpack.store.RunStoreContract.writeRound;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.roundpack.store.Blob;
+import io.roundpack.store.Commit;
+import io.roundpack.store.RunStore;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A new cluster with one run for each test, and a record of the commits that the cluster has acknowledged. */
+@Execution(ExecutionMode.CONCURRENT)
+abstract class ReplicaFixture {
+    static final String RUN_ID = "run";
+    static final Duration TIME_LIMIT = Duration.ofMinutes(30);
+    static final int SNAPSHOT_INTERVAL = 16;
+
+    @TempDir
+    Path root;
+
+    ReplicaCluster cluster;
+    final List<Commit> acknowledgedCommits = new ArrayList<>();
+
+    /** Returns the leader's index after round 0 is committed. */
+    int startCluster(int masterCount) throws IOException {
+        cluster = new ReplicaCluster(root, masterCount, SNAPSHOT_INTERVAL);
+        cluster.startAll(StartMode.CREATE);
+        cluster.getCatalog(cluster.waitForRecovery()).createRun(RUN_ID, ByteString.EMPTY, List.of(), TIME_LIMIT);
+        commitRounds(1);
+        return cluster.waitForLeader();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    RunStore openLeaderStore() throws IOException {
+        return cluster.getCatalog(cluster.waitForLeader()).openStore(RUN_ID);
+    }
+
+    void commitRounds(int roundCount) throws IOException {
+        RunStore store = openLeaderStore();
+        long epoch = store.acquireEpoch();
+        for (int count = 0; count < roundCount; count++) {
+            int round = acknowledgedCommits.size();
+            acknowledgedCommits.add(writeRound(store, epoch, round, createBlob("frontier " + round)));
+        }
+    }
+
+    void assertNoCommitIsLost() throws IOException {
+        RunStore store = openLeaderStore();
+        assertThat(store.listCommits(0)).isEqualTo(acknowledgedCommits);
+        for (Commit commit : acknowledgedCommits) {
+            assertThat(store.readBlobs(commit.blobIds())).extracting(Blob::id).isEqualTo(commit.blobIds());
+        }
+    }
+
+    /** Waits until the master has the two packs of each acknowledged commit and no other. */
+    void waitForPacks(int index) {
+        await().ignoreExceptions()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> listFiles(index, ".*\\.pack").size() == 2 * acknowledgedCommits.size());
+    }
+
+    List<Path> listFiles(int index, String namePattern) throws IOException {
+        try (Stream<Path> paths = Files.walk(cluster.getDirectory(index))) {
+            return paths.filter(path -> path.getFileName().toString().matches(namePattern))
+                    .toList();
+        }
+    }
+
+    static void deleteDirectory(Path directory) throws IOException {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    /** Damage near the start of a file, where even a preallocated log segment holds data. */
+    enum Damage {
+        FLIPPED_BYTE,
+        TRUNCATION;
+
+        void applyTo(List<Path> files) throws IOException {
+            assertThat(files).isNotEmpty();
+            for (Path file : files) {
+                byte[] content = Files.readAllBytes(file);
+                int offset = Math.min(90, content.length - 1);
+                content[offset] ^= 1;
+                Files.write(file, this == TRUNCATION ? Arrays.copyOf(content, offset) : content);
+            }
+        }
+    }
+}
