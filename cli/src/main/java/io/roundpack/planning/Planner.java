@@ -1,11 +1,9 @@
 package io.roundpack.planning;
 
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
-import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
-import io.roundpack.records.packing.ItemRecord;
+import io.roundpack.packing.PackingRecords;
 import io.roundpack.records.packing.ProblemRecord;
 import java.time.Duration;
 
@@ -15,14 +13,7 @@ public final class Planner {
 
     /** Returns the problem definition, which holds no names. */
     public static ProblemRecord createProblemRecord(Workload workload) {
-        Instance instance = workload.getInstance();
-        ProblemRecord.Builder record =
-                ProblemRecord.newBuilder().addAllCapacities(Longs.asList(instance.copyCapacities()));
-        for (int item = 0; item < instance.getItemCount(); item++) {
-            record.addItems(ItemRecord.newBuilder()
-                    .addAllDemands(Longs.asList(instance.copyDemands(item)))
-                    .addAllConflictGroups(Ints.asList(instance.copyConflictGroups(item))));
-        }
+        ProblemRecord.Builder record = PackingRecords.toRecord(workload.getInstance()).toBuilder();
         if (workload.hasCurrentHosts()) {
             record.addAllCurrentHosts(Ints.asList(workload.computeCurrentItemHosts()));
         }

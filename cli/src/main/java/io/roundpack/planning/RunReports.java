@@ -1,0 +1,55 @@
+package io.roundpack.planning;
+
+import com.google.common.collect.Iterables;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Plan;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.report.RunReport;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Fills the report's input from a run's committed records. */
+public final class RunReports {
+    private RunReports() {}
+
+    public static RunReport createReport(
+            String runId, String stopReason, Plan plan, List<RoundReport> rounds, NodeCertificate rootCertificate)
+            throws IOException {
+        BoundCertificate certificate = BoundCertificate.parseFrom(rootCertificate.getCertificate());
+        List<Long> itemPrices =
+                certificate.hasPrices() ? listItemPrices(plan.getWorkload().getInstance(), certificate) : List.of();
+        return new RunReport(
+                runId,
+                stopReason,
+                plan,
+                new RunReport.RootBound(certificate.getBound(), itemPrices),
+                rounds.stream().map(RunReports::convertRound).toList(),
+                Iterables.getLast(rounds).totalWorkerTime());
+    }
+
+    private static List<Long> listItemPrices(Instance instance, BoundCertificate certificate) {
+        RootTypes types = new RootTypes(instance);
+        return IntStream.range(0, instance.getItemCount())
+                .mapToObj(item -> certificate.getPrices().getPrices(types.getType(item)))
+                .toList();
+    }
+
+    private static RunReport.Round convertRound(RoundReport round) {
+        RoundReport.Phases phases = round.phases();
+        return new RunReport.Round(
+                round.round(),
+                round.incumbentObjective(),
+                round.lowerBound(),
+                round.taskCount(),
+                round.attempts().failed(),
+                round.attempts().speculative(),
+                round.cutShort(),
+                phases.plan().plus(phases.launch()).plus(phases.input()),
+                phases.search(),
+                round.totalWallTime());
+    }
+}

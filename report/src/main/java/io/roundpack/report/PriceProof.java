@@ -1,0 +1,50 @@
+package io.roundpack.report;
+
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.math.BigInteger;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The price argument of docs/proofs.md: {@code fewerHostCount} hosts hold at most {@code fewerHostWorth}. */
+record PriceProof(
+        BigInteger totalPrice,
+        BigInteger threshold,
+        int fewerHostCount,
+        BigInteger fewerHostWorth,
+        List<PricedItem> items) {
+    private static final int MAX_ITEM_COUNT = 10;
+
+    /** A VM or affinity group, whose price is {@code share} percent of the threshold. */
+    record PricedItem(long price, String share, LoadRow demand) {}
+
+    /** Returns null if the bound does not rest on prices. */
+    static @Nullable PriceProof createProof(Workload workload, RunReport.RootBound bound, List<ResourceRow> resources) {
+        List<Long> prices = bound.itemPrices();
+        if (prices.isEmpty()) {
+            return null;
+        }
+        BigInteger totalPrice = prices.stream().map(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
+        BigInteger fewerHostCount = BigInteger.valueOf(bound.hostCount() - 1L);
+        BigInteger threshold = totalPrice.subtract(BigInteger.ONE).divide(fewerHostCount);
+        List<PricedItem> items = IntStream.range(0, prices.size())
+                .boxed()
+                .sorted(Comparator.comparing(prices::get, Comparator.reverseOrder()))
+                .limit(MAX_ITEM_COUNT)
+                .map(item -> {
+                    List<Vm> vms = workload.getVmsOfItem(item);
+                    String name = vms.size() == 1
+                            ? vms.get(0).name()
+                            : "affinity group " + vms.get(0).affinityGroup();
+                    return new PricedItem(
+                            prices.get(item),
+                            Formats.formatPercent(prices.get(item).doubleValue(), threshold.doubleValue()),
+                            LoadRow.createRow(name, vms, workload.getInstance(), resources));
+                })
+                .toList();
+        return new PriceProof(
+                totalPrice, threshold, fewerHostCount.intValue(), threshold.multiply(fewerHostCount), items);
+    }
+}

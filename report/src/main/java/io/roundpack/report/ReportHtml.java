@@ -1,0 +1,69 @@
+package io.roundpack.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.html.HtmlEscapers;
+import com.google.common.io.Resources;
+import com.samskivert.mustache.Mustache;
+import io.roundpack.model.Plan;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The format of report.html: one page without scripts or external resources. The template escapes every value. */
+public final class ReportHtml {
+    public static final String FILE_NAME = "report.html";
+
+    /** The root of the template's variables. {@code branched} is whether branching raised the root's bound. */
+    record Page(
+            RunReport run,
+            Plan plan,
+            int vmCount,
+            int lowerBound,
+            int gap,
+            boolean branched,
+            String wallSeconds,
+            String workerSeconds,
+            List<ResourceRow> resources,
+            int hiddenResourceCount,
+            @Nullable PriceProof priceProof,
+            ProgressChart chart,
+            @Nullable PlacementChanges changes,
+            List<LoadRow> hosts,
+            List<TimelineRow> timeline) {}
+
+    private ReportHtml() {}
+
+    public static byte[] formatReport(RunReport report) throws IOException {
+        String template = Resources.toString(Resources.getResource(ReportHtml.class, "report.mustache"), UTF_8);
+        return Mustache.compiler()
+                .zeroIsFalse(true)
+                .strictSections(true)
+                .withEscaper(HtmlEscapers.htmlEscaper()::escape)
+                .compile(template)
+                .execute(createPage(report))
+                .getBytes(UTF_8);
+    }
+
+    private static Page createPage(RunReport report) {
+        Plan plan = report.plan();
+        int lowerBound = report.getLastRound().lowerBound();
+        List<ResourceRow> resources = ResourceRow.createRows(plan);
+        return new Page(
+                report,
+                plan,
+                plan.getWorkload().getVms().size(),
+                lowerBound,
+                plan.getHostCount() - lowerBound,
+                lowerBound > report.rootBound().hostCount(),
+                Formats.formatSeconds(report.getLastRound().endTime()),
+                Formats.formatSeconds(report.workerTime()),
+                resources,
+                plan.getWorkload().getResources().size() - resources.size(),
+                PriceProof.createProof(plan.getWorkload(), report.rootBound(), resources),
+                ProgressChart.createChart(report),
+                PlacementChanges.createChanges(plan),
+                LoadRow.createHostRows(plan, resources),
+                TimelineRow.createRows(report));
+    }
+}

@@ -1,0 +1,44 @@
+package io.roundpack.report;
+
+import io.roundpack.model.Plan;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Everything that a report shows.
+ *
+ * @param stopReason as in result.json
+ * @param rounds all committed rounds, from round 0
+ */
+public record RunReport(
+        String runId, String stopReason, Plan plan, RootBound rootBound, List<Round> rounds, Duration workerTime) {
+    /**
+     * The bound that was proven without branching.
+     *
+     * @param itemPrices the price of each item; empty if total demand alone proves the bound
+     */
+    public record RootBound(int hostCount, List<Long> itemPrices) {}
+
+    /**
+     * One committed round.
+     *
+     * @param endTime the run's wall time when the round ended
+     * @param launchTime the time until its first task started
+     * @param searchTime the mean time for which a worker searched; the rest of the round is waiting and merging
+     */
+    public record Round(
+            int number,
+            int hostCount,
+            int lowerBound,
+            int taskCount,
+            int failedAttemptCount,
+            int speculativeAttemptCount,
+            boolean cutShort,
+            Duration launchTime,
+            Duration searchTime,
+            Duration endTime) {}
+
+    Round getLastRound() {
+        return rounds.get(rounds.size() - 1);
+    }
+}

@@ -1,0 +1,34 @@
+package io.roundpack.report;
+
+import io.roundpack.report.RunReport.Round;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One round of the timeline. {@code start} and {@code width} are percentages of the run's wall time, and {@code launch}
+ * and {@code search} of the round's.
+ */
+record TimelineRow(Round round, String seconds, String start, String width, String launch, String search) {
+    static List<TimelineRow> createRows(RunReport report) {
+        Duration runTime = report.getLastRound().endTime();
+        List<TimelineRow> rows = new ArrayList<>();
+        Duration startTime = Duration.ZERO;
+        for (Round round : report.rounds()) {
+            Duration duration = round.endTime().minus(startTime);
+            rows.add(new TimelineRow(
+                    round,
+                    Formats.formatSeconds(duration),
+                    formatShare(startTime, runTime),
+                    formatShare(duration, runTime),
+                    formatShare(round.launchTime(), duration),
+                    formatShare(round.searchTime(), duration)));
+            startTime = round.endTime();
+        }
+        return rows;
+    }
+
+    private static String formatShare(Duration part, Duration whole) {
+        return Formats.formatPercent((double) part.toNanos(), (double) whole.toNanos());
+    }
+}

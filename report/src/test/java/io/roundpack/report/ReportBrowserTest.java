@@ -1,0 +1,158 @@
+package io.roundpack.report;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.report.RunReport.RootBound;
+import io.roundpack.report.RunReport.Round;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Rectangle;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+class ReportBrowserTest {
+    private static final File DRIVER = new File("/usr/bin/chromedriver");
+    private static final RootBound VOLUME_BOUND = new RootBound(2, List.of());
+    private static final String LARGE_VMS = "name,cpu\na,6\nb,7\nc,6\n";
+
+    @AutoClose("quit")
+    private static ChromeDriver browser;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeAll
+    static void startBrowser() {
+        assumeTrue(DRIVER.canExecute(), DRIVER + " is missing: install chromium-driver.");
+        // Chromium's sandbox does not support root, which CI runs as. The browser opens only the tests' own files.
+        browser = new ChromeDriver(
+                new ChromeDriverService.Builder().usingDriverExecutable(DRIVER).build(),
+                new ChromeOptions()
+                        .addArguments(
+                                "--headless",
+                                "--no-sandbox",
+                                "--window-size=1200,900",
+                                "--host-resolver-rules=MAP * ~NOTFOUND"));
+    }
+
+    private Plan createPlan(String csv, int... hostByItem) throws IOException {
+        Workload workload = WorkloadReader.readWorkload(
+                Files.writeString(directory.resolve("vms.csv"), csv),
+                InputOptions.forHost(Map.of("cpu", "10")).withSpareHosts(1));
+        return Plan.fromItemHosts(workload, hostByItem);
+    }
+
+    private void openReport(Plan plan, RootBound rootBound, int lowerBound) throws IOException {
+        List<Round> rounds = List.of(
+                new Round(0, plan.getHostCount() + 1, 1, 0, 0, 0, false, Duration.ZERO, Duration.ZERO, ofSeconds(2)),
+                new Round(
+                        1, plan.getHostCount(), lowerBound, 32, 5, 7, true, ofSeconds(1), ofSeconds(4), ofSeconds(10)));
+        byte[] html =
+                ReportHtml.formatReport(new RunReport("run-1", "deadline", plan, rootBound, rounds, ofSeconds(128)));
+        browser.get(Files.write(directory.resolve(ReportHtml.FILE_NAME), html)
+                .toUri()
+                .toString());
+    }
+
+    private static WebElement findElement(String selector) {
+        return browser.findElement(By.cssSelector(selector));
+    }
+
+    @Test
+    void optimalRunExplainsItsPricesAndLoads() throws IOException {
+        openReport(createPlan(LARGE_VMS, 0, 1, 2), new RootBound(3, List.of(9L, 10L, 9L)), 3);
+
+        assertThat(findElement("h1").getText()).isEqualTo("3 VMs on 3 hosts: proven optimal");
+        assertThat(findElement("#proof").getText())
+                .contains("add up to 28", "more than 13", "2 hosts hold at most 26")
+                .doesNotContain("Branching");
+        assertThat(findElement("#prices tbody tr").getText()).isEqualTo("b 10 76.9 70.0");
+        assertThat(findElement("#hosts tbody .load").getCssValue("background-image"))
+                .contains(" 60%");
+    }
+
+    @Test
+    void openGapIsNotCalledOptimal() throws IOException {
+        openReport(createPlan(LARGE_VMS, 0, 1, 2), VOLUME_BOUND, 2);
+
+        assertThat(findElement("h1").getText()).isEqualTo("3 VMs on 3 hosts: at most 1 above the optimum");
+        assertThat(findElement("header").getText()).contains("Stop reason: deadline");
+    }
+
+    @Test
+    void chartsShowTheRoundsToScale() throws IOException {
+        openReport(createPlan(LARGE_VMS, 0, 1, 2), VOLUME_BOUND, 3);
+
+        Rectangle firstBar = findElement("#rounds tr:first-child .round").getRect();
+        Rectangle secondBar = findElement("#rounds tr:last-child .round").getRect();
+        assertThat(secondBar.x).isCloseTo(firstBar.x + firstBar.width, within(2));
+        assertThat(secondBar.width).isCloseTo(4 * firstBar.width, within(5));
+        assertThat(findElement("#rounds tbody").getText()).contains("1 cut short 3 3 32 5 7 8.00");
+        assertThat(findElement("svg .hosts path").getRect().y)
+                .isLessThan(findElement("svg .bound path").getRect().y);
+        assertThat(findElement("#proof").getText()).contains("raised that bound to 3");
+    }
+
+    @Test
+    void markupInNamesStaysText() throws IOException {
+        String markup = "</td><img src=x>&amp;{{gap}}'é";
+        openReport(
+                createPlan(
+                        "name,cpu,current_host\n" + markup + ",6,h1\nb,6,h2\nc,1," + markup + "\nd,1,h4\n", 3, 1, 1, 3),
+                new RootBound(2, List.of(1L, 1L, 0L, 0L)),
+                2);
+        findElement("#hosts tbody tr:last-child summary").click();
+
+        assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+        assertThat(findElement("#hosts").getText()).contains(markup + ", d");
+        assertThat(findElement("#prices").getText()).contains(markup);
+        assertThat(findElement("#migrations").getText())
+                .contains(
+                        "power off: 1. " + markup,
+                        "1 of the 1 required. h1",
+                        markup + " h1 h4",
+                        "not ordered",
+                        "not proven minimal");
+    }
+
+    @Test
+    void tenThousandVmsGiveAShortSelfContainedPage() throws IOException {
+        String rows = IntStream.range(0, 10_000)
+                .mapToObj(index -> "vm-" + index + ",2.5\n")
+                .collect(Collectors.joining());
+        openReport(
+                createPlan(
+                        "name,cpu\n" + rows,
+                        IntStream.range(0, 10_000).map(index -> index / 4).toArray()),
+                new RootBound(2500, List.of()),
+                2500);
+        findElement("#hosts tbody tr:last-child summary").click();
+
+        assertThat(findElement("#hosts tbody tr:last-child").getText()).contains("2499 100.0", "vm-9999");
+        assertThat(findElement("#proof").getText()).contains("cpu binding");
+        assertThat(findElement("body").getRect().height).isLessThan(3000);
+        assertThat(browser.findElements(By.cssSelector("[src], [href], script")))
+                .isEmpty();
+    }
+}
