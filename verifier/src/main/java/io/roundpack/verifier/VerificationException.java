@@ -2,13 +2,14 @@ package io.roundpack.verifier;
 
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** A run violates its documented format, or one of its claims is false. */
 public final class VerificationException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     @FormatMethod
-    public VerificationException(String format, Object... arguments) {
+    public VerificationException(String format, @Nullable Object... arguments) {
         super(String.format(Locale.ROOT, format, arguments));
     }
 
@@ -18,7 +19,7 @@ public final class VerificationException extends RuntimeException {
     }
 
     @FormatMethod
-    public static void checkCondition(boolean condition, String format, Object... arguments) {
+    public static void checkCondition(boolean condition, String format, @Nullable Object... arguments) {
         if (!condition) {
             throw new VerificationException(format, arguments);
         }
