@@ -29,6 +29,12 @@ public abstract class RunStoreContract {
         return Blob.of(ByteString.copyFromUtf8(text));
     }
 
+    public static Blob createRandomBlob(Random random, int byteCount) {
+        byte[] content = new byte[byteCount];
+        random.nextBytes(content);
+        return Blob.of(ByteString.copyFrom(content));
+    }
+
     /** Returns the commit of {@code round} whose manifest is the text "manifest ROUND". */
     public static Commit createCommit(int round, Blob... blobs) {
         return new Commit(
@@ -82,9 +88,7 @@ public abstract class RunStoreContract {
         Random random = new Random(1);
         Blob[] blobs = new Blob[1000];
         for (int index = 0; index < blobs.length; index++) {
-            byte[] content = new byte[index == 0 ? 9 << 20 : 8 + random.nextInt(10_000)];
-            random.nextBytes(content);
-            blobs[index] = Blob.of(ByteString.copyFrom(content));
+            blobs[index] = createRandomBlob(random, index == 0 ? 9 << 20 : 8 + random.nextInt(10_000));
         }
 
         Commit commit = writeRound(store, store.acquireEpoch(), 0, blobs);

@@ -154,7 +154,9 @@ final class CatalogState {
                 }
             }
             case REOPEN_RUN -> {
-                header.clearCloseReason();
+                header.clearCloseReason()
+                        .getSubmissionBuilder()
+                        .setMetadata(command.getReopenRun().getMetadata());
                 if (command.getReopenRun().hasDeadlineMillis()) {
                     header.setDeadlineMillis(command.getReopenRun().getDeadlineMillis());
                 }

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.store.Pack;
 import io.roundpack.store.PackDirectory;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.AppliedEntry;
@@ -29,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 /** The layout of a master's data directory, which one process holds locked. */
 final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 1;
-    /** More than a log segment and a typical pack, so that a nearly full disk does not pass the write test. */
-    private static final int MIN_FREE_BYTES = 16 << 20;
+    private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
+    /** Packs never take the last free space, so the log can still record the deletion of a run. */
+    private static final int MIN_FREE_BYTES_FOR_PACKS = 128 << 20;
 
     private final Path root;
     private final FileChannel lockChannel;
@@ -60,6 +62,11 @@ final class DataDirectory implements Closeable {
         return packsByRun.computeIfAbsent(runNumber, number -> new PackDirectory(getRunDirectory(number)));
     }
 
+    void writePack(long runNumber, Pack pack) throws IOException {
+        checkFreeSpace(MIN_FREE_BYTES_FOR_PACKS);
+        getPacks(runNumber).writePack(pack);
+    }
+
     /** Frees the memory of a run's pack index. The next read rebuilds it. */
     void evictPacks(long runNumber) {
         packsByRun.remove(runNumber);
@@ -82,11 +89,7 @@ final class DataDirectory implements Closeable {
 
     /** Fails if the disk is full or read-only, which must not be mistaken for a damaged log. */
     void checkWritable() throws IOException {
-        long freeBytes = Files.getFileStore(root).getUsableSpace();
-        if (freeBytes < MIN_FREE_BYTES) {
-            throw new IOException("The disk of %s is full: %d bytes are free, expected at least %d"
-                    .formatted(root, freeBytes, MIN_FREE_BYTES));
-        }
+        checkFreeSpace(MIN_FREE_BYTES_FOR_LOG);
         Files.delete(Files.createTempFile(root, ".write-test", AtomicFiles.TEMPORARY_SUFFIX));
     }
 
@@ -124,6 +127,14 @@ final class DataDirectory implements Closeable {
     @Override
     public String toString() {
         return root.toString();
+    }
+
+    private void checkFreeSpace(long minFreeBytes) throws IOException {
+        long freeBytes = root.toFile().getUsableSpace();
+        if (freeBytes < minFreeBytes) {
+            throw new IOException("The disk of %s is full: %d bytes are free, expected at least %d"
+                    .formatted(root, freeBytes, minFreeBytes));
+        }
     }
 
     private Path getRunDirectory(long runNumber) {

@@ -1,8 +1,11 @@
 package io.roundpack.store.replicated;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.Blob;
@@ -19,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +31,32 @@ import org.slf4j.LoggerFactory;
 /** Moves packs between this master's disk and the other masters. */
 final class PackReplicator {
     private static final Logger LOG = LoggerFactory.getLogger(PackReplicator.class);
+    private static final long LOCAL_WRITE_TIMEOUT_SECONDS = 5;
     /** A pack holds one such blob and up to 4 MiB of others, and must fit in one message. */
     private static final int MAX_BLOB_BYTES = Rpc.MAX_MESSAGE_BYTES - (8 << 20);
 
     private final DataDirectory directory;
     private final List<Peer> peers;
     private final AtomicLong fetchedPackCount = new AtomicLong();
+
+    /** Ends the leadership if the leader's disk fails or hangs on a pack that another master has stored. */
+    private record DiskWatchdog(RaftNode leader, CompletableFuture<Pack> localWrite)
+            implements FutureCallback<PutPackReply> {
+        @Override
+        public void onSuccess(PutPackReply reply) {
+            localWrite.orTimeout(LOCAL_WRITE_TIMEOUT_SECONDS, SECONDS).exceptionally(error -> {
+                leader.recordFailure(
+                        error instanceof TimeoutException
+                                ? new IOException("A write took over " + LOCAL_WRITE_TIMEOUT_SECONDS + " s")
+                                : error);
+                return null;
+            });
+        }
+
+        /** {@link Quorum#awaitMajority} reports the error. */
+        @Override
+        public void onFailure(Throwable error) {}
+    }
 
     PackReplicator(DataDirectory directory, List<Peer> peers) {
         this.directory = directory;
@@ -54,20 +79,7 @@ final class PackReplicator {
         }
         List<Pack> packs = Pack.buildPacks(epoch, blobs);
         for (Pack pack : packs) {
-            PackContent content = encodePack(runNumber, pack);
-            List<ListenableFuture<PutPackReply>> uploads =
-                    peers.stream().map(peer -> peer.putPack(content)).toList();
-            try {
-                getLocalPacks(runNumber).writePack(pack);
-            } catch (IOException e) {
-                // An interrupt, or the deletion of the run, also fails the write, and is no fault of the disk.
-                leader.getState().checkWriter(runNumber, epoch);
-                if (!Thread.currentThread().isInterrupted()) {
-                    leader.recordFailure(e);
-                }
-                throw e;
-            }
-            Quorum.awaitMajority(uploads, reply -> true, "store pack " + pack.id());
+            replicatePack(leader, runNumber, pack);
         }
         return packs.stream().map(Pack::id).toList();
     }
@@ -110,6 +122,28 @@ final class PackReplicator {
                 .build();
     }
 
+    private void replicatePack(RaftNode leader, long runNumber, Pack pack) throws IOException {
+        PackContent content = encodePack(runNumber, pack);
+        List<ListenableFuture<PutPackReply>> uploads =
+                peers.stream().map(peer -> peer.putPack(content)).toList();
+        CompletableFuture<Pack> localWrite = new CompletableFuture<>();
+        uploads.forEach(upload ->
+                Futures.addCallback(upload, new DiskWatchdog(leader, localWrite), MoreExecutors.directExecutor()));
+        try {
+            directory.writePack(runNumber, pack);
+        } catch (IOException e) {
+            // An interrupt, or the deletion of the run, also fails the write, and is no fault of the disk.
+            leader.getState().checkWriter(runNumber, pack.id().epoch());
+            if (!Thread.currentThread().isInterrupted()) {
+                localWrite.completeExceptionally(e);
+            }
+            throw e;
+        } finally {
+            localWrite.complete(pack);
+        }
+        Quorum.awaitMajority(uploads, reply -> true, "store pack " + pack.id());
+    }
+
     private boolean restorePack(FetchPackRequest request, String localProblem) throws IOException {
         // Responsive peers come first: a call to a silent one takes the whole timeout.
         List<Peer> orderedPeers = new ArrayList<>();
@@ -123,7 +157,7 @@ final class PackReplicator {
                 peerError = e;
             }
             if (pack.isPresent()) {
-                getLocalPacks(request.getRunNumber()).writePack(pack.get());
+                directory.writePack(request.getRunNumber(), pack.get());
                 fetchedPackCount.incrementAndGet();
                 return true;
             }

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One lifetime of this master's Ratis server. After a storage failure the replica closes it and starts another. */
 final class RaftNode implements Closeable {
-    private static final long WRITE_TIMEOUT_SECONDS = 30;
+    private static final long WRITE_TIMEOUT_SECONDS = 15;
 
     private final RecoveryGuard guard;
     private final boolean mayCreateCluster;
@@ -155,6 +155,7 @@ final class RaftNode implements Closeable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(CatalogStateMachine.encodeMessage(command))
                 .build();
+        long firstUnusedIndex = division.getRaftLog().getNextIndex();
         RaftClientReply reply;
         try {
             reply = server.submitClientRequestAsync(request).get(WRITE_TIMEOUT_SECONDS, SECONDS);
@@ -162,6 +163,9 @@ final class RaftNode implements Closeable {
                 throw new ExecutionException(reply.getException());
             }
         } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
+            if (e instanceof TimeoutException && division.getRaftLog().getFlushIndex() < firstUnusedIndex) {
+                recordFailure(new IOException("A write to the log took over " + WRITE_TIMEOUT_SECONDS + " s"));
+            }
             throw new NotLeaderException(
                     "The masters did not confirm " + command.getOperationCase() + ": " + Throwables.getRootCause(e));
         } catch (InterruptedException e) {

@@ -173,7 +173,15 @@ public final class Replica implements Closeable {
         if (node == null || !node.getGuard().isLogComplete(node.getLastApplied())) {
             return POLL_INTERVAL;
         }
-        maintenance.synchronizePacks(node);
+        try {
+            maintenance.synchronizePacks(node);
+        } catch (IOException e) {
+            // After a full restart Raft may elect a master that cannot catch up, which would block the others.
+            if (node.isLedBy(options.masterIndex()) && !node.getGuard().isCaughtUp()) {
+                node.recordFailure(e);
+            }
+            throw e;
+        }
         if (peers.isEmpty()) {
             directory.writeAppliedEntry(node.getLastApplied());
         }

@@ -88,7 +88,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     public void putPack(PackContent request, StreamObserver<PutPackReply> observer) {
         sendReply(observer, () -> {
             Pack pack = Pack.verifyContent(PackId.parseName(request.getPackName()), request.getContent(), "the upload");
-            directory.getPacks(request.getRunNumber()).writePack(pack);
+            directory.writePack(request.getRunNumber(), pack);
             return PutPackReply.getDefaultInstance();
         });
     }

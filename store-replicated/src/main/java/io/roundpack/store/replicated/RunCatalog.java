@@ -51,11 +51,7 @@ public final class RunCatalog {
     public RunInfo createRun(String runId, ByteString metadata, List<Blob> attachments, Duration timeLimit)
             throws IOException {
         checkArgument(runId.length() <= MAX_TEXT_LENGTH, "runId exceeds %s characters", MAX_TEXT_LENGTH);
-        checkArgument(
-                metadata.size() <= MAX_METADATA_BYTES,
-                "metadata has %s bytes, expected at most %s",
-                metadata.size(),
-                MAX_METADATA_BYTES);
+        checkMetadata(metadata);
         RaftNode leader = supervisor.getLeaderNode();
         long nowMillis = readClockMillis(leader.getState());
         List<ByteString> attachmentIds =
@@ -103,10 +99,11 @@ public final class RunCatalog {
                 .setCloseRun(Command.CloseRun.newBuilder().setReason(Ascii.truncate(reason, MAX_TEXT_LENGTH, "..."))));
     }
 
-    /** Opens the run if it is closed, and moves its deadline to {@code newTimeLimit} from now if that is present. */
-    public RunInfo reopenRun(String runId, Optional<Duration> newTimeLimit) throws IOException {
+    /** Opens the run, replaces its metadata, and moves its deadline to {@code newTimeLimit} from now if present. */
+    public RunInfo reopenRun(String runId, Optional<Duration> newTimeLimit, ByteString newMetadata) throws IOException {
+        checkMetadata(newMetadata);
         long nowMillis = readClockMillis(supervisor.getLeaderNode().getState());
-        Command.ReopenRun.Builder reopen = Command.ReopenRun.newBuilder();
+        Command.ReopenRun.Builder reopen = Command.ReopenRun.newBuilder().setMetadata(newMetadata);
         newTimeLimit.ifPresent(limit -> reopen.setDeadlineMillis(nowMillis + limit.toMillis()));
         return updateRun(startCommand(getHeader(runId)).setReopenRun(reopen));
     }
@@ -149,6 +146,14 @@ public final class RunCatalog {
 
     private long readClockMillis(CatalogState leaderState) {
         return clock.readMillis(leaderState.getClockSkewMillis());
+    }
+
+    private static void checkMetadata(ByteString metadata) {
+        checkArgument(
+                metadata.size() <= MAX_METADATA_BYTES,
+                "metadata has %s bytes, expected at most %s",
+                metadata.size(),
+                MAX_METADATA_BYTES);
     }
 
     private static Command.Builder startCommand(RunHeader run) {

@@ -83,8 +83,9 @@ class ReplicatedRunStoreTest extends RunStoreContract {
         assertRejected(Reason.RUN_NOT_OPEN, () -> writeRound(store, epoch, 1));
         assertRejected(Reason.RUN_NOT_OPEN, store::acquireEpoch);
 
-        RunInfo reopened = catalog.reopenRun(runId, Optional.of(Duration.ofHours(5)));
+        RunInfo reopened = catalog.reopenRun(runId, Optional.of(Duration.ofHours(5)), ByteString.copyFromUtf8("new"));
 
+        assertThat(reopened.metadata().toStringUtf8()).isEqualTo("new");
         assertThat(reopened.remainingTime()).isGreaterThan(Duration.ofHours(4));
         assertRejected(Reason.STALE_EPOCH, () -> writeRound(store, epoch, 1));
         writeRound(store, store.acquireEpoch(), 1);

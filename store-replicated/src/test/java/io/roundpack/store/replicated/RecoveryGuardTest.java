@@ -1,0 +1,90 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.store.replicated.proto.LogState;
+import java.io.IOException;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+
+class RecoveryGuardTest {
+    private static final TermIndex NEWEST_ENTRY = TermIndex.valueOf(4, 20);
+
+    private final RecoveryGuard guard = new RecoveryGuard(false);
+
+    @Test
+    void takesNoPartBeforeHearingFromBothPeers() {
+        assertThatThrownBy(() -> guard.checkLeader(9)).isInstanceOf(IOException.class);
+        assertThat(allowsVote(9, NEWEST_ENTRY)).isFalse();
+        assertThat(guard.isLogComplete(NEWEST_ENTRY)).isFalse();
+    }
+
+    @Test
+    void followsNoLeaderOfATermThatItMayHaveLeft() throws IOException {
+        observeLogs(NEWEST_ENTRY);
+
+        assertThatThrownBy(() -> guard.checkLeader(4)).isInstanceOf(IOException.class);
+        guard.checkLeader(5);
+    }
+
+    @Test
+    void votesOnlyInANewTermAndForTheNewestLog() {
+        observeLogs(NEWEST_ENTRY);
+
+        assertThat(allowsVote(5, NEWEST_ENTRY)).isFalse();
+        assertThat(allowsVote(6, TermIndex.valueOf(4, 19))).isFalse();
+        assertThat(allowsVote(6, TermIndex.valueOf(3, 30))).isFalse();
+        assertThat(allowsVote(6, NEWEST_ENTRY)).isTrue();
+    }
+
+    @Test
+    void abstainsBesideALiveQuorumUntilItHasCaughtUp() {
+        observeLogs(NEWEST_ENTRY);
+        guard.setPeersFormQuorum(true);
+        assertThat(allowsVote(6, NEWEST_ENTRY)).isFalse();
+
+        guard.markCaughtUp();
+
+        assertThat(allowsVote(6, NEWEST_ENTRY)).isTrue();
+        assertThat(allowsVote(5, NEWEST_ENTRY)).isFalse();
+    }
+
+    @Test
+    void catchUpTargetDoesNotMoveUnderLoad() {
+        observeLogs(NEWEST_ENTRY);
+        observeLogs(TermIndex.valueOf(5, 1000));
+
+        assertThat(guard.isLogComplete(TermIndex.valueOf(4, 19))).isFalse();
+        assertThat(guard.isLogComplete(NEWEST_ENTRY)).isTrue();
+    }
+
+    private void observeLogs(TermIndex newestEntry) {
+        guard.observeLogs(List.of(
+                createLog(2, TermIndex.valueOf(2, 7)),
+                createLog(5, TermIndex.valueOf(3, 30)),
+                createLog(newestEntry.getTerm(), newestEntry)));
+    }
+
+    private static LogState createLog(long term, TermIndex lastEntry) {
+        return LogState.newBuilder()
+                .setTerm(term)
+                .setLastEntryTerm(lastEntry.getTerm())
+                .setLastEntryIndex(lastEntry.getIndex())
+                .build();
+    }
+
+    private boolean allowsVote(long term, TermIndex lastEntry) {
+        try {
+            guard.checkVote(RequestVoteRequestProto.newBuilder()
+                    .setCandidateTerm(term)
+                    .setCandidateLastEntry(lastEntry.toProto())
+                    .build());
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}
