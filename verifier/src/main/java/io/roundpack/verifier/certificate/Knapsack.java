@@ -2,10 +2,14 @@ package io.roundpack.verifier.certificate;
 
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ListMultimap;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.roundpack.records.packing.MultiplierVector;
 import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.records.packing.SubsetRowCut;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +28,12 @@ public final class Knapsack {
     final int[] copyLimits;
     /** The words of a bitset of the positions that conflict with each position; usually empty. */
     final long[][] conflicts;
+
+    /** The indexes of the cuts that contain each position. */
+    final int[][] cutIndexes;
+
+    /** Indexed by cut. */
+    final long[] penalties;
 
     final List<MultiplierVector> multipliers;
 
@@ -50,7 +60,29 @@ public final class Knapsack {
                 totalPrice >= 1 && totalPrice < Long.MAX_VALUE,
                 "the total price (%d) must be positive and below 2^63 - 1",
                 totalPrice);
-        return new Knapsack(table, argument, (totalPrice - 1) / (bound - 1));
+        long totalPenalty = argument.getCutsList().stream()
+                .mapToLong(cut -> computePenalty(table, cut))
+                .reduce(0, LongMath::saturatedAdd);
+        checkCondition(
+                totalPenalty < totalPrice,
+                "the total penalty (%d) must be below the total price (%d)",
+                totalPenalty,
+                totalPrice);
+        return new Knapsack(table, argument, (totalPrice - totalPenalty - 1) / (bound - 1));
+    }
+
+    /** Validates a cut, and returns what it deducts from the total price of the node. */
+    private static long computePenalty(TypeTable table, SubsetRowCut cut) {
+        List<Integer> types = cut.getTypesList();
+        checkCondition(
+                cut.getPenalty() >= 0
+                        && Comparators.isInStrictOrder(types, Integer::compare)
+                        && types.stream().allMatch(type -> type >= 0 && type < table.getTypeCount()),
+                "a cut must have a non-negative penalty (%d) and ascending type ids (%s)",
+                cut.getPenalty(),
+                types);
+        return LongMath.saturatedMultiply(
+                cut.getPenalty(), types.stream().mapToLong(table::getCount).sum() / 2);
     }
 
     /** Requires an {@code argument} that {@link #deriveClaim} accepts, and a threshold below its total price. */
@@ -64,6 +96,18 @@ public final class Knapsack {
         copyLimits =
                 Arrays.stream(types).map(type -> computeCopyLimit(table, type)).toArray();
         conflicts = computeConflicts(table, types);
+        penalties = argument.getCutsList().stream()
+                .mapToLong(SubsetRowCut::getPenalty)
+                .toArray();
+        ListMultimap<Integer, Integer> cutsByType = ArrayListMultimap.create();
+        for (int cut = 0; cut < penalties.length; cut++) {
+            for (int type : argument.getCuts(cut).getTypesList()) {
+                cutsByType.put(type, cut);
+            }
+        }
+        cutIndexes = Arrays.stream(types)
+                .mapToObj(type -> Ints.toArray(cutsByType.get(type)))
+                .toArray(int[][]::new);
     }
 
     private static int computeCopyLimit(TypeTable table, int type) {

@@ -36,6 +36,9 @@ final class KnapsackSearch {
         /** The subset of {@link #compatible} that no filter has pruned as a child. */
         final long[] candidates = compatible.clone();
 
+        /** A bitset of the cuts of which the load holds an odd number of copies. */
+        final long[] oddCuts = new long[(knapsack.penalties.length + Long.SIZE - 1) / Long.SIZE];
+
         @Nullable
         Frame child;
 
@@ -170,6 +173,9 @@ final class KnapsackSearch {
         frame.lastPosition = position;
         frame.lastCopyCount = position == parent.lastPosition ? parent.lastCopyCount + 1 : 1;
         frame.worth = parent.worth + knapsack.prices[position];
+        if (frame.oddCuts.length > 0) {
+            deductPenalties(frame);
+        }
         if (frame.worth > knapsack.threshold) {
             throw createRefutation(frame);
         }
@@ -178,7 +184,7 @@ final class KnapsackSearch {
         for (int word = 0; word < conflicts.length; word++) {
             frame.compatible[word] &= ~conflicts[word];
         }
-        tests.subtractCosts(parent.slacks, position, frame.slacks);
+        tests.computeChildSlacks(parent.slacks, parent.worth, position, frame.slacks, frame.worth);
         long[] demands = knapsack.demands[position];
         for (int dimension = 0; dimension < demands.length; dimension++) {
             frame.residuals[dimension] = parent.residuals[dimension] - demands[dimension];
@@ -186,6 +192,14 @@ final class KnapsackSearch {
         }
         frame.resetChildren(frame.lastCopyCount < knapsack.copyLimits[position] ? position : position + 1);
         return frame;
+    }
+
+    private void deductPenalties(Frame frame) {
+        System.arraycopy(frame.parent.oddCuts, 0, frame.oddCuts, 0, frame.oddCuts.length);
+        for (int cut : knapsack.cutIndexes[frame.lastPosition]) {
+            frame.worth -= ((frame.oddCuts[cut / Long.SIZE] >>> cut) & 1) * knapsack.penalties[cut];
+            frame.oddCuts[cut / Long.SIZE] ^= 1L << cut;
+        }
     }
 
     private LaneFilter getFilter(int lane) {

@@ -7,12 +7,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The capacity and Lagrangian rules in one form. Each rule is a <em>lane</em> with a slack, which starts at {@link
- * #initialSlacks} and falls by a cost with each entry of the load. A child whose requirement exceeds the slack in some
- * lane holds no feasible load above the threshold.
+ * The capacity and Lagrangian rules in one form. Each rule is a <em>lane</em>, in which a load has a slack: {@link
+ * #initialSlacks}, minus the costs of its entries, plus its worth if the rule is Lagrangian. A child whose requirement
+ * exceeds the slack in some lane holds no feasible load above the threshold.
  *
  * <p>Values are scaled to {@link #VALUE_BITS} bits, always rounding in the direction that prunes less.
  */
@@ -25,6 +26,10 @@ final class LinearTests {
 
     private final int[][] costs;
     private final int[][] requirements;
+    /** Scales a worth to the finest scale that any lane uses. */
+    private final int worthShift;
+    /** The further shift to each lane's own scale. */
+    private final int[] laneShifts;
 
     LinearTests(Knapsack knapsack) {
         int dimensionCount = knapsack.capacities.length;
@@ -38,6 +43,10 @@ final class LinearTests {
         initialSlacks = new int[SPECIES.loopBound(dimensionCount + vectors.size() + SPECIES.length() - 1)];
         costs = new int[knapsack.getPositionCount()][initialSlacks.length];
         requirements = new int[costs.length][initialSlacks.length];
+        worthShift = countBits(knapsack.threshold + 1) - VALUE_BITS;
+        laneShifts = new int[initialSlacks.length];
+        // This shift turns every worth into 0, as the capacity lanes require.
+        Arrays.fill(laneShifts, VALUE_BITS);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             defineCapacityLane(knapsack, dimension);
         }
@@ -70,19 +79,21 @@ final class LinearTests {
         long[] scaledMultipliers =
                 Arrays.stream(multipliers).map(value -> scaleDown(value, shift)).toArray();
         initialSlacks[lane] = (int) Arrays.stream(scaledMultipliers).sum();
+        laneShifts[lane] = Math.min(shift - worthShift, VALUE_BITS);
         long targetWorth = scaleDown(knapsack.threshold + 1, shift);
         long followingProfit = 0;
         for (int position = costs.length - 1; position >= 0; position--) {
-            // One entry worth T + 1 already reaches the target, so higher prices can be capped. Negation rounds up.
-            long reducedProfit = -scaleDown(-Math.min(knapsack.prices[position], knapsack.threshold + 1), shift);
             for (int dimension = 0; dimension < multipliers.length; dimension++) {
-                reducedProfit -= multiplyAndDivide(
+                costs[position][lane] += (int) multiplyAndDivide(
                         scaledMultipliers[dimension],
                         knapsack.demands[position][dimension],
                         knapsack.capacities[dimension]);
             }
+            // One entry worth T + 1 already reaches the target, so higher prices can be capped. Negation rounds up.
+            long price = -scaleDown(-Math.min(knapsack.prices[position], knapsack.threshold + 1), shift);
+            long reducedProfit = price - costs[position][lane];
             followingProfit += (knapsack.copyLimits[position] - 1) * Math.max(0, reducedProfit);
-            costs[position][lane] = Math.toIntExact(-reducedProfit);
+
             requirements[position][lane] = Math.toIntExact(Math.max(0, targetWorth - reducedProfit - followingProfit));
             followingProfit += Math.max(0, reducedProfit);
         }
@@ -122,10 +133,18 @@ final class LinearTests {
         return -1;
     }
 
-    void subtractCosts(int[] slacks, int position, int[] childSlacks) {
+    /** Both worths must be at most the threshold. A negative one counts as 0, so that no slack is negative. */
+    void computeChildSlacks(int[] slacks, long worth, int position, int[] childSlacks, long childWorth) {
+        int scaledWorth = (int) scaleDown(Math.max(0, worth), worthShift);
+        int scaledChildWorth = (int) scaleDown(Math.max(0, childWorth), worthShift);
         int[] cost = costs[position];
         for (int lane = 0; lane < slacks.length; lane += SPECIES.length()) {
-            loadVector(slacks, lane).sub(loadVector(cost, lane)).intoArray(childSlacks, lane);
+            IntVector shifts = loadVector(laneShifts, lane);
+            loadVector(slacks, lane)
+                    .sub(loadVector(cost, lane))
+                    .sub(IntVector.broadcast(SPECIES, scaledWorth).lanewise(VectorOperators.ASHR, shifts))
+                    .add(IntVector.broadcast(SPECIES, scaledChildWorth).lanewise(VectorOperators.ASHR, shifts))
+                    .intoArray(childSlacks, lane);
         }
     }
 

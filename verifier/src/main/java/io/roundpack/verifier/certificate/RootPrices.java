@@ -1,14 +1,18 @@
 package io.roundpack.verifier.certificate;
 
 import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.SubsetRowCut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The format of root-prices.json, which docs/verification.md specifies. */
 public final class RootPrices {
@@ -30,16 +34,30 @@ public final class RootPrices {
             fields.put("dimension", certificate.getVolume().getDimension());
         } else {
             fields.put("argument", "prices");
+            int[] typeByItem = TypeTable.groupItems(instance);
             fields.put(
                     "item_prices",
-                    Arrays.stream(TypeTable.groupItems(instance))
+                    Arrays.stream(typeByItem)
                             .mapToLong(certificate.getPrices()::getPrices)
                             .toArray());
+            fields.put(
+                    "cuts",
+                    certificate.getPrices().getCutsList().stream()
+                            .map(cut -> formatCut(cut, typeByItem))
+                            .toList());
         }
         try {
             return JSON.std.asBytes(fields);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static Map<String, Object> formatCut(SubsetRowCut cut, int[] typeByItem) {
+        int[] types = Ints.toArray(cut.getTypesList());
+        int[] items = IntStream.range(0, typeByItem.length)
+                .filter(item -> Ints.contains(types, typeByItem[item]))
+                .toArray();
+        return ImmutableMap.of("items", items, "penalty", cut.getPenalty());
     }
 }

@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import io.roundpack.model.Instance;
 import io.roundpack.records.packing.MultiplierVector;
 import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.records.packing.SubsetRowCut;
 import io.roundpack.verifier.VerificationException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,12 +32,19 @@ class KnapsackTest {
         long maxPrice = MAX_PRICES[random.nextInt(MAX_PRICES.length)];
         TypeTable types = new TypeTable(instance);
         long[] prices = random.longs(types.getTypeCount(), 0, maxPrice + 1).toArray();
-        long[] itemPrices = Arrays.stream(TypeTable.groupItems(instance))
-                .mapToLong(type -> prices[type])
-                .toArray();
-        long bestWorth = findBestWorth(instance, itemPrices, 0, instance.copyCapacities(), 0);
-        Assume.that(bestWorth > 0);
+
         PriceArgument.Builder argument = createArgument(prices, random);
+        for (int count = random.nextBoolean() ? 0 : random.nextInt(80); count > 0; count--) {
+            argument.addCuts(SubsetRowCut.newBuilder()
+                    .addAllTypes(random.ints(3, 0, prices.length)
+                            .sorted()
+                            .distinct()
+                            .boxed()
+                            .toList())
+                    .setPenalty(random.nextInt(10) == 0 ? random.nextLong(maxPrice) : 0));
+        }
+        long bestWorth = findBestWorth(instance, argument.build());
+        Assume.that(bestWorth > 0);
         for (int count = random.nextInt(20); count > 0; count--) {
             // Negative and huge multipliers are legal input that the search must ignore.
             long limit = random.nextInt(20) == 0 ? Long.MAX_VALUE : bestWorth + 1;
@@ -65,11 +73,9 @@ class KnapsackTest {
         long[] prices = IntStream.range(0, types.getTypeCount())
                 .mapToLong(type -> 1000 * types.getDemands(type)[0] + random.nextInt(1000))
                 .toArray();
-        long[] itemPrices = Arrays.stream(TypeTable.groupItems(instance))
-                .mapToLong(type -> prices[type])
-                .toArray();
-        long bestWorth = findBestWorth(instance, itemPrices, 0, capacities, 0);
+
         PriceArgument argument = createArgument(prices, random).build();
+        long bestWorth = findBestWorth(instance, argument);
         int shardCount = 1 + random.nextInt(4);
 
         assertThat(searchAllShards(new Knapsack(types, argument, bestWorth), shardCount))
@@ -124,21 +130,43 @@ class KnapsackTest {
         return new Instance(capacities, demands, conflictGroups);
     }
 
-    private static long findBestWorth(Instance instance, long[] prices, int item, long[] residuals, int usedGroups) {
-        if (item == prices.length) {
-            return 0;
+    private static long findBestWorth(Instance instance, PriceArgument argument) {
+        List<Integer> loads = new ArrayList<>();
+        listFeasibleLoads(instance, 0, instance.copyCapacities(), 0, loads);
+        int[] typeByItem = TypeTable.groupItems(instance);
+        return loads.stream()
+                .mapToLong(load -> computeWorth(
+                        argument,
+                        IntStream.range(0, typeByItem.length)
+                                .filter(item -> (load & (1 << item)) != 0)
+                                .map(item -> typeByItem[item])
+                                .toArray()))
+                .max()
+                .orElseThrow();
+    }
+
+    private static long computeWorth(PriceArgument argument, int[] types) {
+        long worth = Arrays.stream(types).mapToLong(argument::getPrices).sum();
+        for (SubsetRowCut cut : argument.getCutsList()) {
+            worth -= cut.getPenalty()
+                    * (Arrays.stream(types).filter(cut.getTypesList()::contains).count() / 2);
         }
-        long bestWorth = findBestWorth(instance, prices, item + 1, residuals, usedGroups);
-        long[] nextResiduals = new long[residuals.length];
-        Arrays.setAll(nextResiduals, dimension -> residuals[dimension] - instance.getDemand(item, dimension));
-        int groups = Arrays.stream(instance.copyConflictGroups(item))
-                .map(group -> 1 << group)
-                .sum();
-        if (Longs.min(nextResiduals) < 0 || (groups & usedGroups) != 0) {
-            return bestWorth;
+        return worth;
+    }
+
+    /** Adds {@code load}, a bitmask of items, and its feasible extensions with later items. */
+    private static void listFeasibleLoads(
+            Instance instance, int load, long[] residuals, int usedGroups, List<Integer> loads) {
+        loads.add(load);
+        for (int item = LinearTests.countBits(load); item < instance.getItemCount(); item++) {
+            long[] nextResiduals = instance.copyDemands(item);
+            Arrays.setAll(nextResiduals, dimension -> residuals[dimension] - nextResiduals[dimension]);
+            int groups = Arrays.stream(instance.copyConflictGroups(item))
+                    .map(group -> 1 << group)
+                    .sum();
+            if (Longs.min(nextResiduals) >= 0 && (groups & usedGroups) == 0) {
+                listFeasibleLoads(instance, load | (1 << item), nextResiduals, groups | usedGroups, loads);
+            }
         }
-        return Math.max(
-                bestWorth,
-                prices[item] + findBestWorth(instance, prices, item + 1, nextResiduals, groups | usedGroups));
     }
 }
