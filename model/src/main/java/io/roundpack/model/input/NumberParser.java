@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import io.roundpack.model.InputOptions.DecimalMark;
 import java.math.BigDecimal;
 import java.util.EnumSet;
@@ -49,22 +50,20 @@ final class NumberParser {
         this.decimalMark = decimalMark;
     }
 
-    /** Returns the decimal mark that all numbers with a single reading agree on, or null. */
+    /** Returns the point for plain CSV, else the mark that all numbers with a single reading agree on, or null. */
     static @Nullable DecimalMark inferDecimalMark(Iterable<Cell> cells, char delimiter) {
+        if (delimiter == ',' && !Iterables.any(cells, cell -> cell.text().contains(","))) {
+            return DecimalMark.POINT;
+        }
         Set<DecimalMark> marks = EnumSet.noneOf(DecimalMark.class);
-        boolean hasComma = false;
         for (Cell cell : cells) {
             String number = QuantityText.splitQuantity(cell.text()).number();
             if (!isInteger(number)) {
-                hasComma |= number.contains(",");
                 boolean fitsPoint = POINT_NOTATION.parseNumber(number) != null;
                 if (fitsPoint != (COMMA_NOTATION.parseNumber(number) != null)) {
                     marks.add(fitsPoint ? DecimalMark.POINT : DecimalMark.COMMA);
                 }
             }
-        }
-        if (delimiter == ',' && !hasComma) {
-            marks.add(DecimalMark.POINT);
         }
         return marks.size() == 1 ? marks.iterator().next() : null;
     }

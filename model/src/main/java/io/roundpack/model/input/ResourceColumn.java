@@ -6,7 +6,9 @@ import io.roundpack.model.Resource;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One resource's demands in the host's unit.
@@ -25,6 +27,8 @@ record ResourceColumn(Resource resource, List<BigDecimal> quantities) {
         Unit defaultUnit = hasMillicores ? columnUnit.orElse(Unit.CORES) : columnUnit;
         BigDecimal usableQuantity = unscaled.computeUsableQuantity();
         Resource resource = unscaled.withScale(extendScale(BigInteger.ONE, unscaled.hostCapacity()));
+        // An exact division costs more than parsing a cell.
+        Map<BigDecimal, BigDecimal> conversionFactors = new HashMap<>();
         List<BigDecimal> quantities = new ArrayList<>();
         for (Cell cell : cells) {
             QuantityText text = QuantityText.splitQuantity(cell.text());
@@ -38,7 +42,8 @@ record ResourceColumn(Resource resource, List<BigDecimal> quantities) {
             if (unit.kind() != hostUnit.kind() && amount.signum() != 0) {
                 throw cell.createError(describeUnitMismatch(unscaled, hostUnit, unit));
             }
-            BigDecimal quantity = unit.convertTo(hostUnit, amount);
+            BigDecimal quantity = amount.multiply(
+                    conversionFactors.computeIfAbsent(unit.factor(), factor -> factor.divide(hostUnit.factor())));
             if (quantity.compareTo(usableQuantity) > 0) {
                 throw CapacityPolicy.createOversizeError(cell.row(), unscaled, cell.text());
             }

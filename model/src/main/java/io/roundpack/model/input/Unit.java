@@ -91,10 +91,4 @@ record Unit(String symbol, Kind kind, BigDecimal factor) {
     Unit orElse(Unit fallback) {
         return isNone() ? fallback : this;
     }
-
-    BigDecimal convertTo(Unit target, BigDecimal amount) {
-        return factor.compareTo(target.factor) == 0
-                ? amount
-                : amount.multiply(factor).divide(target.factor);
-    }
 }
