@@ -321,7 +321,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.roundpack</arg>
+                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.roundpack -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.[A-Za-z]+</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

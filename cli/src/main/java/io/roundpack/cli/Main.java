@@ -1,6 +1,14 @@
 package io.roundpack.cli;
 
+import io.roundpack.cli.run.CancelCommand;
+import io.roundpack.cli.run.DeleteCommand;
+import io.roundpack.cli.run.FetchCommand;
+import io.roundpack.cli.run.ListCommand;
+import io.roundpack.cli.run.ResumeCommand;
+import io.roundpack.cli.run.SolveCommand;
+import io.roundpack.cli.run.StatusCommand;
 import io.roundpack.model.BadInputException;
+import io.roundpack.runtime.Logging;
 import io.roundpack.runtime.TaskCode;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -36,7 +44,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  roundpack solve --help"
         })
 public final class Main {
-    private static final List<Class<?>> SUBCOMMANDS = List.of();
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            SolveCommand.class,
+            ResumeCommand.class,
+            StatusCommand.class,
+            ListCommand.class,
+            FetchCommand.class,
+            CancelCommand.class,
+            DeleteCommand.class);
 
     private Main() {}
 

@@ -73,7 +73,7 @@ public final class PlanSummary {
         return names.stream().map(BadInputException::quoteText).toList();
     }
 
-    private static List<String> alignColumns(List<List<String>> rows) {
+    public static List<String> alignColumns(List<List<String>> rows) {
         int[] widths = IntStream.range(0, rows.get(0).size())
                 .map(column -> rows.stream()
                         .mapToInt(row -> row.get(column).length())

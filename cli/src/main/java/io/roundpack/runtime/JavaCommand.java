@@ -18,13 +18,19 @@ public final class JavaCommand {
     public static List<String> createCommand(Class<?> mainClass, List<String> jvmOptions) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(REQUIRED_OPTIONS);
-        String classArchive = System.getProperty("roundpack.class.archive");
-        if (classArchive != null) {
-            command.add("-XX:SharedArchiveFile=" + classArchive);
-        }
-        command.addAll(jvmOptions);
+        command.addAll(createOptions(jvmOptions));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
         return List.copyOf(command);
+    }
+
+    /** Returns the options that every child JVM needs, followed by {@code jvmOptions}. */
+    public static List<String> createOptions(List<String> jvmOptions) {
+        List<String> options = new ArrayList<>(REQUIRED_OPTIONS);
+        String classArchive = System.getProperty("roundpack.class.archive");
+        if (classArchive != null) {
+            options.add("-XX:SharedArchiveFile=" + classArchive);
+        }
+        options.addAll(jvmOptions);
+        return List.copyOf(options);
     }
 }

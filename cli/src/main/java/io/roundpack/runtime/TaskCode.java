@@ -2,6 +2,8 @@ package io.roundpack.runtime;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.packing.PackingProblem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -15,6 +17,10 @@ public final class TaskCode {
     /** Returns a hash of all sources and serialization libraries that a task's output depends on. */
     public static String getVersion() {
         return VERSION;
+    }
+
+    public static SearchTaskFunction createTaskFunction() {
+        return new SearchTaskFunction(VERSION, PackingProblem::parse);
     }
 
     private static String computeVersion() {

@@ -1,4 +1,4 @@
-package io.roundpack.cli;
+package io.roundpack.runtime;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
@@ -11,11 +11,11 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** The process's log: one JSON object per line. It is configured in code because parsing XML slows start-up. */
-final class Logging {
+public final class Logging {
     private Logging() {}
 
     /** Sends all later log records to {@code output}. ROUNDPACK_LOG_LEVEL sets the level of Roundpack's loggers. */
-    static void redirectLog(OutputStream output) {
+    public static void redirectLog(OutputStream output) {
         LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
         OutputStreamAppender<ILoggingEvent> appender = new OutputStreamAppender<>();
         appender.setContext(context);
@@ -28,6 +28,9 @@ final class Logging {
         rootLogger.addAppender(appender);
         rootLogger.setLevel(Level.WARN);
         context.getLogger("io.roundpack").setLevel(Level.toLevel(System.getenv("ROUNDPACK_LOG_LEVEL"), Level.INFO));
+        // These log a stack trace for every heartbeat to a master that is down.
+        context.getLogger("org.apache.ratis.server.leader").setLevel(Level.ERROR);
+        context.getLogger("org.apache.ratis.server.impl.LeaderElection").setLevel(Level.ERROR);
         // gRPC uses java.util.logging.
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();

@@ -1,0 +1,19 @@
+package io.roundpack.api;
+
+import io.roundpack.output.Stop;
+import java.io.IOException;
+
+/** Adds rounds to the store of an output directory. {@link Run} relies on none of it to meet the deadline. */
+interface Execution extends AutoCloseable {
+    /** Runs until the search stops, and calls {@code commitListener} after each commit. */
+    Stop runSearch(Runnable commitListener) throws IOException, InterruptedException;
+
+    /** Makes {@link #runSearch} return soon. Does not block. */
+    void cancelSearch();
+
+    /** Returns why the search ended if {@link #runSearch} did not return in time for {@code expectedReason}. */
+    Stop explainTimeout(Stop.Reason expectedReason);
+
+    @Override
+    void close() throws IOException;
+}

@@ -1,0 +1,108 @@
+package io.roundpack.api;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.Deadline;
+import io.roundpack.output.Stop;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an {@link Execution} on another thread, so that the caller gets control back in time whatever hangs. */
+final class ExecutionMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ExecutionMonitor.class);
+    private static final long CANCEL_TIMEOUT_SECONDS = 5;
+    /** How long to wait beyond a cutoff that cannot be met. A late result is better than none. */
+    private static final long LATE_RESULT_TIMEOUT_SECONDS = 20;
+
+    // Guarded by this.
+    private @Nullable Stop stop;
+    private boolean cancelRequested;
+    private boolean detachRequested;
+    private boolean committed;
+    private boolean returned;
+
+    synchronized void requestCancel() {
+        cancelRequested = true;
+        notifyAll();
+    }
+
+    synchronized void requestDetach() {
+        detachRequested = true;
+        notifyAll();
+    }
+
+    /**
+     * Returns when {@code execution} stops, at {@code cutoff}, or after a request.
+     *
+     * @param hasRound whether the store already holds a round that can serve as the result
+     */
+    synchronized Stop runExecution(Execution execution, Deadline cutoff, boolean hasRound, Runnable commitListener)
+            throws InterruptedException {
+        committed = hasRound;
+        Thread thread = new Thread(() -> runSearch(execution, commitListener), "roundpack-search");
+        thread.setDaemon(true);
+        thread.start();
+
+        // A command that starts after the deadline still collects the rounds that a cluster committed without it.
+        waitUntil(
+                () -> cancelRequested || detachRequested,
+                cutoff.isExpired() ? Deadline.after(LATE_RESULT_TIMEOUT_SECONDS, SECONDS) : cutoff);
+        if (cancelRequested) {
+            execution.cancelSearch();
+            waitUntil(() -> false, cutoff.minimum(Deadline.after(CANCEL_TIMEOUT_SECONDS, SECONDS)));
+        }
+        waitUntil(() -> committed, Deadline.after(LATE_RESULT_TIMEOUT_SECONDS, SECONDS));
+        if (stop == null) {
+            stop = detachRequested && !cancelRequested
+                    ? new Stop(Stop.Reason.DETACHED)
+                    : execution.explainTimeout(cancelRequested ? Stop.Reason.CANCELLED : Stop.Reason.DEADLINE);
+        }
+        return stop;
+    }
+
+    synchronized boolean hasExecutionReturned() {
+        return returned;
+    }
+
+    /** Also returns when the execution has stopped. */
+    private void waitUntil(BooleanSupplier condition, Deadline deadline) throws InterruptedException {
+        while (stop == null && !condition.getAsBoolean() && !deadline.isExpired()) {
+            NANOSECONDS.timedWait(this, deadline.timeRemaining(NANOSECONDS));
+        }
+    }
+
+    private void runSearch(Execution execution, Runnable commitListener) {
+        try {
+            recordStop(
+                    execution.runSearch(() -> {
+                        recordCommit();
+                        commitListener.run();
+                    }),
+                    null);
+        } catch (IOException e) {
+            recordStop(new Stop(Stop.Reason.FAILED, String.valueOf(e.getMessage())), e);
+        } catch (InterruptedException | RuntimeException | Error e) {
+            recordStop(new Stop(Stop.Reason.FAILED, e.toString()), e);
+        }
+    }
+
+    private synchronized void recordCommit() {
+        committed = true;
+        notifyAll();
+    }
+
+    private synchronized void recordStop(Stop newStop, @Nullable Throwable failure) {
+        returned = true;
+        if (stop == null) {
+            stop = newStop;
+            if (failure != null) {
+                LOGGER.error("The search failed", failure);
+            }
+            notifyAll();
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package io.roundpack.api;
+
+import io.roundpack.engine.RoundReport;
+
+/** Observes a run's rounds. */
+@FunctionalInterface
+public interface ProgressListener {
+    /**
+     * Called in round order on a background thread, after {@code round} is durable in the output directory. A slow
+     * listener delays the rounds but not the result.
+     */
+    void onRoundCommitted(RoundReport round);
+}

@@ -1,0 +1,339 @@
+package io.roundpack.api;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import io.roundpack.api.ClusterExecution.StartMode;
+import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
+import io.roundpack.output.DirectoryStatus;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
+import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.packing.PackingRecords;
+import io.roundpack.planning.Planner;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.RunFollower;
+import io.roundpack.service.proto.LeaderStatus;
+import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunStatus;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run, whose output directory stays locked until {@link #close()}. See docs/java-api.md.
+ *
+ * <pre>{@code
+ * try (Run run = Run.create(workload, directory, new SolveOptions().setDeadline(Duration.ofMinutes(5)))) {
+ *     RunResult result = run.solve(round -> System.out.println(round.incumbentObjective()));
+ * }
+ * }</pre>
+ */
+public final class Run implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Run.class);
+
+    private final Workload workload;
+    private final RunFile runFile;
+    private final Backend backend;
+    private final StartMode mode;
+    private final RunDeadlines deadlines;
+    private final OutputDirectory directory;
+    private final ResultFiles resultFiles;
+    /** When the run would have started if it had never been interrupted. */
+    private final long originNanos;
+    /** Present exactly if a cluster owns the run. */
+    private final @Nullable ClusterClient client;
+
+    private final ExecutionMonitor monitor = new ExecutionMonitor();
+
+    private Run(
+            Workload workload,
+            RunFile runFile,
+            Backend backend,
+            StartMode mode,
+            long startNanos,
+            @Nullable ClusterClient client,
+            OutputDirectory directory) {
+        this.workload = workload;
+        this.runFile = runFile;
+        this.backend = backend;
+        this.mode = mode;
+        this.deadlines = RunDeadlines.create(runFile.getDeadlineUnixMillis(), workload);
+        this.directory = directory;
+        this.resultFiles = new ResultFiles(directory, runFile.getDefinition());
+        List<RoundReport> rounds = directory.getRoundLog().getReports();
+        this.originNanos = startNanos
+                - (rounds.isEmpty()
+                        ? 0
+                        : Iterables.getLast(rounds).totalWallTime().toNanos());
+        this.client = client;
+    }
+
+    /**
+     * Creates a run in {@code outputDirectory}. No search starts before {@link #solve} or {@link #submit}.
+     *
+     * @throws BadInputException if the directory already holds a run
+     */
+    public static Run create(Workload workload, Path outputDirectory, SolveOptions options) throws IOException {
+        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
+        long deadlineMillis = toUnixMillis(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE), options);
+        OutputDirectory.checkAvailable(outputDirectory);
+        Backend backend = options.backend.orElseGet(Backend::createDefault);
+        return createWithClient(backend, client -> {
+            int workerCount = Runtime.getRuntime().availableProcessors();
+            Duration launchCost =
+                    backend instanceof Backend.Local local ? local.scheduler().launchDelay() : Duration.ZERO;
+            if (client != null) {
+                // Before the directory exists, so that a wrong address or wrong credentials leave nothing behind.
+                LeaderStatus leader = client.getLeaderStatus(
+                        RunDeadlines.create(deadlineMillis, workload).result());
+                checkCodeVersion("cluster", leader.getCodeVersion());
+                workerCount = leader.getWorkerCount() > 0 ? leader.getWorkerCount() : workerCount;
+                launchCost = Duration.ofMillis(leader.getLaunchDelayMillis());
+            }
+            RunFile runFile = RunFiles.createRunFile(
+                    RunFiles.createDefinition(workload, options, options.workerCount.orElse(workerCount), launchCost),
+                    backend,
+                    deadlineMillis,
+                    options.maxRounds.orElse(Integer.MAX_VALUE));
+            OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
+            return new Run(workload, runFile, backend, StartMode.CREATE, startNanos, client, directory);
+        });
+    }
+
+    /**
+     * Opens the run in {@code outputDirectory}, which {@link #solve} continues from its last committed round. The
+     * deadline, the round limit and the backend are kept unless {@code options} sets them. A round limit at which the
+     * run has already stopped is removed.
+     */
+    public static Run open(Path outputDirectory, SolveOptions options) throws IOException {
+        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
+        Optional<Long> deadlineMillis = options.deadline.map(deadline -> toUnixMillis(deadline, options));
+        DirectoryStatus status = DirectoryStatus.readStatus(outputDirectory);
+        RunDefinition definition = status.runFile().getDefinition();
+        checkCodeVersion("run", definition.getSpec().getCodeVersion());
+        Backend backend = options.backend.orElseGet(() -> Backend.readSettings(status.runFile()));
+        if (backend instanceof Backend.Cluster && !status.runFile().hasCluster()) {
+            throw new BadInputException("The run in " + outputDirectory + " is not owned by a cluster, so it cannot be"
+                    + " resumed on one.");
+        }
+        RunFile.Builder builder = backend.writeSettings(status.runFile().toBuilder());
+        deadlineMillis.ifPresent(builder::setDeadlineUnixMillis);
+        if (status.stop().map(Stop::reason).equals(Optional.of(Stop.Reason.MAX_ROUNDS))) {
+            builder.setMaxRound(Integer.MAX_VALUE);
+        }
+        options.maxRounds.ifPresent(builder::setMaxRound);
+        RunFile runFile = builder.build();
+        StartMode mode = deadlineMillis.isPresent() ? StartMode.RESUME_WITH_NEW_DEADLINE : StartMode.RESUME;
+        return createWithClient(
+                backend,
+                client -> new Run(
+                        parseWorkload(definition),
+                        runFile,
+                        backend,
+                        mode,
+                        startNanos,
+                        client,
+                        OutputDirectory.openRun(outputDirectory, runFile)));
+    }
+
+    /**
+     * Copies a run from a cluster into a complete output directory, without changing it on the cluster. A run that is
+     * still active gives its best result so far.
+     *
+     * @param outputDirectory a new directory, or one that holds an earlier state of the same run
+     */
+    public static RunResult fetch(Backend.Cluster cluster, String runId, Path outputDirectory) throws IOException {
+        boolean exists = OutputDirectory.holdsRun(outputDirectory);
+        if (exists) {
+            RunFile stored = OutputDirectory.readRunFile(outputDirectory);
+            exists = stored.hasCluster() && stored.getDefinition().getRunId().equals(runId);
+        }
+        try (ClusterClient client = cluster.openClient()) {
+            RunDefinition definition = client.getRunDefinition(runId);
+            RunStatus status = client.getRunStatus(runId);
+            RunFile runFile = RunFiles.createRunFile(
+                    definition,
+                    cluster,
+                    System.currentTimeMillis() + status.getRemainingMillis(),
+                    status.getMaxRound());
+            try (OutputDirectory directory = exists
+                    ? OutputDirectory.openRun(outputDirectory, runFile)
+                    : OutputDirectory.createRun(outputDirectory, runFile)) {
+                Run run = new Run(
+                        parseWorkload(definition),
+                        runFile,
+                        cluster,
+                        StartMode.RESUME,
+                        System.nanoTime(),
+                        client,
+                        directory);
+                RunFollower follower = new RunFollower(client, runId, directory.getStore(), () -> {});
+                return run.writeResult(Stop.fromStatus(follower.copyResult()));
+            }
+        }
+    }
+
+    /** Returns whether {@code text} has the form of a run id. */
+    public static boolean isRunId(String text) {
+        return text.matches(RunFiles.RUN_ID_PATTERN);
+    }
+
+    public String getId() {
+        return runFile.getDefinition().getRunId();
+    }
+
+    /** Starts a new run on its cluster and returns at once. {@link #fetch} or {@link #open} collects the result. */
+    public void submit() throws IOException {
+        if (client == null) {
+            throw new IllegalStateException("Only a run with a cluster backend can be submitted.");
+        }
+        client.submitRun(runFile.getDefinition(), deadlines.search(), runFile.getMaxRound());
+    }
+
+    /**
+     * Searches until the result is optimal, a limit is reached or the run is cancelled, and writes the result files.
+     * Call it once. If the search fails, the result is that of the last committed round, with {@link
+     * Stop.Reason#FAILED}.
+     *
+     * @throws IOException if no round is committed or the files cannot be written
+     */
+    public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
+        Optional<RunResult> storedResult = resultFiles.readResult(workload).filter(this::isFinal);
+        if (storedResult.isPresent()) {
+            return storedResult.get();
+        }
+        LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
+        boolean hasRound = directory.getStore().countCommits() > 0;
+        Stop stop;
+        try (Execution execution = startExecution()) {
+            stop = monitor.runExecution(execution, deadlines.cutoff(), hasRound, () -> reportRounds(listener));
+        }
+        if (!monitor.hasExecutionReturned()) {
+            // Fences the abandoned thread, so that no round is committed after the result.
+            directory.getStore().acquireEpoch();
+        }
+        return writeResult(stop);
+    }
+
+    /** Stops the search, so that {@link #solve} returns the best result so far. Callable from any thread. */
+    public void cancel() {
+        monitor.requestCancel();
+    }
+
+    /** Like {@link #cancel}, but a cluster that owns the run continues it. */
+    public void detach() {
+        if (client == null) {
+            cancel();
+        } else {
+            monitor.requestDetach();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (client != null) {
+            client.close();
+        }
+        directory.close();
+    }
+
+    private boolean isFinal(RunResult result) {
+        return switch (result.stop().reason()) {
+            case OPTIMAL -> true;
+            case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
+                mode == StartMode.RESUME && deadlines.search().isExpired();
+            default -> false;
+        };
+    }
+
+    private Execution startExecution() throws IOException {
+        if (client != null) {
+            return new ClusterExecution(client, directory.getStore(), runFile, deadlines.search(), mode);
+        }
+        return EmbeddedExecution.startLocalWorkers(
+                (Backend.Local) backend,
+                directory,
+                runFile,
+                deadlines,
+                workload.getVms().size());
+    }
+
+    private void reportRounds(ProgressListener listener) {
+        try {
+            directory.getRoundLog().appendNewRounds().forEach(listener::onRoundCommitted);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private RunResult writeResult(Stop stop) throws IOException {
+        List<RoundReport> rounds = directory.getRoundLog().finishLog();
+        if (rounds.isEmpty()) {
+            throw new IOException(("Run " + getId() + " has no result, because no round is committed ("
+                            + stop.reason().getJsonName() + "). " + stop.cause())
+                    .strip());
+        }
+        RoundReport round = Iterables.getLast(rounds);
+        int[] hostByItem = PackingRecords.toHosts(new CommittedRun(directory.getStore()).readIncumbent(round.round()));
+        Plan plan = Planner.createPlan(workload, hostByItem, deadlines.getPlanningTime());
+        Stop.Reason reason = stop.reason();
+        if (plan.getHostCount() == round.lowerBound()) {
+            reason = Stop.Reason.OPTIMAL;
+        } else if (reason == Stop.Reason.DEADLINE && round.totalCompleteTaskCount() == 0) {
+            reason = Stop.Reason.DEADLINE_WITHOUT_SEARCH;
+        }
+        Duration wallTime = Comparators.max(round.totalWallTime(), Duration.ofNanos(System.nanoTime() - originNanos));
+        RunResult result = new RunResult(plan, round, new Stop(reason, stop.cause()), wallTime);
+        resultFiles.writeResult(result);
+        LOGGER.info("Run {} has the result of round {}: {}", getId(), round.round(), reason.getJsonName());
+        return result;
+    }
+
+    private interface Factory {
+        Run createRun(@Nullable ClusterClient client) throws IOException;
+    }
+
+    /** Passes {@code factory} a client if {@code backend} is a cluster, and closes it if no run takes it over. */
+    private static Run createWithClient(Backend backend, Factory factory) throws IOException {
+        if (!(backend instanceof Backend.Cluster cluster)) {
+            return factory.createRun(null);
+        }
+        ClusterClient client = cluster.openClient();
+        try {
+            return factory.createRun(client);
+        } catch (IOException | RuntimeException e) {
+            client.close();
+            throw e;
+        }
+    }
+
+    private static long toUnixMillis(Duration deadline, SolveOptions options) {
+        return System.currentTimeMillis() + deadline.minus(options.elapsedTime).toMillis();
+    }
+
+    private static Workload parseWorkload(RunDefinition definition) {
+        return InstanceJson.parseWorkload(definition.getAttachment().toByteArray());
+    }
+
+    private static void checkCodeVersion(String owner, String codeVersion) throws IOException {
+        if (!codeVersion.equals(TaskCode.getVersion())) {
+            throw new IOException("The " + owner + " has code version " + codeVersion + ", but this build has "
+                    + TaskCode.getVersion() + ". Use the same build as the " + owner + ". No data has changed.");
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.roundpack.api;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.planning.Planner;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.service.proto.RunDefinition;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/** Builds the content of run.pb. */
+final class RunFiles {
+    static final String RUN_ID_PATTERN = "[0-9]{8}-[0-9]{6}-[0-9a-f]{8}";
+
+    private RunFiles() {}
+
+    static RunDefinition createDefinition(
+            Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
+        ByteString problem = Planner.createProblemRecord(workload).toBuilder()
+                .setHeuristicsDisabled(options.heuristicsDisabled)
+                .build()
+                .toByteString();
+        PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));
+        return RunDefinition.newBuilder()
+                .setRunId(generateRunId())
+                .setSpec(new RunOptions(problem, options.seed, workerCount, planning).toSpec(TaskCode.getVersion()))
+                .setAttachment(ByteString.copyFrom(InstanceJson.formatWorkload(workload)))
+                .build();
+    }
+
+    static RunFile createRunFile(RunDefinition definition, Backend backend, long deadlineUnixMillis, int maxRound) {
+        return backend.writeSettings(RunFile.newBuilder())
+                .setFormatVersion(OutputDirectory.FORMAT_VERSION)
+                .setDefinition(definition)
+                .setDeadlineUnixMillis(deadlineUnixMillis)
+                .setMaxRound(maxRound)
+                .build();
+    }
+
+    /** Returns the UTC time and a random suffix, so that ids sort by age. */
+    private static String generateRunId() {
+        return DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-", Locale.ROOT).format(LocalDateTime.now(ZoneOffset.UTC))
+                + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
+    }
+}

@@ -1,0 +1,89 @@
+package io.roundpack.api;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.model.BadInputException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
+
+/** The options of {@link Run#create}. {@link Run#open} uses only the deadline, the round limit and the backend. */
+public final class SolveOptions {
+    public static final Duration DEFAULT_DEADLINE = Duration.ofMinutes(30);
+    public static final int MAX_WORKER_COUNT = 10_000;
+
+    Optional<Duration> deadline = Optional.empty();
+    Duration elapsedTime = Duration.ZERO;
+    OptionalInt maxRounds = OptionalInt.empty();
+    Optional<Backend> backend = Optional.empty();
+    OptionalInt workerCount = OptionalInt.empty();
+    long seed;
+    boolean heuristicsDisabled;
+    UnaryOperator<PlanningOptions> planningOverride = UnaryOperator.identity();
+
+    /** Sets the time from {@link Run#create} or {@link Run#open} by which the result is on disk. */
+    @CanIgnoreReturnValue
+    public SolveOptions setDeadline(Duration deadline) {
+        if (deadline.isNegative() || deadline.isZero()) {
+            throw new BadInputException("deadline (" + deadline.toMillis() + " ms) must be positive.");
+        }
+        this.deadline = Optional.of(deadline);
+        return this;
+    }
+
+    /** Counts time that the caller has already spent, such as its start-up, against the deadline. */
+    @CanIgnoreReturnValue
+    public SolveOptions setElapsedTime(Duration elapsedTime) {
+        this.elapsedTime = elapsedTime;
+        return this;
+    }
+
+    /** Stops the run after round {@code maxRounds}. Round 0 is the initial placement. */
+    @CanIgnoreReturnValue
+    public SolveOptions setMaxRounds(int maxRounds) {
+        if (maxRounds < 0) {
+            throw new BadInputException("max-rounds (" + maxRounds + ") must not be negative.");
+        }
+        this.maxRounds = OptionalInt.of(maxRounds);
+        return this;
+    }
+
+    /** Sets where the rounds execute. The default is {@link Backend.Local}. */
+    @CanIgnoreReturnValue
+    public SolveOptions setBackend(Backend backend) {
+        this.backend = Optional.of(backend);
+        return this;
+    }
+
+    /** Sets the parallelism that rounds are planned for. The default is the cores, or the cluster's workers. */
+    @CanIgnoreReturnValue
+    public SolveOptions setWorkerCount(int workerCount) {
+        if (workerCount < 1 || workerCount > MAX_WORKER_COUNT) {
+            throw new BadInputException(
+                    "workers (" + workerCount + ") must be between 1 and " + MAX_WORKER_COUNT + ".");
+        }
+        this.workerCount = OptionalInt.of(workerCount);
+        return this;
+    }
+
+    @CanIgnoreReturnValue
+    public SolveOptions setSeed(long seed) {
+        this.seed = seed;
+        return this;
+    }
+
+    /** Leaves all work to the search trees. Off by default because it is far slower; turn it on to test the trees. */
+    @CanIgnoreReturnValue
+    public SolveOptions setHeuristicsDisabled(boolean heuristicsDisabled) {
+        this.heuristicsDisabled = heuristicsDisabled;
+        return this;
+    }
+
+    /** Changes the planning options, whose defaults depend on the backend's launch cost. For measurements. */
+    @CanIgnoreReturnValue
+    public SolveOptions setPlanningOverride(UnaryOperator<PlanningOptions> planningOverride) {
+        this.planningOverride = planningOverride;
+        return this;
+    }
+}

@@ -1,0 +1,5 @@
+/** The Java API. Start at {@link io.roundpack.api.Run}. */
+@NullMarked
+package io.roundpack.api;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,45 @@
+package io.roundpack.cli;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/** The default locations under ROUNDPACK_HOME, which is ~/.roundpack unless it is set. */
+public final class StateHome {
+    public static final HostAndPort DEFAULT_ADDRESS = HostAndPort.fromParts("127.0.0.1", 7400);
+    public static final String CREDENTIALS_DESCRIPTION =
+            "The cluster's credentials. Default: ~/.roundpack/credentials.";
+
+    private StateHome() {}
+
+    public static Path getDirectory() {
+        String directory = System.getenv("ROUNDPACK_HOME");
+        String userHome = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
+        return (directory == null ? Path.of(userHome, ".roundpack") : Path.of(directory)).toAbsolutePath();
+    }
+
+    public static Path getCredentialsDirectory() {
+        return getDirectory().resolve("credentials");
+    }
+
+    /** Returns the directory of the cluster that {@code cluster start} runs. */
+    public static Path getClusterDirectory() {
+        return getDirectory().resolve("cluster");
+    }
+
+    /** Returns the file that lists that cluster's masters, one per line. */
+    public static Path getMastersFile() {
+        return getClusterDirectory().resolve("masters");
+    }
+
+    public static List<HostAndPort> readLocalMasters() throws IOException {
+        return Files.exists(getMastersFile())
+                ? Files.readAllLines(getMastersFile()).stream()
+                        .map(HostAndPort::fromString)
+                        .toList()
+                : List.of(DEFAULT_ADDRESS);
+    }
+}

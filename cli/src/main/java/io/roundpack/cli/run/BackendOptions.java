@@ -1,0 +1,56 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.api.Backend;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.cli.ClusterOptions;
+import io.roundpack.cli.SchedulerMixin;
+import io.roundpack.model.BadInputException;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that select where rounds execute. */
+final class BackendOptions {
+    enum Kind {
+        LOCAL
+    }
+
+    @Mixin
+    private ClusterOptions clusterOptions;
+
+    @Option(
+            names = "--backend",
+            paramLabel = "NAME",
+            description = "Without a cluster: local (worker processes on this machine, the default).")
+    private @Nullable Kind kind;
+
+    @ArgGroup(validate = false, heading = SchedulerMixin.HEADING)
+    private SchedulerMixin schedulerMixin = new SchedulerMixin();
+
+    /** Returns {@code defaultBackend} with the changes that the options ask for. */
+    Backend selectBackend(Backend defaultBackend) throws IOException {
+        Backend backend = selectKind(defaultBackend);
+        SchedulerOptions scheduler = schedulerMixin.toSchedulerOptions();
+        if (scheduler.equals(SchedulerOptions.DEFAULT)) {
+            return backend;
+        }
+        if (!(backend instanceof Backend.Local)) {
+            throw new BadInputException(
+                    "Scheduler options apply only to the local backend. For a cluster, pass them to its masters.");
+        }
+        return new Backend.Local(scheduler);
+    }
+
+    private Backend selectKind(Backend defaultBackend) throws IOException {
+        if (kind != null && clusterOptions.hasMasters()) {
+            throw new BadInputException("--backend and --cluster are mutually exclusive.");
+        } else if (kind == Kind.LOCAL) {
+            return Backend.createDefault();
+        } else if (defaultBackend instanceof Backend.Cluster cluster) {
+            return clusterOptions.applyTo(cluster);
+        }
+        return clusterOptions.hasMasters() ? clusterOptions.getCluster() : defaultBackend;
+    }
+}

@@ -1,0 +1,29 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.cli.Console;
+import io.roundpack.output.Stop;
+import io.roundpack.service.client.ClusterClient;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "cancel",
+        description = "Stop a run on a cluster. It can still be fetched and resumed.",
+        footer = "  roundpack cancel 20270108-020000-5f3a9c1e --cluster m1:7400,m2:7400,m3:7400")
+public final class CancelCommand implements Callable<Integer> {
+    @Mixin
+    private RunArgument run;
+
+    @Override
+    public Integer call() throws IOException {
+        try (ClusterClient client = run.getCluster().openClient()) {
+            Stop stop = Stop.fromStatus(client.cancelRun(run.getRunId()));
+            Console.printLine(
+                    "Run " + run.getRunId() + " has stopped: " + stop.reason().getJsonName());
+        }
+        return ExitCode.OK;
+    }
+}

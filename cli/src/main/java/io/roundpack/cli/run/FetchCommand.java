@@ -1,0 +1,41 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.api.Run;
+import io.roundpack.model.BadInputException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "fetch",
+        description = "Copy a run's result and proof from its cluster into an output directory.",
+        footer = {
+            "  roundpack fetch runs/tonight",
+            "  roundpack fetch 20270108-020000-5f3a9c1e --output runs/tonight --cluster m1:7400,m2:7400,m3:7400"
+        })
+public final class FetchCommand implements Callable<Integer> {
+    @Mixin
+    private RunArgument run;
+
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "DIR",
+            description = "The output directory. Required with a run id.")
+    private @Nullable Path outputDirectory;
+
+    @Mixin
+    private RunPresenter presenter;
+
+    @Override
+    public Integer call() throws IOException {
+        Path directory = Optional.ofNullable(outputDirectory)
+                .or(run::findDirectory)
+                .orElseThrow(() -> new BadInputException("--output is required with a run id."));
+        return presenter.presentResult(Run.fetch(run.getCluster(), run.getRunId(), directory), directory);
+    }
+}

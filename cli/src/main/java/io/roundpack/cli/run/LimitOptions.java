@@ -1,0 +1,32 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.api.SolveOptions;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that end a search. */
+final class LimitOptions {
+    @Option(
+            names = "--deadline",
+            paramLabel = "DURATION",
+            description = "The time from the start of this command by which the result is on disk, such as 90s or"
+                    + " 1h30m. Default: 30m, or the stored deadline of a resumed run.")
+    private @Nullable Duration deadline;
+
+    @Option(names = "--max-rounds", paramLabel = "N", description = "Stop after round N.")
+    private @Nullable Integer maxRounds;
+
+    /** Call it last: it records the time that the command has already used. */
+    SolveOptions applyTo(SolveOptions options) {
+        if (deadline != null) {
+            options.setDeadline(deadline);
+        }
+        if (maxRounds != null) {
+            options.setMaxRounds(maxRounds);
+        }
+        return options.setElapsedTime(
+                Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
+    }
+}

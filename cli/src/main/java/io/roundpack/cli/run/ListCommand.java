@@ -1,0 +1,44 @@
+package io.roundpack.cli.run;
+
+import com.google.common.collect.Lists;
+import io.roundpack.cli.ClusterOptions;
+import io.roundpack.cli.Console;
+import io.roundpack.output.Json;
+import io.roundpack.service.client.ClusterClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "list",
+        description = "List the runs of a cluster, oldest first.",
+        footer = "  roundpack list --cluster m1:7400,m2:7400,m3:7400")
+public final class ListCommand implements Callable<Integer> {
+    private static final List<String> COLUMNS =
+            List.of("run_id", "state", "stop_reason", "hosts", "lower_bound", "gap", "rounds");
+
+    @Mixin
+    private ClusterOptions clusterOptions;
+
+    @Option(names = "--json", description = "Print a JSON array.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+        try (ClusterClient client = clusterOptions.getCluster().openClient()) {
+            List<Map<String, Object>> runs = Lists.transform(
+                    client.listRuns(), status -> RunSummary.fromCluster(status).toFields());
+            if (json) {
+                Console.printText(Json.formatDocument(runs));
+            } else {
+                Console.printTable(COLUMNS, runs);
+            }
+        }
+        return ExitCode.OK;
+    }
+}

@@ -1,0 +1,41 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.api.Backend;
+import io.roundpack.api.Run;
+import io.roundpack.cli.ClusterOptions;
+import io.roundpack.model.BadInputException;
+import io.roundpack.output.OutputDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** A run, named by its output directory or by its id on a cluster. */
+final class RunArgument {
+    @Parameters(paramLabel = "DIR|RUN_ID", description = "The run's output directory, or its id on the cluster.")
+    private Path name;
+
+    @Mixin
+    private ClusterOptions clusterOptions;
+
+    Optional<Path> findDirectory() {
+        return Run.isRunId(name.toString()) && !OutputDirectory.holdsRun(name) ? Optional.empty() : Optional.of(name);
+    }
+
+    String getRunId() throws IOException {
+        return findDirectory().isEmpty()
+                ? name.toString()
+                : OutputDirectory.readRunFile(name).getDefinition().getRunId();
+    }
+
+    Backend.Cluster getCluster() throws IOException {
+        if (findDirectory().isEmpty()) {
+            return clusterOptions.getCluster();
+        }
+        if (Backend.readSettings(OutputDirectory.readRunFile(name)) instanceof Backend.Cluster cluster) {
+            return clusterOptions.applyTo(cluster);
+        }
+        throw new BadInputException("The run in " + name + " is not owned by a cluster.");
+    }
+}

@@ -1,0 +1,118 @@
+package io.roundpack.cli.run;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.api.Run;
+import io.roundpack.cli.Console;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.files.PlanCsv;
+import io.roundpack.output.Json;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
+import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
+import io.roundpack.planning.PlanSummary;
+import io.roundpack.report.ReportHtml;
+import io.roundpack.runtime.Logging;
+import io.roundpack.store.AtomicFiles;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import sun.misc.Signal;
+
+/** The progress lines, the summary and the exit status of the commands that write a result. */
+final class RunPresenter {
+    @Option(
+            names = {"-q", "--quiet"},
+            description = "Print only warnings and errors.")
+    private boolean quiet;
+
+    private int maxGap = Integer.MAX_VALUE;
+
+    @Option(
+            names = "--max-gap",
+            paramLabel = "N",
+            description = "Exit with status 1 if the hosts exceed the lower bound by more than N.")
+    void setMaxGap(int newMaxGap) {
+        if (newMaxGap < 0) {
+            throw new BadInputException("--max-gap (" + newMaxGap + ") must not be negative.");
+        }
+        maxGap = newMaxGap;
+    }
+
+    void printLine(String line) {
+        if (!quiet) {
+            Console.printLine(line);
+        }
+    }
+
+    /** Solves {@code run} and returns the exit status. */
+    int solveRun(Run run, Path directory) throws IOException, InterruptedException {
+        Path logFile = OutputDirectory.getLogFile(directory);
+        AtomicFiles.createFile(logFile, ByteString.EMPTY);
+        Logging.redirectLog(new FileOutputStream(logFile.toFile(), /* append= */ true));
+        // Only Ctrl-C stops a cluster's run. A shutdown of this machine or a closed terminal must not.
+        Signal.handle(new Signal("INT"), signal -> run.cancel());
+        Signal.handle(new Signal("TERM"), signal -> run.detach());
+        Signal.handle(new Signal("HUP"), signal -> run.detach());
+        printLine("Run " + run.getId());
+        return presentResult(run.solve(round -> printLine(formatRound(round))), directory);
+    }
+
+    /** Prints the summary and the warnings, and returns the exit status. */
+    int presentResult(RunResult result, Path directory) {
+        String explanation = StopText.explainStop(result.stop());
+        printLine("");
+        printLine("Hosts:        " + result.getHostCount());
+        printLine("Lower bound:  " + result.getLowerBound());
+        printLine("Gap:          " + result.getGap() + (result.isOptimal() ? " (optimal)" : " (feasible)"));
+        printLine("Stopped:      " + explanation);
+        printLine(String.format(
+                Locale.ROOT,
+                "Cost:         %d rounds, %.1f s, %.1f worker-seconds",
+                result.lastRound().round(),
+                Json.toSeconds(result.wallTime()),
+                Json.toSeconds(result.lastRound().totalWorkerTime())));
+        printLine("Placement:    " + directory.resolve(PlanCsv.PLACEMENT_FILE_NAME));
+        printLine("Result:       " + directory.resolve(ResultFiles.RESULT_FILE_NAME));
+        printLine("Report:       " + directory.resolve(ReportHtml.FILE_NAME));
+        printLine((result.isOptimal() ? "To verify:    " : "To resume:    ")
+                + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
+        PlanSummary.describePlan(result.plan()).forEach(this::printLine);
+
+        if (result.stop().reason() == Stop.Reason.FAILED) {
+            Console.printError(explanation + " See " + OutputDirectory.getLogFile(directory) + ".");
+            return ExitCode.SOFTWARE;
+        }
+        if (StopText.isAbnormal(result.stop().reason())) {
+            Console.printWarning(explanation);
+        } else if (!result.stop().cause().isEmpty()) {
+            Console.printWarning(
+                    "A task failed on every attempt: " + result.stop().cause());
+        }
+        if (result.getGap() > maxGap) {
+            Console.printError("The gap (" + result.getGap() + ") exceeds --max-gap (" + maxGap + "). The placement in "
+                    + directory + " is feasible.");
+            return ExitCode.SOFTWARE;
+        }
+        return ExitCode.OK;
+    }
+
+    private static String formatRound(RoundReport round) {
+        return String.format(
+                Locale.ROOT,
+                "round %3d  %7.1f s  hosts %d  bound %d  gap %d  tasks %d  nodes %d  open subtrees %d%s",
+                round.round(),
+                Json.toSeconds(round.totalWallTime()),
+                round.incumbentObjective(),
+                round.lowerBound(),
+                round.incumbentObjective() - round.lowerBound(),
+                round.taskCount(),
+                round.getNodeCount(),
+                round.openSubtreeCount(),
+                round.cutShort() ? "  (cut short)" : "");
+    }
+}

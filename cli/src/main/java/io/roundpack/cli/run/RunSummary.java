@@ -1,0 +1,85 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.engine.RoundReport;
+import io.roundpack.output.DirectoryStatus;
+import io.roundpack.output.Stop;
+import io.roundpack.service.proto.RunStatus;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What status and list show about a run, whether an output directory or a cluster supplied it.
+ *
+ * @param active whether a command or a cluster is working on the run
+ * @param stop empty if the run is active or its command died
+ */
+record RunSummary(
+        String runId,
+        boolean active,
+        Optional<Stop> stop,
+        String cause,
+        Optional<RoundReport> lastRound,
+        Optional<Integer> hostCount,
+        long remainingMillis) {
+
+    static RunSummary fromDirectory(DirectoryStatus status) {
+        return new RunSummary(
+                status.runFile().getDefinition().getRunId(),
+                status.locked(),
+                status.stop(),
+                status.stop()
+                        .map(StopText::explainStop)
+                        .orElse(status.locked() ? "" : "The command ended before it wrote a result."),
+                status.lastRound(),
+                status.hostCount(),
+                status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
+    }
+
+    static RunSummary fromCluster(RunStatus status) {
+        boolean active = status.getStopReason().isEmpty();
+        Optional<Stop> stop = active ? Optional.empty() : Optional.of(Stop.fromStatus(status));
+        Optional<RoundReport> lastRound = status.hasLastManifest()
+                ? Optional.of(RoundReport.fromManifest(status.getLastManifest()))
+                : Optional.empty();
+        return new RunSummary(
+                status.getRunId(),
+                active,
+                stop,
+                stop.map(StopText::explainStop).orElse(status.getCause()),
+                lastRound,
+                lastRound.map(RoundReport::incumbentObjective),
+                status.getRemainingMillis());
+    }
+
+    String getState() {
+        if (stop.isEmpty()) {
+            return active ? "running" : "interrupted";
+        }
+        return switch (stop.get().reason()) {
+            case OPTIMAL, DEADLINE, MAX_ROUNDS -> "finished";
+            case CANCELLED -> "cancelled";
+            case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED -> "failed";
+            case CLUSTER_UNREACHABLE, DETACHED -> "interrupted";
+        };
+    }
+
+    /** Returns the JSON fields. Those of the last round are absent until round 0 is committed. */
+    Map<String, Object> toFields() {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("run_id", runId);
+        fields.put("state", getState());
+        stop.ifPresent(value -> fields.put("stop_reason", value.reason().getJsonName()));
+        fields.put("cause", cause);
+        lastRound.ifPresent(round -> {
+            int gap = hostCount.orElseThrow() - round.lowerBound();
+            fields.put("status", gap == 0 ? "optimal" : "feasible");
+            fields.put("hosts", hostCount.orElseThrow());
+            fields.put("lower_bound", round.lowerBound());
+            fields.put("gap", gap);
+            fields.put("rounds", round.round());
+        });
+        fields.put("remaining_seconds", Math.max(0, remainingMillis / 1000));
+        return fields;
+    }
+}

@@ -1,0 +1,96 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.api.Backend;
+import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.cli.Console;
+import io.roundpack.cli.input.InputOptionsMixin;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Workload;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.planning.PlanSummary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "solve",
+        description = "Place the VMs of a file on the fewest hosts, with a proven lower bound.",
+        footer = {
+            "  roundpack solve vms.csv --host cpu=64,memory=512GiB --output runs/tonight",
+            "  roundpack solve instance.vbp --output runs/test --deadline 60s --workers 8",
+            "  roundpack solve instance.vbp --output runs/big --cluster m1:7400,m2:7400,m3:7400 --detach"
+        })
+public final class SolveCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "A .vbp file, or CSV with a name column and one per resource.")
+    private Path inputFile;
+
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "DIR",
+            required = true,
+            description = "The output directory. One that holds a run is never overwritten.")
+    private Path outputDirectory;
+
+    @Mixin
+    private LimitOptions limits;
+
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "The parallelism that rounds are planned for. Default: the cores, or the cluster's workers.")
+    private @Nullable Integer workerCount;
+
+    @Option(names = "--seed", paramLabel = "S", description = "Equal input, options and seed give equal rounds.")
+    private long seed;
+
+    @Mixin
+    private RunPresenter presenter;
+
+    @Mixin
+    private InputOptionsMixin inputOptions;
+
+    @Mixin
+    private BackendOptions backendOptions;
+
+    @Option(names = "--detach", description = "Submit the run to the cluster, print its id and exit.")
+    private boolean detach;
+
+    @ArgGroup(validate = false, heading = PlanningMixin.HEADING)
+    private PlanningMixin planning = new PlanningMixin();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Backend backend = backendOptions.selectBackend(Backend.createDefault());
+        if (detach && !(backend instanceof Backend.Cluster)) {
+            throw new BadInputException("--detach requires --cluster.");
+        }
+        SolveOptions options = new SolveOptions()
+                .setBackend(backend)
+                .setSeed(seed)
+                .setHeuristicsDisabled(planning.heuristicsDisabled)
+                .setPlanningOverride(planning::applyTo);
+        if (workerCount != null) {
+            options.setWorkerCount(workerCount);
+        }
+        Workload workload = WorkloadReader.readWorkload(inputFile, inputOptions.toInputOptions());
+        try (Run run = Run.create(workload, outputDirectory, limits.applyTo(options))) {
+            if (detach) {
+                run.submit();
+                Console.printLine(run.getId());
+                return ExitCode.OK;
+            }
+            presenter.printLine(workload.getVms().size() + " VMs in " + inputFile);
+            PlanSummary.describeWorkload(workload).forEach(presenter::printLine);
+            presenter.printLine("");
+            return presenter.solveRun(run, outputDirectory);
+        }
+    }
+}

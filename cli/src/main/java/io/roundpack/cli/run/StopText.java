@@ -1,0 +1,42 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.cli.Console;
+import io.roundpack.output.Stop;
+import java.nio.file.Path;
+
+/** What the commands say about each stop reason. */
+final class StopText {
+    private StopText() {}
+
+    static String explainStop(Stop stop) {
+        return switch (stop.reason()) {
+            case OPTIMAL -> "The placement is proven optimal.";
+            case DEADLINE -> "The deadline was reached.";
+            case DEADLINE_WITHOUT_SEARCH ->
+                "No task completed before the deadline, so no search ran. This is only the initial placement.";
+            case MAX_ROUNDS -> "The round limit was reached.";
+            case CANCELLED -> "The run was cancelled. This is the best result so far.";
+            case TASKS_FAILED -> "Every task failed in several consecutive rounds: " + stop.cause();
+            case FAILED -> "The search failed: " + stop.cause();
+            case CLUSTER_UNREACHABLE -> "The cluster is unreachable. This is the last result that it reported.";
+            case DETACHED -> "The run continues on the cluster. This is the best result so far.";
+        };
+    }
+
+    /** Returns whether {@code reason} needs an operator's attention. */
+    static boolean isAbnormal(Stop.Reason reason) {
+        return switch (reason) {
+            case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
+            case OPTIMAL, DEADLINE, MAX_ROUNDS, CANCELLED, DETACHED -> false;
+        };
+    }
+
+    static String suggestCommand(Stop.Reason reason, boolean deadlinePassed, Path directory) {
+        if (reason == Stop.Reason.OPTIMAL) {
+            return Console.formatCommand("verify", directory);
+        }
+        return deadlinePassed || reason == Stop.Reason.DEADLINE || reason == Stop.Reason.DEADLINE_WITHOUT_SEARCH
+                ? Console.formatCommand("resume", directory, "--deadline", "30m")
+                : Console.formatCommand("resume", directory);
+    }
+}

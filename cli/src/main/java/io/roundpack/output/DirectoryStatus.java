@@ -1,0 +1,46 @@
+package io.roundpack.output;
+
+import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.output.ResultFiles.StoredStop;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.store.DirectoryRunStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * A snapshot of an output directory.
+ *
+ * @param locked whether a command is using the directory
+ * @param lastRound the last committed round
+ * @param hostCount the hosts of the result, or else of the last round
+ * @param stop present if the result files describe the last round
+ */
+public record DirectoryStatus(
+        RunFile runFile,
+        boolean locked,
+        Optional<RoundReport> lastRound,
+        Optional<Integer> hostCount,
+        Optional<Stop> stop) {
+
+    /** Reads {@code directory} without locking or changing it. */
+    public static DirectoryStatus readStatus(Path directory) throws IOException {
+        RunFile runFile = OutputDirectory.readRunFile(directory);
+        // Read first: a command that ends meanwhile must not appear to have died.
+        boolean locked = DirectoryLock.isLocked(directory);
+        // rounds.jsonl is created after the store, so a missing store is an error only if that file exists.
+        Optional<RoundReport> lastRound = Files.exists(directory.resolve(RoundLog.FILE_NAME))
+                ? new CommittedRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)))
+                        .readLastReport()
+                : Optional.empty();
+        Optional<StoredStop> stored = locked ? Optional.empty() : ResultFiles.readStop(directory, lastRound);
+        return new DirectoryStatus(
+                runFile,
+                locked,
+                lastRound,
+                stored.map(StoredStop::hostCount).or(() -> lastRound.map(RoundReport::incumbentObjective)),
+                stored.map(StoredStop::stop));
+    }
+}

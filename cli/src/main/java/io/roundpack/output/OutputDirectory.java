@@ -1,0 +1,130 @@
+package io.roundpack.output;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.files.InstanceJson;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** A locked output directory. It holds a run as soon as run.pb exists; every other file derives from it or the store. */
+public final class OutputDirectory implements Closeable {
+    public static final int FORMAT_VERSION = 1;
+    static final String STORE_NAME = "store";
+    private static final String RUN_FILE_NAME = "run.pb";
+
+    private final Path path;
+    private final DirectoryLock lock;
+    private final RunStore store;
+    private final RoundLog roundLog;
+
+    private OutputDirectory(Path path, RunFile runFile, boolean isNew) throws IOException {
+        this.path = path;
+        this.lock = DirectoryLock.acquireLock(path);
+        try {
+            if (isNew) {
+                checkNoRunFiles(path);
+            }
+            AtomicFiles.writeFile(path.resolve(RUN_FILE_NAME), ChecksummedFiles.encodeMessage(runFile));
+            store = DirectoryRunStore.open(path.resolve(STORE_NAME));
+            AtomicFiles.writeFile(
+                    path.resolve(InstanceJson.FILE_NAME),
+                    runFile.getDefinition().getAttachment());
+            AtomicFiles.createDirectories(getLogDirectory(path));
+            roundLog = new RoundLog(path, store);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** Creates a run in {@code path}, which may exist if it has no file that a run would overwrite. */
+    public static OutputDirectory createRun(Path path, RunFile runFile) throws IOException {
+        checkAvailable(path);
+        AtomicFiles.createDirectories(path);
+        return new OutputDirectory(path, runFile, true);
+    }
+
+    /** Opens the run in {@code path} and replaces its settings with those of {@code runFile}. */
+    public static OutputDirectory openRun(Path path, RunFile runFile) throws IOException {
+        return new OutputDirectory(path, runFile, false);
+    }
+
+    /** Throws what {@link #createRun} would throw for a directory that is in use, without writing anything. */
+    public static void checkAvailable(Path path) throws IOException {
+        if (Files.isDirectory(path)) {
+            if (DirectoryLock.isLocked(path)) {
+                throw DirectoryLock.createLockedException(path);
+            }
+            checkNoRunFiles(path);
+        } else if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+            throw new BadInputException("The output directory " + path + " exists and is not a directory.");
+        }
+    }
+
+    public static boolean holdsRun(Path path) {
+        return Files.exists(path.resolve(RUN_FILE_NAME));
+    }
+
+    public static RunFile readRunFile(Path path) throws IOException {
+        Path file = path.resolve(RUN_FILE_NAME);
+        if (Files.notExists(file) || Files.isRegularFile(path)) {
+            throw new BadInputException(path + " holds no run: " + file + " does not exist.");
+        }
+        RunFile runFile = ChecksummedFiles.readMessage(file, RunFile.parser());
+        if (runFile.getFormatVersion() != FORMAT_VERSION) {
+            throw new IOException(
+                    file + " has format version " + runFile.getFormatVersion() + ", expected " + FORMAT_VERSION + ".");
+        }
+        return runFile;
+    }
+
+    public static Path getLogDirectory(Path path) {
+        return path.resolve("logs");
+    }
+
+    /** Returns the log of the commands that worked on the run in {@code path}. */
+    public static Path getLogFile(Path path) {
+        return getLogDirectory(path).resolve("roundpack.log");
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    public RunStore getStore() {
+        return store;
+    }
+
+    public RoundLog getRoundLog() {
+        return roundLog;
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    private static void checkNoRunFiles(Path path) {
+        if (holdsRun(path)) {
+            throw new BadInputException("The output directory " + path
+                    + " already holds a run, which is never overwritten. Resume it, or choose another directory.");
+        }
+        Stream.concat(
+                        Stream.of(STORE_NAME, InstanceJson.FILE_NAME, RoundLog.FILE_NAME),
+                        ResultFiles.FILE_NAMES.stream())
+                .filter(name -> Files.exists(path.resolve(name), LinkOption.NOFOLLOW_LINKS))
+                .findFirst()
+                .ifPresent(name -> {
+                    throw new BadInputException("The output directory " + path + " already holds " + name
+                            + ", which a run would overwrite. Choose another directory.");
+                });
+    }
+}

@@ -1,0 +1,97 @@
+package io.roundpack.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.RunReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Keeps rounds.jsonl equal to the commit log. The file is rebuilt when it is opened, so appends need no fsync. */
+public final class RoundLog {
+    static final String FILE_NAME = "rounds.jsonl";
+
+    private final Path file;
+    private final CommittedRun run;
+    private final List<RoundReport> reports;
+    private boolean finished;
+
+    RoundLog(Path directory, RunReader store) throws IOException {
+        file = directory.resolve(FILE_NAME);
+        run = new CommittedRun(store);
+        reports = new ArrayList<>(run.readReports(0));
+        AtomicFiles.writeFile(file, formatLines(reports).getBytes(UTF_8));
+    }
+
+    /** Appends the rounds that were committed since the last call, and returns them. */
+    public synchronized List<RoundReport> appendNewRounds() throws IOException {
+        List<RoundReport> newReports = finished ? List.of() : run.readReports(reports.size());
+        Files.writeString(file, formatLines(newReports), StandardOpenOption.APPEND);
+        reports.addAll(newReports);
+        return newReports;
+    }
+
+    /** Appends new rounds for the last time, and returns all rounds. */
+    public synchronized List<RoundReport> finishLog() throws IOException {
+        appendNewRounds();
+        finished = true;
+        AtomicFiles.syncPath(file);
+        return getReports();
+    }
+
+    public synchronized List<RoundReport> getReports() {
+        return List.copyOf(reports);
+    }
+
+    private static String formatLines(List<RoundReport> reports) throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (RoundReport report : reports) {
+            text.append(Json.formatLine(describeRound(report)));
+        }
+        return text.toString();
+    }
+
+    private static Map<String, Object> describeRound(RoundReport report) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("round", report.round());
+        fields.put("hosts", report.incumbentObjective());
+        fields.put("lower_bound", report.lowerBound());
+        fields.put("tasks", report.taskCount());
+        fields.put("attempts", report.attempts().total());
+        fields.put("failed_attempts", report.attempts().failed());
+        fields.put("speculative_attempts", report.attempts().speculative());
+        fields.put("nodes", report.getNodeCount());
+        fields.put("open_subtrees", report.openSubtreeCount());
+        fields.put("frontier_bytes", report.frontierBytes());
+        fields.put("cut_short", report.cutShort());
+        fields.put("shortened_for_deadline", report.shortenedForDeadline());
+        fields.put("wall_seconds", Json.toSeconds(report.getWallTime()));
+        fields.put("task_seconds", Json.toSeconds(report.taskTime()));
+        fields.put("work_units", report.workUnits());
+        fields.put("workers", report.workerCount());
+        fields.put("utilization", (float) report.getUtilization());
+        fields.put("phase_seconds", describePhases(report.phases()));
+        fields.put("state_digest", report.stateDigest());
+        return fields;
+    }
+
+    private static Map<String, Object> describePhases(RoundReport.Phases phases) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("plan", Json.toSeconds(phases.plan()));
+        fields.put("launch", Json.toSeconds(phases.launch()));
+        fields.put("input", Json.toSeconds(phases.input()));
+        fields.put("search", Json.toSeconds(phases.search()));
+        fields.put("wait", Json.toSeconds(phases.waitForLastTask()));
+        fields.put("merge", Json.toSeconds(phases.merge()));
+        fields.put("commit", Json.toSeconds(phases.commit()));
+        return fields;
+    }
+}

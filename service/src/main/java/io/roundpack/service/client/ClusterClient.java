@@ -1,0 +1,161 @@
+package io.roundpack.service.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.grpc.Deadline;
+import io.grpc.StatusRuntimeException;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.service.proto.LeaderStatus;
+import io.roundpack.service.proto.MasterStatus;
+import io.roundpack.service.proto.ReadBlobsRequest;
+import io.roundpack.service.proto.ResumeRunRequest;
+import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunRequest;
+import io.roundpack.service.proto.RunServiceGrpc.RunServiceBlockingStub;
+import io.roundpack.service.proto.RunStatus;
+import io.roundpack.service.proto.RunUpdate;
+import io.roundpack.service.proto.SubmitRunRequest;
+import io.roundpack.service.proto.WatchRunRequest;
+import io.roundpack.store.Blob;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.BlobReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of run_service.proto. Thread-safe. Each call follows failovers, and throws {@link
+ * ClusterUnreachableException} if no leader responds within the timeout.
+ */
+public final class ClusterClient implements AutoCloseable {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+    private final LeaderConnection connection;
+    private final Duration timeout;
+
+    public ClusterClient(List<HostAndPort> masters, Credentials credentials, Duration timeout) {
+        this.timeout = timeout;
+        connection = new LeaderConnection(masters, credentials);
+    }
+
+    /** Asks one master once. Returns nothing if it does not respond. */
+    public Optional<MasterStatus> findMasterStatus(HostAndPort master) {
+        try {
+            return Optional.of(connection.createMasterStub(master).getMasterStatus(Empty.getDefaultInstance()));
+        } catch (StatusRuntimeException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Gives up at {@code deadline} if that is before the usual timeout. */
+    public LeaderStatus getLeaderStatus(Deadline deadline) throws IOException {
+        return connection.callLeader(
+                deadline.minimum(createDeadline()), stub -> stub.getLeaderStatus(Empty.getDefaultInstance()));
+    }
+
+    @CanIgnoreReturnValue
+    public RunStatus submitRun(RunDefinition definition, Deadline runDeadline, int maxRound) throws IOException {
+        return callLeader(stub -> stub.submitRun(SubmitRunRequest.newBuilder()
+                .setDefinition(definition)
+                .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
+                .setMaxRound(maxRound)
+                .build()));
+    }
+
+    /** Keeps the run's deadline if {@code newDeadline} is null. */
+    public void resumeRun(String runId, @Nullable Deadline newDeadline, int maxRound) throws IOException {
+        callLeader(stub -> {
+            ResumeRunRequest.Builder request =
+                    ResumeRunRequest.newBuilder().setRunId(runId).setMaxRound(maxRound);
+            if (newDeadline != null) {
+                request.setRemainingMillis(newDeadline.timeRemaining(MILLISECONDS));
+            }
+            return stub.resumeRun(request.build());
+        });
+    }
+
+    public RunStatus cancelRun(String runId) throws IOException {
+        return callLeader(stub -> stub.cancelRun(createRequest(runId)));
+    }
+
+    /** Succeeds also if the run does not exist. */
+    public void deleteRun(String runId) throws IOException {
+        callLeader(stub -> stub.deleteRun(createRequest(runId)));
+    }
+
+    public List<RunStatus> listRuns() throws IOException {
+        return callLeader(stub -> stub.listRuns(Empty.getDefaultInstance())).getRunsList();
+    }
+
+    public RunStatus getRunStatus(String runId) throws IOException {
+        return callLeader(stub -> stub.getRunStatus(createRequest(runId)));
+    }
+
+    public RunDefinition getRunDefinition(String runId) throws IOException {
+        return callLeader(stub -> stub.getRunDefinition(createRequest(runId)));
+    }
+
+    /** Waits briefly for {@code firstRound}, and returns the run's status with the next commits, if any. */
+    public RunUpdate watchRun(String runId, int firstRound) throws IOException {
+        return callLeader(stub -> stub.watchRun(WatchRunRequest.newBuilder()
+                .setRunId(runId)
+                .setFirstRound(firstRound)
+                .build()));
+    }
+
+    public BlobReader createBlobReader(String runId) {
+        return new BlobReader() {
+            @Override
+            public ByteString readBlob(BlobId id) throws IOException {
+                return readBlobs(List.of(id)).get(0).content();
+            }
+
+            @Override
+            public List<Blob> readBlobs(List<BlobId> ids) throws IOException {
+                return fetchBlobs(runId, ids);
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        connection.close();
+    }
+
+    private List<Blob> fetchBlobs(String runId, List<BlobId> ids) throws IOException {
+        List<Blob> blobs = new ArrayList<>();
+        while (blobs.size() < ids.size()) {
+            ReadBlobsRequest request = ReadBlobsRequest.newBuilder()
+                    .setRunId(runId)
+                    .addAllBlobIds(Lists.transform(ids.subList(blobs.size(), ids.size()), BlobId::bytes))
+                    .build();
+            for (ByteString content :
+                    callLeader(stub -> stub.readBlobs(request)).getContentsList()) {
+                blobs.add(Blob.verifyContent(ids.get(blobs.size()), content, "the cluster's response"));
+            }
+        }
+        return blobs;
+    }
+
+    @CanIgnoreReturnValue
+    private <T> T callLeader(Function<RunServiceBlockingStub, T> call) throws IOException {
+        return connection.callLeader(createDeadline(), call);
+    }
+
+    private Deadline createDeadline() {
+        return Deadline.after(timeout.toMillis(), MILLISECONDS);
+    }
+
+    private static RunRequest createRequest(String runId) {
+        return RunRequest.newBuilder().setRunId(runId).build();
+    }
+}
