@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +45,7 @@ final class PackReplicator {
     private record DiskWatchdog(RaftNode leader, CompletableFuture<Pack> localWrite)
             implements FutureCallback<PutPackReply> {
         @Override
-        public void onSuccess(PutPackReply reply) {
+        public void onSuccess(@Nullable PutPackReply reply) {
             localWrite.orTimeout(LOCAL_WRITE_TIMEOUT_SECONDS, SECONDS).exceptionally(error -> {
                 leader.recordFailure(
                         error instanceof TimeoutException
