@@ -1,5 +1,7 @@
 package io.roundpack.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
 import java.io.IOException;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options that locate a cluster. */
 public final class ClusterOptions {
@@ -20,6 +23,16 @@ public final class ClusterOptions {
 
     @Option(names = "--credentials", paramLabel = "DIR", description = StateHome.CREDENTIALS_DESCRIPTION)
     private @Nullable Path credentialsDirectory;
+
+    static HostAndPort parseAddress(String text) {
+        try {
+            HostAndPort address = HostAndPort.fromString(text.strip());
+            checkArgument(!address.getHost().isEmpty());
+            return address.withDefaultPort(StateHome.DEFAULT_ADDRESS.getPort());
+        } catch (IllegalArgumentException e) {
+            throw new TypeConversionException("'" + text + "' is not an address such as master1:7400.");
+        }
+    }
 
     public boolean hasMasters() {
         return !masters.isEmpty();

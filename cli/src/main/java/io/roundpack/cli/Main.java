@@ -1,5 +1,10 @@
 package io.roundpack.cli;
 
+import com.google.common.net.HostAndPort;
+import io.roundpack.cli.node.ClusterCommand;
+import io.roundpack.cli.node.CredentialsCommand;
+import io.roundpack.cli.node.MasterCommand;
+import io.roundpack.cli.node.WorkerCommand;
 import io.roundpack.cli.run.CancelCommand;
 import io.roundpack.cli.run.DeleteCommand;
 import io.roundpack.cli.run.FetchCommand;
@@ -51,7 +56,11 @@ public final class Main {
             ListCommand.class,
             FetchCommand.class,
             CancelCommand.class,
-            DeleteCommand.class);
+            DeleteCommand.class,
+            ClusterCommand.class,
+            MasterCommand.class,
+            WorkerCommand.class,
+            CredentialsCommand.class);
 
     private Main() {}
 
@@ -70,6 +79,7 @@ public final class Main {
         (selected.isEmpty() ? SUBCOMMANDS : selected).forEach(commandLine::addSubcommand);
         return commandLine
                 .registerConverter(Duration.class, Durations::parseDuration)
+                .registerConverter(HostAndPort.class, ClusterOptions::parseAddress)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((exception, unused) -> reportUsageError(exception))

@@ -1,6 +1,7 @@
 package io.roundpack.cli;
 
 import com.google.common.net.HostAndPort;
+import io.roundpack.rpc.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,12 @@ public final class StateHome {
 
     public static Path getCredentialsDirectory() {
         return getDirectory().resolve("credentials");
+    }
+
+    public static void createMissingCredentials() throws IOException {
+        if (!Credentials.hasFiles(getCredentialsDirectory())) {
+            Credentials.generateFiles(getCredentialsDirectory());
+        }
     }
 
     /** Returns the directory of the cluster that {@code cluster start} runs. */

@@ -6,6 +6,9 @@ import java.util.List;
 
 /** The command line of a child JVM, which runs the same code on the same runtime as this one. */
 public final class JavaCommand {
+    /** Tasks need throughput, not short pauses, and this collector has the cheapest write barrier. */
+    public static final List<String> WORKER_OPTIONS = List.of("-XX:+UseSerialGC");
+
     /** bin/roundpack passes the same options. */
     private static final List<String> REQUIRED_OPTIONS = List.of(
             "--add-modules=jdk.incubator.vector",

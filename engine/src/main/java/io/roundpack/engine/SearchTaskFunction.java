@@ -101,7 +101,7 @@ public final class SearchTaskFunction implements TaskFunction {
         });
     }
 
-    void checkCodeVersion(RunSpec spec) throws CodeVersionException {
+    public void checkCodeVersion(RunSpec spec) throws CodeVersionException {
         if (!spec.getCodeVersion().equals(codeVersion)) {
             throw new CodeVersionException(spec.getCodeVersion(), codeVersion);
         }

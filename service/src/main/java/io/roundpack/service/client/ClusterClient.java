@@ -8,7 +8,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.grpc.Deadline;
-import io.grpc.StatusRuntimeException;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.MasterStatus;
@@ -27,8 +26,9 @@ import io.roundpack.store.BlobReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +47,15 @@ public final class ClusterClient implements AutoCloseable {
         connection = new LeaderConnection(masters, credentials);
     }
 
-    /** Asks one master once. Returns nothing if it does not respond. */
-    public Optional<MasterStatus> findMasterStatus(HostAndPort master) {
-        try {
-            return Optional.of(connection.createMasterStub(master).getMasterStatus(Empty.getDefaultInstance()));
-        } catch (StatusRuntimeException e) {
-            return Optional.empty();
-        }
+    /** Asks every master once, concurrently. */
+    public ClusterSnapshot getSnapshot() {
+        Map<HostAndPort, MasterStatus> masters = new LinkedHashMap<>();
+        connection
+                .callEachMaster(stub -> stub.getMasterStatus(Empty.getDefaultInstance()))
+                .forEach((address, response) -> masters.put(
+                        address,
+                        response.exceptionally(ClusterClient::describeFailure).join()));
+        return new ClusterSnapshot(masters);
     }
 
     /** Gives up at {@code deadline} if that is before the usual timeout. */
@@ -62,9 +64,8 @@ public final class ClusterClient implements AutoCloseable {
                 deadline.minimum(createDeadline()), stub -> stub.getLeaderStatus(Empty.getDefaultInstance()));
     }
 
-    @CanIgnoreReturnValue
-    public RunStatus submitRun(RunDefinition definition, Deadline runDeadline, int maxRound) throws IOException {
-        return callLeader(stub -> stub.submitRun(SubmitRunRequest.newBuilder()
+    public void submitRun(RunDefinition definition, Deadline runDeadline, int maxRound) throws IOException {
+        callLeader(stub -> stub.submitRun(SubmitRunRequest.newBuilder()
                 .setDefinition(definition)
                 .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
                 .setMaxRound(maxRound)
@@ -153,6 +154,13 @@ public final class ClusterClient implements AutoCloseable {
 
     private Deadline createDeadline() {
         return Deadline.after(timeout.toMillis(), MILLISECONDS);
+    }
+
+    private static MasterStatus describeFailure(Throwable failure) {
+        return MasterStatus.newBuilder()
+                .setRole("unreachable")
+                .setProblem(LeaderConnection.describeCause(failure))
+                .build();
     }
 
     private static RunRequest createRequest(String runId) {

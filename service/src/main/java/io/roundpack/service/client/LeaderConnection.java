@@ -18,9 +18,12 @@ import io.roundpack.service.proto.RunServiceGrpc.RunServiceBlockingStub;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.cert.CertificateException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,6 +38,9 @@ final class LeaderConnection implements AutoCloseable {
     private static final long PROBE_TIMEOUT_MILLIS = 1000;
     /** Detects a paused or partitioned leader. It doubles after each timeout, so a slow link makes progress too. */
     private static final long INITIAL_CALL_TIMEOUT_MILLIS = 3000;
+
+    /** A call that is not repeated includes the connection set-up of a cold JVM. */
+    private static final long SINGLE_CALL_TIMEOUT_MILLIS = 5000;
 
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Set<Status.Code> FINAL_CODES = Set.of(
@@ -83,10 +89,26 @@ final class LeaderConnection implements AutoCloseable {
         }
     }
 
-    RunServiceBlockingStub createMasterStub(HostAndPort master) {
-        ManagedChannel channel = channels.get(masters.indexOf(master));
-        channel.resetConnectBackoff();
-        return createStub(channel, INITIAL_CALL_TIMEOUT_MILLIS);
+    <T> Map<HostAndPort, CompletableFuture<T>> callEachMaster(Function<RunServiceBlockingStub, T> call) {
+        Map<HostAndPort, CompletableFuture<T>> responses = new LinkedHashMap<>();
+        for (int index = 0; index < masters.size(); index++) {
+            ManagedChannel channel = channels.get(index);
+            channel.resetConnectBackoff();
+            responses.put(
+                    masters.get(index),
+                    CompletableFuture.supplyAsync(
+                            () -> call.apply(createStub(channel, SINGLE_CALL_TIMEOUT_MILLIS)), probeExecutor));
+        }
+        return responses;
+    }
+
+    static String describeCause(Throwable failure) {
+        if (isCertificateFailure(failure)) {
+            return "its certificate does not match these credentials; pass the cluster's with --credentials";
+        }
+        return Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED
+                ? "timeout"
+                : String.valueOf(Throwables.getRootCause(failure).getMessage());
     }
 
     @Override
@@ -123,16 +145,16 @@ final class LeaderConnection implements AutoCloseable {
         if (FINAL_CODES.contains(status.getCode()) || probeExecutor.isShutdown()) {
             throw new IOException(status.getDescription(), failure);
         }
-        if (Throwables.getCausalChain(failure).stream().anyMatch(CertificateException.class::isInstance)) {
-            throw new IOException(
-                    cluster + " has other credentials than this client. Pass a copy of them with --credentials.",
-                    failure);
+        if (isCertificateFailure(failure)) {
+            throw new IOException(cluster + " is not trusted: " + describeCause(failure) + ".", failure);
         }
         if (deadline.isExpired()) {
             throw new ClusterUnreachableException(
-                    cluster + " is unreachable or has no leader: "
-                            + Throwables.getRootCause(failure).getMessage(),
-                    failure);
+                    cluster + " is unreachable or has no leader: " + describeCause(failure), failure);
         }
+    }
+
+    private static boolean isCertificateFailure(Throwable failure) {
+        return Throwables.getCausalChain(failure).stream().anyMatch(CertificateException.class::isInstance);
     }
 }

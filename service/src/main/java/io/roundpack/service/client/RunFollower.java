@@ -46,7 +46,7 @@ public final class RunFollower {
                 commitListener.run();
             }
             RunStatus status = update.getStatus();
-            if (!status.hasLastManifest() || status.getLastManifest().getRound() < target.countCommits()) {
+            if (status.getCommitCount() <= target.countCommits()) {
                 return status;
             }
         }

@@ -1,0 +1,188 @@
+package io.roundpack.cli.node;
+
+import com.google.common.base.Joiner;
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import io.roundpack.api.Backend;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.cli.Console;
+import io.roundpack.cli.SchedulerMixin;
+import io.roundpack.cli.StateHome;
+import io.roundpack.model.BadInputException;
+import io.roundpack.runtime.JavaCommand;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterSnapshot;
+import io.roundpack.service.proto.WorkerGroup;
+import io.roundpack.store.AtomicFiles;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "start",
+        description = "Start the nodes of this machine's cluster that are not running, and print its address.",
+        footer = "  roundpack cluster start --masters 3 --workers 8")
+final class ClusterStartCommand implements Callable<Integer> {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+    /** The slots of a process share its compiled code and cached inputs. */
+    private static final int MAX_SLOTS_PER_PROCESS = 8;
+
+    private static final int MAX_PORT = 65_535;
+
+    @Option(names = "--masters", paramLabel = "1|3", description = "Fixed when the cluster is created. Default: 1.")
+    private @Nullable Integer masterCount;
+
+    @Option(names = "--workers", paramLabel = "N", description = "The tasks to run at once. Default: the cores.")
+    private int workerCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--port", description = "Masters take the first free ports from this one. Default: 7400.")
+    private @Nullable Integer firstPort;
+
+    @ArgGroup(validate = false, heading = SchedulerMixin.HEADING)
+    private SchedulerMixin scheduler = new SchedulerMixin();
+
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        validateOptions();
+        try (NodeProcesses processes = new NodeProcesses(StateHome.getClusterDirectory())) {
+            StateHome.createMissingCredentials();
+            Map<String, ProcessHandle> nodes = processes.findNodes();
+            boolean wasRunning = !nodes.isEmpty();
+            Backend.Cluster cluster = new Backend.Cluster(
+                    wasRunning ? StateHome.readLocalMasters() : assignAddresses(), StateHome.getCredentialsDirectory());
+            try (ClusterClient client = cluster.openClient()) {
+                startMissingNodes(processes, cluster, nodes);
+                int slotCount = awaitCluster(processes, nodes, client);
+                Console.printLine(
+                        "The cluster is running at " + cluster.formatMasters() + " with " + slotCount + " workers.");
+            } catch (IOException e) {
+                if (!wasRunning) {
+                    nodes.values().forEach(ProcessHandle::destroyForcibly);
+                }
+                throw e;
+            }
+            Console.printLine("Data and logs: " + StateHome.getClusterDirectory());
+            Console.printLine("To use it:     "
+                    + Console.formatCommand("solve", "FILE", "--output", "DIR", "--cluster", cluster.formatMasters()));
+        }
+        return ExitCode.OK;
+    }
+
+    private void validateOptions() throws IOException {
+        var unused = scheduler.toSchedulerOptions();
+        if (workerCount < 0 || workerCount > SolveOptions.MAX_WORKER_COUNT) {
+            throw new BadInputException(
+                    "--workers (" + workerCount + ") must be between 0 and " + SolveOptions.MAX_WORKER_COUNT + ".");
+        }
+        if (firstPort != null && (firstPort < 1 || firstPort > MAX_PORT)) {
+            throw new BadInputException("--port (" + firstPort + ") must be between 1 and " + MAX_PORT + ".");
+        }
+        if (masterCount != null && masterCount != 1 && masterCount != 3) {
+            throw new BadInputException("--masters (" + masterCount + ") must be 1 or 3.");
+        }
+        int storedCount = StateHome.readLocalMasters().size();
+        if (masterCount != null && masterCount != storedCount && Files.exists(StateHome.getMastersFile())) {
+            throw new BadInputException("--masters (" + masterCount + ") differs from the " + storedCount
+                    + " of the cluster in " + StateHome.getClusterDirectory()
+                    + ". Stop it and delete that directory with its runs, or set ROUNDPACK_HOME to another directory.");
+        }
+    }
+
+    /** Keeps the previous ports if they are free, because output directories name them. */
+    private List<HostAndPort> assignAddresses() throws IOException {
+        List<HostAndPort> previous = StateHome.readLocalMasters();
+        List<HostAndPort> masters = new ArrayList<>();
+        for (int port = firstPort == null ? previous.get(0).getPort() : firstPort;
+                masters.size() < (masterCount == null ? previous.size() : masterCount);
+                port++) {
+            HostAndPort address = HostAndPort.fromParts(StateHome.DEFAULT_ADDRESS.getHost(), port);
+            try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getByName(address.getHost()))) {
+                masters.add(address);
+            } catch (BindException e) {
+                if (port == MAX_PORT) {
+                    throw e;
+                }
+            }
+        }
+        AtomicFiles.writeFile(
+                StateHome.getMastersFile(),
+                ByteString.copyFromUtf8(Joiner.on('\n').join(masters) + "\n"));
+        return masters;
+    }
+
+    private void startMissingNodes(NodeProcesses processes, Backend.Cluster cluster, Map<String, ProcessHandle> nodes)
+            throws IOException {
+        List<String> clusterArguments =
+                List.of("--cluster=" + cluster.formatMasters(), "--credentials=" + cluster.credentialsDirectory());
+        for (int index = 0; index < cluster.masters().size(); index++) {
+            String name = "master-" + index;
+            List<String> arguments = new ArrayList<>(List.of(
+                    "master",
+                    "--create-cluster",
+                    "--data=" + name,
+                    "--address=" + cluster.masters().get(index)));
+            arguments.addAll(clusterArguments);
+            arguments.addAll(getSchedulerArguments());
+            if (!nodes.containsKey(name)) {
+                nodes.put(name, processes.startNode(name, List.of(), arguments));
+            }
+        }
+        for (int firstSlot = 0; firstSlot < workerCount; firstSlot += MAX_SLOTS_PER_PROCESS) {
+            String name = "worker-" + firstSlot / MAX_SLOTS_PER_PROCESS;
+            List<String> arguments = new ArrayList<>(
+                    List.of("worker", "--slots=" + Math.min(MAX_SLOTS_PER_PROCESS, workerCount - firstSlot)));
+            arguments.addAll(clusterArguments);
+            if (!nodes.containsKey(name)) {
+                nodes.put(name, processes.startNode(name, JavaCommand.WORKER_OPTIONS, arguments));
+            }
+        }
+    }
+
+    private List<String> getSchedulerArguments() {
+        return command.commandLine().getParseResult().matchedOptionsSet().stream()
+                .filter(option -> option.group() != null)
+                .flatMap(option -> option.stringValues().stream().map(value -> option.longestName() + "=" + value))
+                .toList();
+    }
+
+    /** Waits until every master has caught up and every worker is connected to the leader. Returns the slots. */
+    private static int awaitCluster(NodeProcesses processes, Map<String, ProcessHandle> nodes, ClusterClient client)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (System.nanoTime() - startNanos < START_TIMEOUT.toNanos()) {
+            for (Map.Entry<String, ProcessHandle> node : nodes.entrySet()) {
+                if (!node.getValue().isAlive()) {
+                    throw new IOException(
+                            node.getKey() + " has exited. See " + processes.getLogFile(node.getKey()) + ".");
+                }
+            }
+            ClusterSnapshot snapshot = client.getSnapshot();
+            List<WorkerGroup> workers = snapshot.getWorkerGroups();
+            int processCount = snapshot.masters().size()
+                    + workers.stream().mapToInt(WorkerGroup::getProcessCount).sum();
+            if (snapshot.getHealth() == ClusterSnapshot.Health.HEALTHY && processCount >= nodes.size()) {
+                return workers.stream().mapToInt(WorkerGroup::getSlotCount).sum();
+            }
+            Thread.sleep(NodeProcesses.POLL_INTERVAL.toMillis());
+        }
+        throw new IOException("The cluster is not ready after " + START_TIMEOUT.toSeconds() + " s. See the logs in "
+                + StateHome.getClusterDirectory() + ".");
+    }
+}

@@ -1,0 +1,83 @@
+package io.roundpack.cli.node;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import io.roundpack.api.Backend;
+import io.roundpack.cli.ClusterOptions;
+import io.roundpack.cli.Console;
+import io.roundpack.output.Json;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterSnapshot;
+import io.roundpack.service.proto.MasterStatus;
+import io.roundpack.service.proto.WorkerGroup;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        description = "Show the masters and workers of a cluster. Exits with status 1 if it has no leader.",
+        footer = "  roundpack cluster status --cluster m1:7400,m2:7400,m3:7400")
+final class ClusterStatusCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions clusterOptions;
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+        Backend.Cluster cluster = clusterOptions.getCluster();
+        ClusterSnapshot snapshot;
+        try (ClusterClient client = cluster.openClient()) {
+            snapshot = client.getSnapshot();
+        }
+        String health = Ascii.toLowerCase(snapshot.getHealth().name());
+        List<Map<String, Object>> masters = new ArrayList<>();
+        snapshot.masters().forEach((address, status) -> masters.add(describeMaster(address, status)));
+        List<Map<String, Object>> workers =
+                Lists.transform(snapshot.getWorkerGroups(), ClusterStatusCommand::describeWorkers);
+        if (json) {
+            Console.printText(
+                    Json.formatDocument(ImmutableMap.of("health", health, "masters", masters, "workers", workers)));
+        } else {
+            Console.printLine("The cluster at " + cluster.formatMasters() + " is " + health + ".\n");
+            Console.printTable(
+                    List.of("address", "role", "code_version", "term", "applied_index", "active_runs", "problem"),
+                    masters);
+            Console.printLine(workers.isEmpty() ? "\nNo worker is connected to a leader." : "\nWorkers:");
+            if (!workers.isEmpty()) {
+                Console.printTable(List.copyOf(workers.get(0).keySet()), workers);
+            }
+        }
+        return snapshot.getHealth() == ClusterSnapshot.Health.UNAVAILABLE ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+
+    private static Map<String, Object> describeMaster(HostAndPort address, MasterStatus status) {
+        return ImmutableMap.of(
+                "address", address.toString(),
+                "role", status.getRole(),
+                "code_version", status.getCodeVersion(),
+                "term", status.getTerm(),
+                "applied_index", status.getAppliedIndex(),
+                "fetched_packs", status.getFetchedPackCount(),
+                "active_runs", status.getActiveRunCount(),
+                "problem", status.getProblem());
+    }
+
+    private static Map<String, Object> describeWorkers(WorkerGroup group) {
+        return ImmutableMap.of(
+                "health", group.getHealth(),
+                "code_version", group.getCodeVersion(),
+                "processes", group.getProcessCount(),
+                "slots", group.getSlotCount());
+    }
+}

@@ -1,0 +1,100 @@
+package io.roundpack.cli.node;
+
+import com.google.common.net.HostAndPort;
+import io.roundpack.api.Backend;
+import io.roundpack.batch.cluster.worker.Worker;
+import io.roundpack.batch.cluster.worker.WorkerOptions;
+import io.roundpack.batch.cluster.worker.WorkerOptions.PeerAddress;
+import io.roundpack.cli.ClusterOptions;
+import io.roundpack.model.BadInputException;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.runtime.TaskCode;
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "worker",
+        description = "Run one worker of a cluster. It stores nothing, and its log goes to stderr.",
+        footer = {"  roundpack worker", "  roundpack worker --cluster m1:7400,m2:7400,m3:7400 --slots 16"})
+public final class WorkerCommand implements Callable<Integer> {
+    private static final int KILLED_EXIT_STATUS = 137;
+
+    @Mixin
+    private ClusterOptions clusterOptions;
+
+    @Option(names = "--slots", paramLabel = "N", description = "The tasks to run at once. Default: the cores.")
+    private int slotCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--name", description = "The name in the masters' logs. Default: address and process id.")
+    private @Nullable String name;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "Where to serve inputs to other workers. Default: a free port at the --advertise address.")
+    private @Nullable HostAndPort bindAddress;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "How other workers reach this one. Default: the address of the route to the masters.")
+    private @Nullable String advertisedHost;
+
+    @Mixin
+    private MetricsOptions metrics;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (slotCount < 1) {
+            throw new BadInputException("--slots (" + slotCount + ") must be at least 1.");
+        }
+        Backend.Cluster cluster = clusterOptions.getCluster();
+        String host = advertisedHost == null ? findOwnAddress(cluster.masters()) : advertisedHost;
+        WorkerOptions options = new WorkerOptions(
+                Objects.requireNonNullElse(
+                        name, host + "-" + ProcessHandle.current().pid()),
+                cluster.masters(),
+                slotCount,
+                Optional.of(new PeerAddress(
+                        Objects.requireNonNullElse(bindAddress, HostAndPort.fromParts(host, 0)), host)));
+        NodeLifecycle lifecycle = new NodeLifecycle();
+        metrics.startEndpoint();
+        try (Worker unused = Worker.start(
+                options,
+                Credentials.readFiles(cluster.credentialsDirectory()),
+                TaskCode.createTaskFunction(),
+                () -> Runtime.getRuntime().halt(KILLED_EXIT_STATUS))) {
+            lifecycle.awaitStopRequest();
+        }
+        return ExitCode.OK;
+    }
+
+    private String findOwnAddress(List<HostAndPort> masters) throws IOException {
+        if (bindAddress != null && !InetAddress.getByName(bindAddress.getHost()).isAnyLocalAddress()) {
+            return bindAddress.getHost();
+        }
+        IOException failure = new IOException("There is no route to any of " + masters + ". Pass --advertise.");
+        for (HostAndPort master : masters) {
+            // Connecting a datagram socket selects a route and sends nothing.
+            try (DatagramSocket socket = new DatagramSocket()) {
+                socket.connect(new InetSocketAddress(master.getHost(), master.getPort()));
+                return socket.getLocalAddress().getHostAddress();
+            } catch (SocketException e) {
+                failure.addSuppressed(e);
+            }
+        }
+        throw failure;
+    }
+}

@@ -1,0 +1,142 @@
+package io.roundpack.service.master;
+
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.RunDriver;
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.RunOutcome;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.store.RunStore;
+import io.roundpack.store.replicated.RunInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/**
+ * The thread that drives one open run on the leader and closes it at its end. It restarts the driver after a storage
+ * failure, such as a lost quorum or a full disk, until the run's deadline.
+ */
+final class HostedDriver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HostedDriver.class);
+    private static final Duration RESTART_DELAY = Duration.ofMillis(250);
+
+    private final DriverContext context;
+    private final String runId;
+    private final Thread thread;
+    private volatile @Nullable RunDriver driver;
+    private volatile boolean stopped;
+    private volatile String lastError = "";
+
+    HostedDriver(DriverContext context, String runId) {
+        this.context = context;
+        this.runId = runId;
+        thread = new Thread(this::superviseDriver, "driver-" + runId);
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    boolean isActive() {
+        return !stopped;
+    }
+
+    /** Returns why the run is making no progress, or an empty string. */
+    String getLastError() {
+        return lastError;
+    }
+
+    /** Ends the thread soon and leaves the run open. The next driver's epoch fences a commit that is under way. */
+    void requestStop() {
+        stopped = true;
+        RunDriver currentDriver = driver;
+        if (currentDriver != null) {
+            currentDriver.cancelRun();
+        }
+    }
+
+    /** Like {@link #requestStop}, and returns only once this thread can no longer close the run. */
+    synchronized void stopDriver() {
+        requestStop();
+    }
+
+    private void superviseDriver() {
+        MDC.put("run_id", runId);
+        try {
+            while (!stopped) {
+                try {
+                    Optional<RunInfo> run = context.catalog().findRun(runId).filter(RunInfo::isOpen);
+                    if (run.isEmpty()) {
+                        return;
+                    }
+                    closeRun(driveRun(run.get()));
+                } catch (IOException e) {
+                    recordError(e);
+                    Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
+                }
+            }
+        } finally {
+            stopped = true;
+        }
+    }
+
+    private CloseReason driveRun(RunInfo run) throws IOException {
+        if (run.remainingTime().isNegative() && !lastError.isEmpty()) {
+            return CloseReason.forFailure(lastError);
+        }
+        long startNanos = System.nanoTime();
+        RunStore store = context.catalog().openStore(runId);
+        RunSpec spec = RunQueries.readDefinition(run, store).getSpec();
+        // During an upgrade the next leader may have the run's version, so this too is retried.
+        context.function().checkCodeVersion(spec);
+        RunDriver newDriver = new RunDriver(runId, store, context.backend(), context.function(), Ticker.systemTicker());
+        driver = newDriver;
+        if (stopped) {
+            newDriver.cancelRun();
+        }
+        LOGGER.atInfo().addKeyValue("committed_rounds", run.commitCount()).log("Starting the driver");
+        context.metrics().recordDriverStart();
+        try {
+            RunLimits limits = new RunLimits(
+                    run.remainingTime().minusNanos(System.nanoTime() - startNanos),
+                    RunMetadata.parseFrom(run.metadata()).getMaxRound());
+            RunOutcome outcome = newDriver.startRun(RunOptions.fromSpec(spec), limits, this::recordCommit);
+            return new CloseReason(outcome.stopReason().name(), outcome.lastTaskError());
+        } catch (RuntimeException | InterruptedException e) {
+            LOGGER.error("The driver failed", e);
+            return CloseReason.forFailure(e.toString());
+        }
+    }
+
+    private synchronized void closeRun(CloseReason reason) throws IOException {
+        if (!stopped) {
+            context.closeRun(runId, reason);
+            stopped = true;
+        }
+    }
+
+    private void recordCommit(RoundReport round) {
+        lastError = "";
+        context.changes().signalChange();
+        context.metrics().recordRound(round);
+        LOGGER.atInfo()
+                .addKeyValue("round", round.round())
+                .addKeyValue("objective", round.incumbentObjective())
+                .addKeyValue("lower_bound", round.lowerBound())
+                .addKeyValue("cut_short", round.cutShort())
+                .log("Committed a round");
+    }
+
+    private void recordError(IOException error) {
+        String message = String.valueOf(error.getMessage());
+        if (!stopped && !message.equals(lastError)) {
+            LOGGER.warn("The driver stopped and will be restarted: {}", message);
+        }
+        lastError = message;
+    }
+}

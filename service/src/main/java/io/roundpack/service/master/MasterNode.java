@@ -1,0 +1,71 @@
+package io.roundpack.service.master;
+
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.roundpack.batch.cluster.master.BatchMaster;
+import io.roundpack.batch.cluster.master.BatchMetrics;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Rpc;
+import io.roundpack.store.replicated.Replica;
+import io.roundpack.store.replicated.ReplicaOptions;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One master. A single port serves clients, workers and the other masters. */
+public final class MasterNode implements Closeable {
+    private final Closer resources;
+
+    /** The configuration of a master. */
+    public record Options(HostAndPort bindAddress, ReplicaOptions replica, SchedulerOptions scheduler) {}
+
+    private MasterNode(Closer resources) {
+        this.resources = resources;
+    }
+
+    /** Starts a master, which joins its cluster in the background. */
+    public static MasterNode start(
+            Options options, Credentials credentials, SearchTaskFunction function, MeterRegistry registry)
+            throws IOException {
+        Closer resources = Closer.create();
+        try {
+            Replica replica = resources.register(Replica.open(options.replica(), credentials));
+            BatchMaster batchMaster = new BatchMaster(options.scheduler());
+            resources.register(batchMaster::close);
+            new BatchMetrics(batchMaster).bindTo(registry);
+            MasterMetrics metrics = new MasterMetrics(registry, replica);
+            DriverContext context =
+                    new DriverContext(replica.getCatalog(), batchMaster, function, metrics, new ChangeSignal());
+            RunSupervisor supervisor = new RunSupervisor(context);
+            metrics.bindActiveRuns(supervisor::countActiveRuns);
+
+            List<BindableService> services = new ArrayList<>(batchMaster.getServices());
+            services.add(replica.getService());
+            services.add(new RunService(
+                    supervisor,
+                    new RunQueries(context, supervisor),
+                    new StatusReporter(
+                            replica, batchMaster, supervisor, function.getCodeVersion(), options.scheduler())));
+            Server server = Rpc.startServer(options.bindAddress(), credentials, services);
+            resources.register(server::shutdownNow);
+            resources.register(supervisor);
+            replica.start(supervisor);
+            return new MasterNode(resources);
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** Stops the master. Its open runs continue on the next leader, or after its restart. */
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+}

@@ -1,0 +1,114 @@
+package io.roundpack.service.master;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.roundpack.engine.CommittedRun;
+import io.roundpack.service.proto.BlobList;
+import io.roundpack.service.proto.ReadBlobsRequest;
+import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunList;
+import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.service.proto.RunStatus;
+import io.roundpack.service.proto.RunUpdate;
+import io.roundpack.service.proto.WatchRunRequest;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.BlobUnavailableException;
+import io.roundpack.store.RunReader;
+import io.roundpack.store.replicated.RunInfo;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+
+/** The linearizable reads of runs. */
+final class RunQueries {
+    /** Well below the timeout by which a client detects a paused leader. */
+    private static final long WATCH_TIMEOUT_MILLIS = 500;
+
+    private static final int MAX_COMMITS_PER_RESPONSE = 32;
+    private static final int TARGET_RESPONSE_BYTES = 4 << 20;
+
+    private final DriverContext context;
+    private final RunSupervisor supervisor;
+
+    RunQueries(DriverContext context, RunSupervisor supervisor) {
+        this.context = context;
+        this.supervisor = supervisor;
+    }
+
+    static RunDefinition readDefinition(RunInfo run, RunReader store) throws IOException {
+        return RunDefinition.parseFrom(store.readBlob(run.attachmentIds().get(0)));
+    }
+
+    RunDefinition getDefinition(String runId) throws IOException {
+        return readDefinition(context.getRun(runId), context.catalog().openStore(runId));
+    }
+
+    RunStatus getStatus(String runId) throws IOException {
+        return describeRun(context.getRun(runId), context.catalog().openStore(runId));
+    }
+
+    RunList listRuns() throws IOException {
+        RunList.Builder list = RunList.newBuilder();
+        for (RunInfo run : context.catalog().listRuns()) {
+            list.addRuns(describeRun(run, context.catalog().openStore(run.runId())));
+        }
+        return list.build();
+    }
+
+    /** Waits briefly until the run has committed {@code round} or has stopped. */
+    RunInfo awaitRound(String runId, int round) throws IOException, InterruptedException {
+        Deadline deadline = Deadline.after(WATCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        while (true) {
+            long version = context.changes().getVersion();
+            RunInfo run = context.getRun(runId);
+            if (run.commitCount() > round || !run.isOpen() || deadline.isExpired()) {
+                return run;
+            }
+            context.changes().awaitChange(version, deadline);
+        }
+    }
+
+    RunUpdate watchRun(WatchRunRequest request) throws IOException, InterruptedException {
+        RunInfo run = awaitRound(request.getRunId(), request.getFirstRound());
+        RunReader store = context.catalog().openStore(run.runId());
+        RunUpdate.Builder update = RunUpdate.newBuilder().setStatus(describeRun(run, store));
+        int endRound = Math.min(run.commitCount(), request.getFirstRound() + MAX_COMMITS_PER_RESPONSE);
+        for (int round = request.getFirstRound(); round < endRound; round++) {
+            update.addCommits(store.readCommit(round).toRecord());
+        }
+        return update.build();
+    }
+
+    BlobList readBlobs(ReadBlobsRequest request) throws IOException {
+        RunReader store =
+                context.catalog().openStore(context.getRun(request.getRunId()).runId());
+        BlobList.Builder blobs = BlobList.newBuilder();
+        long byteCount = 0;
+        for (int index = 0; index < request.getBlobIdsCount() && byteCount < TARGET_RESPONSE_BYTES; index++) {
+            ByteString content = store.readBlob(new BlobId(request.getBlobIds(index)));
+            blobs.addContents(content);
+            byteCount += content.size();
+        }
+        return blobs.build();
+    }
+
+    private RunStatus describeRun(RunInfo run, RunReader store) throws IOException {
+        RunStatus.Builder status = RunStatus.newBuilder()
+                .setRunId(run.runId())
+                .setCause(supervisor.getLastError(run.runId()))
+                .setRemainingMillis(run.remainingTime().toMillis())
+                .setMaxRound(RunMetadata.parseFrom(run.metadata()).getMaxRound())
+                .setCommitCount(run.commitCount());
+        run.closeReason()
+                .map(CloseReason::parseText)
+                .ifPresent(reason -> status.setStopReason(reason.name()).setCause(reason.cause()));
+        try {
+            if (run.commitCount() > 0) {
+                status.setLastManifest(new CommittedRun(store).readManifest(run.commitCount() - 1));
+            }
+        } catch (BlobUnavailableException e) {
+            // One damaged run must not prevent listing the others, or its own deletion.
+            status.setCause(e.getMessage());
+        }
+        return status.build();
+    }
+}

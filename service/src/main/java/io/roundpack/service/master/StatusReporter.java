@@ -1,0 +1,58 @@
+package io.roundpack.service.master;
+
+import com.google.common.base.Ascii;
+import io.roundpack.batch.cluster.master.BatchMaster;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerStatus;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.service.proto.LeaderStatus;
+import io.roundpack.service.proto.MasterStatus;
+import io.roundpack.service.proto.WorkerGroup;
+import io.roundpack.store.replicated.Replica;
+import io.roundpack.store.replicated.ReplicaStatus;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One master's own view of the cluster. */
+record StatusReporter(
+        Replica replica,
+        BatchMaster batchMaster,
+        RunSupervisor supervisor,
+        String codeVersion,
+        SchedulerOptions scheduler) {
+
+    MasterStatus getMasterStatus() {
+        Map<String, WorkerGroup.Builder> groups = new TreeMap<>();
+        for (WorkerStatus worker : batchMaster.getStatus().workers()) {
+            WorkerGroup.Builder group =
+                    groups.computeIfAbsent(worker.codeVersion() + worker.health(), key -> WorkerGroup.newBuilder());
+            group.setCodeVersion(worker.codeVersion())
+                    .setHealth(Ascii.toLowerCase(worker.health().name()))
+                    .setProcessCount(group.getProcessCount() + 1)
+                    .setSlotCount(group.getSlotCount() + worker.slotCount());
+        }
+        ReplicaStatus replicaStatus = replica.getStatus();
+        MasterStatus.Builder status = MasterStatus.newBuilder()
+                .setCodeVersion(codeVersion)
+                .setRole(Ascii.toLowerCase(replicaStatus.role().name()))
+                .setProblem(replicaStatus.problem())
+                .setTerm(replicaStatus.term())
+                .setAppliedIndex(replicaStatus.appliedIndex())
+                .setFetchedPackCount(replicaStatus.fetchedPackCount())
+                .setActiveRunCount(supervisor.countActiveRuns());
+        groups.values().forEach(status::addWorkerGroups);
+        return status.build();
+    }
+
+    LeaderStatus getLeaderStatus() {
+        return LeaderStatus.newBuilder()
+                .setCodeVersion(codeVersion)
+                .setWorkerCount(batchMaster.getStatus().workers().stream()
+                        .filter(worker -> worker.health() == WorkerHealth.AVAILABLE
+                                && worker.codeVersion().equals(codeVersion))
+                        .mapToInt(WorkerStatus::slotCount)
+                        .sum())
+                .setLaunchDelayMillis(scheduler.launchDelay().toMillis())
+                .build();
+    }
+}

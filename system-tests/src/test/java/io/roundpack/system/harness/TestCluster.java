@@ -1,0 +1,125 @@
+package io.roundpack.system.harness;
+
+import com.google.common.net.HostAndPort;
+import io.roundpack.api.Backend;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterSnapshot;
+import io.roundpack.service.proto.WorkerGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Masters and workers as separate processes on loopback. The {@link ProcessHarness} kills them. */
+public final class TestCluster implements AutoCloseable {
+    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped master. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+
+    private final ProcessHarness harness;
+    private final Backend.Cluster backend;
+    private final ClusterClient client;
+    private final Map<Integer, RoundpackProcess> masters = new HashMap<>();
+
+    /** Assigns the addresses and generates the default credentials. Starts no process. */
+    public TestCluster(ProcessHarness harness, int masterCount) throws IOException {
+        this.harness = harness;
+        List<HostAndPort> addresses = new ArrayList<>();
+        while (addresses.size() < masterCount) {
+            addresses.add(findFreeAddress());
+        }
+        backend = new Backend.Cluster(addresses, harness.resolvePath("home/credentials"));
+        Credentials.generateFiles(backend.credentialsDirectory());
+        client = backend.openClient();
+    }
+
+    public static HostAndPort findFreeAddress() {
+        int port = NEXT_PORT.getAndIncrement();
+        try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return HostAndPort.fromParts("127.0.0.1", port);
+        } catch (IOException e) {
+            return findFreeAddress();
+        }
+    }
+
+    /** Starts every master with additional {@code arguments}. */
+    public void startMasters(Object... arguments) {
+        for (int index = 0; index < backend.masters().size(); index++) {
+            startMaster(index, arguments);
+        }
+    }
+
+    /** Starts or restarts one master. */
+    public RoundpackProcess startMaster(int index, Object... arguments) {
+        masters.put(index, harness.startCommand(getMasterArguments(index), Arrays.asList(arguments)));
+        return getMaster(index);
+    }
+
+    public List<?> getMasterArguments(int index) {
+        return List.of(
+                "master",
+                "--create-cluster",
+                getClusterOption(),
+                "--address=" + backend.masters().get(index),
+                "--data=" + getDataDirectory(index));
+    }
+
+    public RoundpackProcess startWorker(int slotCount) {
+        return harness.startCommand("worker", getClusterOption(), "--slots", slotCount);
+    }
+
+    /** Returns the last process that was started for a master, to kill, pause or continue it. */
+    public RoundpackProcess getMaster(int index) {
+        return masters.get(index);
+    }
+
+    public Path getDataDirectory(int masterIndex) {
+        return harness.resolvePath("master-" + masterIndex);
+    }
+
+    public String getClusterOption() {
+        return "--cluster=" + backend.formatMasters();
+    }
+
+    public Backend.Cluster getBackend() {
+        return backend;
+    }
+
+    public ClusterClient getClient() {
+        return client;
+    }
+
+    /** Returns the leader's index. */
+    public int waitForLeader() {
+        AtomicInteger leaderIndex = new AtomicInteger(-1);
+        Conditions.waitUntil("a leader", () -> {
+            client.getSnapshot().findLeader().map(backend.masters()::indexOf).ifPresent(leaderIndex::set);
+            return leaderIndex.get() >= 0;
+        });
+        return leaderIndex.get();
+    }
+
+    /** Waits until every master has caught up and the leader has {@code workerProcessCount} workers. */
+    public void waitUntilHealthy(int workerProcessCount) {
+        Conditions.waitUntil(() -> "a healthy cluster:\n" + masters, () -> {
+            ClusterSnapshot snapshot = client.getSnapshot();
+            int processCount = snapshot.getWorkerGroups().stream()
+                    .mapToInt(WorkerGroup::getProcessCount)
+                    .sum();
+            return snapshot.getHealth() == ClusterSnapshot.Health.HEALTHY && processCount == workerProcessCount;
+        });
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}
