@@ -12,6 +12,7 @@ import io.roundpack.cli.run.ListCommand;
 import io.roundpack.cli.run.ResumeCommand;
 import io.roundpack.cli.run.SolveCommand;
 import io.roundpack.cli.run.StatusCommand;
+import io.roundpack.cli.verify.VerifyCommand;
 import io.roundpack.model.BadInputException;
 import io.roundpack.runtime.Logging;
 import io.roundpack.runtime.TaskCode;
@@ -53,6 +54,7 @@ public final class Main {
             SolveCommand.class,
             ResumeCommand.class,
             StatusCommand.class,
+            VerifyCommand.class,
             ListCommand.class,
             FetchCommand.class,
             CancelCommand.class,

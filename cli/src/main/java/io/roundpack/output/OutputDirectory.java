@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** A locked output directory. It holds a run as soon as run.pb exists; every other file derives from it or the store. */
 public final class OutputDirectory implements Closeable {
     public static final int FORMAT_VERSION = 1;
-    static final String STORE_NAME = "store";
+    public static final String STORE_NAME = "store";
     private static final String RUN_FILE_NAME = "run.pb";
 
     private final Path path;

@@ -109,7 +109,6 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
         checkCommittedState(result, manifest);
         result.checkField("gap", gap);
         result.checkField("status", gap == 0 ? "optimal" : "feasible");
-        result.checkField("nodes", countNodes(manifest));
     }
 
     private void checkDerivedFiles(Path directory, AuditedRun run) throws IOException {
@@ -146,7 +145,7 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
             checkCommittedState(line, manifest);
             line.checkField("tasks", manifest.getTaskCount());
             line.checkField("attempts", manifest.getTimings().getAttemptCount());
-            line.checkField("nodes", countNodes(manifest) - (round == 0 ? 0 : countNodes(manifests.get(round - 1))));
+
             line.checkField("open_subtrees", manifest.getOpenSubtreeCount());
             line.checkField(
                     "frontier_bytes",
@@ -159,13 +158,10 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
 
     private static void checkCommittedState(JsonRecord record, Manifest manifest) {
         record.checkField("lower_bound", manifest.getLowerBound());
+        record.checkField("nodes", manifest.getMainNodeCount() + manifest.getBoundNodeCount());
         record.checkField(
                 "state_digest",
                 HexFormat.of().formatHex(manifest.getStateDigest().toByteArray()));
-    }
-
-    private static long countNodes(Manifest manifest) {
-        return manifest.getMainNodeCount() + manifest.getBoundNodeCount();
     }
 
     /** Checks that reading {@code inputFile} with the run's options gives exactly the content of instance.json. */

@@ -1,0 +1,121 @@
+package io.roundpack.cli.verify;
+
+import com.google.errorprone.annotations.FormatMethod;
+import io.roundpack.cli.Console;
+import io.roundpack.model.Plan;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.ledger.ProofChecker;
+import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
+import io.roundpack.verifier.output.AuditedOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "verify",
+        description = "Check the placement and the proof in an output directory.",
+        footer = {"  roundpack verify runs/tonight", "  roundpack verify runs/tonight --full --input vms.csv"})
+public final class VerifyCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DIR", description = "The output directory. It is only read.")
+    private Path directory;
+
+    @Option(
+            names = "--full",
+            description = "Also re-prove every bound with the verifier's own search. "
+                    + "This can take as much processor time as the run.")
+    private boolean full;
+
+    @Option(names = "--input", paramLabel = "FILE", description = "Also check that the run solved this file.")
+    private @Nullable Path inputFile;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        // Rejects a directory that holds no run as bad input.
+        OutputDirectory.readRunFile(directory);
+        try {
+            verifyRun();
+            return ExitCode.OK;
+        } catch (VerificationException e) {
+            Console.printError("Verification of " + directory + " failed: " + e.getMessage());
+            return ExitCode.SOFTWARE;
+        }
+    }
+
+    private void verifyRun() throws IOException, InterruptedException {
+        AuditedRun run =
+                LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)));
+        AuditedOutput output = AuditedOutput.auditFiles(directory, run);
+        printAudit(run, output);
+        if (inputFile != null) {
+            output.checkInputFile(inputFile);
+            printFormatted("Checked the input: %s and the recorded options yield instance.json.", inputFile);
+        }
+        boolean needsSearch = !run.listPriceBounds().isEmpty() || run.closedSubtreeCount() > 0;
+        if (needsSearch) {
+            String claims = "price certificates in the ledger: "
+                    + run.listPriceBounds().size() + ", closed packing subtrees: " + run.closedSubtreeCount();
+            if (full) {
+                ProofCounts counts = proveBounds(run);
+                printFormatted(
+                        "Re-proved every bound (%s; certificates in all: %,d, knapsack nodes: %,d).",
+                        claims, counts.certificateCount(), counts.nodeCount());
+            } else {
+                printFormatted("Not checked without --full: the searches behind the bounds (%s).", claims);
+            }
+        }
+        int hostCount = output.plan().getHostCount();
+        int lowerBound = output.manifest().getLowerBound();
+        printFormatted(
+                "Verified: %d hosts, lower bound %d, %s. The bound %s.",
+                hostCount,
+                lowerBound,
+                hostCount == lowerBound ? "optimal" : "gap " + (hostCount - lowerBound),
+                needsSearch && !full
+                        ? "holds if the recorded searches were correct"
+                        : "is proved independently of the solver");
+    }
+
+    private static void printAudit(AuditedRun run, AuditedOutput output) {
+        Plan plan = output.plan();
+        printFormatted(
+                "Checked the placement: %,d VMs on %,d hosts meet every usable capacity, affinity and anti-affinity rule.",
+                plan.getWorkload().getVms().size(), plan.getHostCount());
+        printFormatted(
+                "Checked the ledger of rounds 0 to %d: hashes, manifest chain, incumbents, coverage of each tree's root, bound arithmetic.",
+                run.manifests().size() - 1);
+        printFormatted(
+                "Checked against the ledger: result.json (round %d), instance.json, rounds.jsonl, root-prices.json%s.",
+                output.manifest().getRound(),
+                plan.getWorkload().hasCurrentHosts() ? ", migrations.csv, hosts.csv" : "");
+    }
+
+    private ProofCounts proveBounds(AuditedRun run) throws IOException, InterruptedException {
+        String codeVersion = run.records()
+                .readMessage(run.manifests().get(0).getSpec(), RunSpec.parser())
+                .getCodeVersion();
+        if (run.closedSubtreeCount() > 0 && !codeVersion.equals(TaskCode.getVersion())) {
+            // The replay is untrusted, so another version can cause a false rejection but never a false acceptance.
+            Console.printWarning("The run has code version " + codeVersion + ", and this build has "
+                    + TaskCode.getVersion() + ". If a replayed task fails, verify with the run's build.");
+        }
+        return new ProofChecker(run.rules(), run.records().blobs(), TaskCode.createTaskFunction()::replayTask)
+                .checkTasks(run.iterateProofTasks(), Runtime.getRuntime().availableProcessors());
+    }
+
+    @FormatMethod
+    private static void printFormatted(String format, Object... arguments) {
+        Console.printLine(String.format(Locale.ROOT, format, arguments));
+    }
+}

@@ -1,0 +1,112 @@
+#!/usr/bin/env python3
+"""Checks a Roundpack output directory: the placement, and the arithmetic of the root bound.
+
+usage: check_run.py DIRECTORY
+
+It needs only Python's standard library and shares no code with Roundpack. docs/verification.md specifies the files.
+"""
+
+import csv
+import json
+import math
+import re
+import sys
+from collections import Counter, defaultdict
+from fractions import Fraction
+from pathlib import Path
+
+
+def check_condition(condition, message):
+    if not condition:
+        raise ValueError(message)
+
+
+def read_json(path):
+    return json.loads(path.read_text(encoding="utf-8"), parse_float=Fraction)
+
+
+def read_placement(path):
+    """Returns (name, host) rows, without the apostrophes that keep spreadsheets from evaluating them."""
+    with path.open(encoding="utf-8", newline="") as file:
+        return [[re.sub(r"(?<![^;\t\r\n])'", "", cell) for cell in row] for row in csv.reader(file)][1:]
+
+
+def compute_capacity(resource):
+    usable_fraction = resource["overcommit"] * (1 - resource["headroom"])
+    return math.floor(resource["host_capacity"] * resource["scale"] * usable_fraction)
+
+
+def check_placement(instance, rows):
+    """Checks every capacity, affinity and anti-affinity rule, and returns the host count."""
+    names = sorted(vm["name"] for vm in instance["vms"])
+    check_condition(sorted(name for name, _ in rows) == names, "placement.csv must list each VM exactly once")
+    host_by_name, host_by_group, vms_by_host = dict(rows), {}, defaultdict(list)
+    for vm in instance["vms"]:
+        host, group = host_by_name[vm["name"]], vm.get("affinity_group")
+        vms_by_host[host].append(vm)
+        if group is not None:
+            check_condition(host_by_group.setdefault(group, host) == host, f"affinity group {group!r} is split")
+    for host, vms in vms_by_host.items():
+        for dimension, resource in enumerate(instance["resources"]):
+            load, capacity = sum(vm["demands"][dimension] for vm in vms), compute_capacity(resource)
+            check_condition(load <= capacity, f"host {host!r} is overloaded: {resource['name']} {load} > {capacity}")
+        for group, count in Counter(group for vm in vms for group in vm["anti_affinity_groups"]).items():
+            check_condition(count == 1, f"host {host!r} holds {count} VMs of anti-affinity group {group!r}")
+    return len(vms_by_host)
+
+
+def check_volume_bound(instance, certificate):
+    resource = instance["resources"][certificate["dimension"]]
+    total, capacity = sum(vm["demands"][certificate["dimension"]] for vm in instance["vms"]), compute_capacity(resource)
+    argument = f"{resource['name']} totals {total}, and a host holds {capacity}"
+    bound = certificate["bound"]
+    check_condition(bound <= 1 or total > (bound - 1) * capacity, f"bound {bound} does not follow: {argument}")
+    return f"At least {bound} hosts are needed: {argument}."
+
+
+def check_price_bound(instance, certificate, rows):
+    def compute_worth(items):
+        penalty = sum(cut["penalty"] * (len(items.intersection(cut["items"])) // 2) for cut in certificate["cuts"])
+        return sum(certificate["item_prices"][item] for item in items) - penalty
+
+    bound, total = certificate["bound"], compute_worth(set(instance["vm_items"]))
+    values = certificate["item_prices"] + [cut["penalty"] for cut in certificate["cuts"]]
+    check_condition(min(values) >= 0, f"a price or penalty ({min(values)}) is negative")
+    check_condition(bound >= 2 and total >= 1, f"bound ({bound}) must be at least 2 and the total ({total}) positive")
+    threshold = (total - 1) // (bound - 1)
+    host_by_name, items_by_host = dict(rows), defaultdict(set)
+    for vm, item in zip(instance["vms"], instance["vm_items"]):
+        items_by_host[host_by_name[vm["name"]]].add(item)
+    for host, items in items_by_host.items():
+        check_condition(compute_worth(items) <= threshold, f"host {host!r} is worth more than {threshold}")
+    return (
+        f"At least {bound} hosts are needed if no feasible load is worth more than {threshold}, "
+        f"since all VMs are worth {total}.\n"
+        "Not checked: loads that the placement does not use. `roundpack verify --full` searches them all."
+    )
+
+
+def check_run(directory):
+    instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
+    rows, certificate = read_placement(directory / "placement.csv"), read_json(directory / "root-prices.json")
+    host_count = check_placement(instance, rows)
+    gap = host_count - result["lower_bound"]
+    for field, expected in {"hosts": host_count, "gap": gap, "status": "feasible" if gap else "optimal"}.items():
+        check_condition(result[field] == expected, f"result.json: {field} is {result[field]}, expected {expected}")
+    check_condition(gap >= 0, f"result.json: lower_bound ({result['lower_bound']}) exceeds hosts ({host_count})")
+    print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
+    if certificate["argument"] == "volume":
+        print(check_volume_bound(instance, certificate))
+    else:
+        print(check_price_bound(instance, certificate, rows))
+    if result["lower_bound"] > certificate["bound"]:
+        print(f"Not checked: the branching that raises the bound to {result['lower_bound']}.")
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    try:
+        check_run(Path(sys.argv[1]))
+    except (OSError, ValueError, LookupError, TypeError) as error:
+        sys.exit(f"error: {error}")
