@@ -1,0 +1,64 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.roundpack.engine.RunOutcome;
+import io.roundpack.model.Instance;
+import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.ledger.ProofChecker;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares whole runs with brute force, and re-proves each with the verifier. */
+class ExactnessTest {
+    /** Instances for each family and mode. Raise it with -Droundpack.exactness.seeds=N. */
+    private static final int SEED_COUNT = Integer.getInteger("roundpack.exactness.seeds", 100);
+
+    static Stream<Arguments> listCombinations() {
+        return Lists.cartesianProduct(List.of(InstanceFamily.values()), List.of(SolverMode.values())).stream()
+                .map(combination -> Arguments.of(combination.toArray()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCombinations")
+    void provesTheOptimumThatBruteForceFinds(InstanceFamily family, SolverMode mode) {
+        IntStream.range(0, SEED_COUNT).parallel().forEach(seed -> {
+            // Random's first outputs are correlated for consecutive seeds, so the seed is mixed first.
+            Random random = new Random(new SplittableRandom(seed).nextLong() + mode.ordinal());
+            try {
+                checkRun(family.generateInstance(random), mode, random);
+            } catch (Exception | AssertionError e) {
+                throw new AssertionError(family + ", " + mode + ", seed " + seed + ": " + e, e);
+            }
+        });
+    }
+
+    private static void checkRun(Instance instance, SolverMode mode, Random random) throws Exception {
+        int optimum = BruteForce.computeOptimum(instance);
+        InMemoryRunStore store = new InMemoryRunStore();
+
+        RunOutcome outcome = mode.solveInstance(instance, random, store);
+
+        assertThat(outcome.lastRound().incumbentObjective())
+                .as("hosts of %s", outcome)
+                .isEqualTo(optimum);
+        assertThat(outcome.lastRound().lowerBound())
+                .as("lower bound of %s", outcome)
+                .isEqualTo(optimum);
+        AuditedRun run = LedgerAudit.auditRun(store);
+        assertThat(run.manifests())
+                .extracting(manifest -> manifest.getLowerBound())
+                .isSorted();
+        ProofChecker checker = new ProofChecker(run.rules(), store, SolverMode.TASK_FUNCTION::replayTask);
+        run.iterateProofTasks().forEachRemaining(checker::checkTask);
+    }
+}
