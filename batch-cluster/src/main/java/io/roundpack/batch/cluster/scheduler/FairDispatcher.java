@@ -10,7 +10,10 @@ import java.util.Optional;
 
 /** Divides the slots of one {@link WorkerGroup} among owners by max-min fairness. */
 final class FairDispatcher {
-    /** Slots usually become free by themselves within this time, at no cost in discarded work. */
+    /**
+     * How long an owner waits with no slots before it preempts; with half its share, twice as long. Slots usually become
+     * free sooner, at no cost in discarded work.
+     */
     private static final long PREEMPTION_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
     /** A task excludes at most two workers by identity, so if the three best idle workers are unsuitable, all are. */
     private static final int CANDIDATE_WORKER_COUNT = 3;
@@ -18,7 +21,8 @@ final class FairDispatcher {
     private static final class Owner {
         final List<JobState> jobs = new ArrayList<>();
         double slotShare;
-        long lastSatisfiedNanos;
+        /** The time since the owner last had its share, weighted by the fraction that was missing. */
+        double deficitNanos;
 
         int countAttempts() {
             return jobs.stream().mapToInt(job -> job.attempts.active.size()).sum();
@@ -47,9 +51,7 @@ final class FairDispatcher {
     }
 
     void addJob(JobState job) {
-        Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner());
-        owner.jobs.add(job);
-        owner.lastSatisfiedNanos = context.getNowNanos();
+        owners.computeIfAbsent(job.job.owner(), unused -> new Owner()).jobs.add(job);
         computeShares();
     }
 
@@ -93,14 +95,14 @@ final class FairDispatcher {
     /** Recomputes the shares, and preempts for the owners that have been below theirs for too long. */
     void enforceShares() {
         computeShares();
-        long nowNanos = context.getNowNanos();
         for (Owner owner : owners.values()) {
             int missingSlotCount = owner.countMissingSlots();
-            if (missingSlotCount == 0) {
-                owner.lastSatisfiedNanos = nowNanos;
-            } else if (nowNanos - owner.lastSatisfiedNanos >= PREEMPTION_DELAY_NANOS
-                    && context.options.isEnabled(Feature.PREEMPTION)) {
-                owner.lastSatisfiedNanos = nowNanos;
+            owner.deficitNanos = missingSlotCount == 0
+                    ? 0
+                    : owner.deficitNanos
+                            + missingSlotCount / owner.slotShare * (double) Scheduler.TICK_INTERVAL.toNanos();
+            if (owner.deficitNanos >= PREEMPTION_DELAY_NANOS && context.options.isEnabled(Feature.PREEMPTION)) {
+                owner.deficitNanos = 0;
                 preemptAttempts(missingSlotCount);
             }
         }

@@ -103,14 +103,13 @@ final class TaskSelector {
     }
 
     private boolean isWorthDuplicating(TaskState task, double slowdown, long nowNanos) {
-        // A running combination is not runnable while one of its inputs is being recomputed.
-        if (!task.isRunnable()
-                || task.activeAttempts.isEmpty()
-                || task.activeAttempts.size() >= MAX_ACTIVE_ATTEMPTS_PER_TASK) {
+        if (task.activeAttempts.isEmpty() || task.activeAttempts.size() >= MAX_ACTIVE_ATTEMPTS_PER_TASK) {
             return false;
         }
         double duplicateNanos = MIN_SPECULATION_SPEEDUP * predictRunNanos(task, slowdown) + MIN_SPECULATION_GAIN_NANOS;
-        return predictRemainingNanos(task, nowNanos) > Math.max(duplicateNanos, predictQueueDrainNanos());
+        // A running combination is not runnable while one of its inputs is being recomputed.
+        return predictRemainingNanos(task, nowNanos) > Math.max(duplicateNanos, predictQueueDrainNanos())
+                && task.isRunnable();
     }
 
     private double predictRemainingNanos(TaskState task, long nowNanos) {
