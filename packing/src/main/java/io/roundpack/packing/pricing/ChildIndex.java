@@ -88,7 +88,7 @@ final class ChildIndex {
             highest = Math.max(highest, requirement);
         }
         // A slack is rarely below minus one host's worth, so no levels are spent there.
-        int origin = Math.max(lowest, -PriceCertificates.HOST_WORTH / 2);
+        int origin = Math.max(lowest, -PriceVector.HOST_WORTH / 2);
         int shift = Knapsack.computeShift(highest - origin, levelCount - 1);
         int offset = lane * levelCount * wordStride;
         capacities[lane] = capacity;

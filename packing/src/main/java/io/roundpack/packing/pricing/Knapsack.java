@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
- * The types of a node in branching order, with their prices. All arrays are indexed by position in that order and are
- * never modified. Quantities are shifted right until they fit an int lane, which keeps every feasible load feasible.
+ * The types of a node in branching order, with their prices. All arrays are indexed by position in that order.
+ * Quantities are shifted right until they fit an int lane, which keeps every feasible load feasible.
  */
 final class Knapsack {
     /** The upper limit of every capacity, real or surrogate. Sums of three such values do not overflow an int. */
@@ -14,6 +14,8 @@ final class Knapsack {
 
     final PackingNode node;
     final int[] types;
+    final PriceVector priceVector;
+    /** At least the prices in {@link #priceVector}. */
     final long[] prices;
     /** The most copies that one feasible load can hold. */
     final int[] copyLimits;
@@ -24,14 +26,15 @@ final class Knapsack {
     /** Whether any quantity was shifted, so that a load that fits {@link #capacities} may still be infeasible. */
     final boolean isRelaxed;
 
-    Knapsack(PackingNode node, int[] order, long[] pricesByType) {
-        this.node = node;
+    Knapsack(PriceVector priceVector, int[] order) {
+        this.priceVector = priceVector;
+        node = priceVector.node;
         types = order;
         prices = new long[order.length];
         copyLimits = new int[order.length];
         for (int position = 0; position < order.length; position++) {
             int type = order[position];
-            prices[position] = pricesByType[type];
+            prices[position] = priceVector.getPrice(type);
             copyLimits[position] = node.hasConflict(type, type) ? 1 : node.getCount(type);
         }
         capacities = new int[node.getDimensionCount()];
@@ -54,14 +57,15 @@ final class Knapsack {
     }
 
     /** Returns the knapsack of the types that have a copy and a price of at least {@code minPrice}, highest first. */
-    static Knapsack sortByPrice(PackingNode node, long[] pricesByType, long minPrice) {
+    static Knapsack sortByPrice(PriceVector priceVector, long minPrice) {
+        PackingNode node = priceVector.node;
         int[] order = IntStream.range(0, node.getTypeCount())
-                .filter(type -> node.getCount(type) > 0 && pricesByType[type] >= minPrice)
+                .filter(type -> node.getCount(type) > 0 && priceVector.getPrice(type) >= minPrice)
                 .boxed()
-                .sorted(Comparator.comparingLong(type -> -pricesByType[type]))
+                .sorted(Comparator.comparingLong(type -> -priceVector.getPrice(type)))
                 .mapToInt(Integer::intValue)
                 .toArray();
-        return new Knapsack(node, order, pricesByType);
+        return new Knapsack(priceVector, order);
     }
 
     /** Returns the lowest shift with {@code value >> shift <= limit}. */
@@ -71,6 +75,12 @@ final class Knapsack {
             shift++;
         }
         return shift;
+    }
+
+    /** Returns the lowest position that may follow the non-empty {@code path}. */
+    int findFirstChild(int[] path) {
+        int last = path[path.length - 1];
+        return copyLimits[last] > 1 ? last : last + 1;
     }
 
     int size() {

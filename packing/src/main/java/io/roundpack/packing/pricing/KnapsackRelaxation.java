@@ -39,7 +39,7 @@ final class KnapsackRelaxation {
         objective = new double[variableCount];
         upperLimits = new double[variableCount];
         for (int position = 0; position < size; position++) {
-            objective[position] = (double) knapsack.prices[position] / PriceCertificates.HOST_WORTH;
+            objective[position] = (double) knapsack.prices[position] / PriceVector.HOST_WORTH;
             upperLimits[position] = knapsack.copyLimits[position];
         }
         for (int row = 0; row < rowCount; row++) {
@@ -61,6 +61,20 @@ final class KnapsackRelaxation {
 
     /** Returns the tightest Lagrangian bound on extending the load {@code path} with positions from {@code start} on. */
     LagrangianBound solve(int[] path, int start, WorkBudget budget) {
+        optimize(path, start, budget);
+        double total = 0;
+        for (double dual : duals) {
+            total += Math.max(0, dual);
+        }
+        double scale = Math.min(PriceVector.HOST_WORTH, (Knapsack.MAX_LANE_VALUE - 1.0 - rowCount) / total);
+        long[] multipliers = new long[rowCount];
+        Arrays.setAll(multipliers, row -> (long) Math.ceil(Math.max(0, duals[row]) * scale));
+        budget.charge(100 + (long) size * (2 + rowCount / 2));
+        return new LagrangianBound(knapsack, multipliers);
+    }
+
+    /** Solves the LP of extending the load {@code path} with positions from {@code start} on. */
+    private void optimize(int[] path, int start, WorkBudget budget) {
         Arrays.fill(directions, start, size, 1);
         for (int row = 0; row < rowCount; row++) {
             Arrays.fill(inverse[row], 0);
@@ -85,15 +99,6 @@ final class KnapsackRelaxation {
                 budget.charge((long) rowCount * (40 + size - start) / 6);
             }
         }
-        double total = 0;
-        for (double dual : duals) {
-            total += Math.max(0, dual);
-        }
-        double scale = Math.min(PriceCertificates.HOST_WORTH, (Knapsack.MAX_LANE_VALUE - 1.0 - rowCount) / total);
-        long[] multipliers = new long[rowCount];
-        Arrays.setAll(multipliers, row -> (long) Math.ceil(Math.max(0, duals[row]) * scale));
-        budget.charge(100 + (long) size * (2 + rowCount / 2));
-        return new LagrangianBound(knapsack, multipliers);
     }
 
     private void updateReducedProfits(int start) {

@@ -72,12 +72,26 @@ final class LoadStack {
         return path[pathIndex];
     }
 
+    int[] copyPath() {
+        return Arrays.copyOf(path, depth);
+    }
+
+    /** Adopts prices on the current path that have fallen. The bounds of the earlier prices remain valid. */
+    void reloadPathPrices() {
+        for (int pathIndex = 0; pathIndex < depth; pathIndex++) {
+            int position = path[pathIndex];
+            knapsack.prices[position] = knapsack.priceVector.getPrice(knapsack.types[position]);
+            worths[pathIndex + 1] = worths[pathIndex] + knapsack.prices[position];
+        }
+    }
+
+    /** Returns the current load's worth net of penalties. The pruning rules ignore penalties. */
     long getWorth() {
-        return worths[depth];
+        return knapsack.priceVector.cuts.isEmpty() ? worths[depth] : knapsack.priceVector.computeWorth(toPattern());
     }
 
     boolean isAboveThreshold() {
-        return worths[depth] > threshold;
+        return worths[depth] > threshold && getWorth() > threshold;
     }
 
     /** Returns the number of successful calls of {@link #push}. */
@@ -170,8 +184,30 @@ final class LoadStack {
         return true;
     }
 
-    void pop() {
-        depth--;
+    /** Makes the first {@code length} entries of {@code target}, which were pushed before, the current path. */
+    void moveTo(int[] target, int length) {
+        int sharedLength = Arrays.mismatch(path, 0, depth, target, 0, length);
+        depth = sharedLength < 0 ? length : sharedLength;
+        for (int pathIndex = depth; pathIndex < length; pathIndex++) {
+            push(target[pathIndex]);
+        }
+    }
+
+    /** Returns the unvisited children of the current load. */
+    int[] listChildren() {
+        int row = depth * wordStride;
+        int count = 0;
+        for (int word = cursors[depth]; word < wordStride; word++) {
+            count += Long.bitCount(children[row + word]);
+        }
+        int[] positions = new int[count];
+        count = 0;
+        for (int word = cursors[depth]; word < wordStride; word++) {
+            for (long bits = children[row + word]; bits != 0; bits &= bits - 1) {
+                positions[count++] = (word << 6) + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return positions;
     }
 
     /** Writes the child's residuals, and returns whether the slack reaches its requirement in every lane. */

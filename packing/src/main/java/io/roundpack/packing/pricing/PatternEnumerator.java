@@ -4,6 +4,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Lists the feasible loads of a node that reach a given worth. */
@@ -27,10 +28,9 @@ public final class PatternEnumerator {
             WorkBudget budget,
             Consumer<Pattern> consumer) {
         long[] integerPrices = new long[node.getTypeCount()];
-        Arrays.setAll(integerPrices, type ->
-                (long) Math.ceil(Math.max(0, prices[type]) * PriceCertificates.HOST_WORTH));
-        long threshold = (long) Math.ceil(Math.max(0, minWorth) * PriceCertificates.HOST_WORTH) - 1;
-        Knapsack knapsack = Knapsack.sortByPrice(node, integerPrices, 0);
+        Arrays.setAll(integerPrices, type -> (long) Math.ceil(Math.max(0, prices[type]) * PriceVector.HOST_WORTH));
+        long threshold = (long) Math.ceil(Math.max(0, minWorth) * PriceVector.HOST_WORTH) - 1;
+        Knapsack knapsack = Knapsack.sortByPrice(new PriceVector(node, integerPrices, List.of()), 0);
         LoadStack stack = new LoadStack(knapsack, MultiplierSelector.selectInitial(knapsack, budget));
         stack.reset(threshold);
         BestLoads loads = new BestLoads(stack, maxCount);

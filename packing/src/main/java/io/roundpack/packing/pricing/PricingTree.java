@@ -24,12 +24,12 @@ public final class PricingTree {
     /** Builds the search tables. Their cost is charged to the first search, so keep the tree between searches. */
     public PricingTree(PackingNode node, BoundCertificate certificate) {
         PriceArgument argument = certificate.getPrices();
-        long[] prices = toArray(argument.getPricesList());
+        PriceVector prices = new PriceVector(node, toArray(argument.getPricesList()), argument.getCutsList());
         int[] order =
                 argument.getOrderList().stream().mapToInt(Integer::intValue).toArray();
-        Knapsack knapsack = new Knapsack(node, order, prices);
+        Knapsack knapsack = new Knapsack(prices, order);
         childCount = order.length;
-        threshold = PriceCertificates.computeThreshold(node, prices, certificate.getBound());
+        threshold = prices.computeThreshold(certificate.getBound());
         stack = new LoadStack(
                 knapsack,
                 argument.getMultipliersList().stream()

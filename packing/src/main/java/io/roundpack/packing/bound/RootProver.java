@@ -1,0 +1,123 @@
+package io.roundpack.packing.bound;
+
+import static io.roundpack.packing.pricing.PriceVector.HOST_WORTH;
+
+import io.roundpack.packing.lp.ColumnGeneration;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.pricing.CertificateDraft;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Alternates an LP and exact pricing within one task, and keeps the certificate with the highest bound. */
+public final class RootProver {
+    /**
+     * Which certificates are of use.
+     *
+     * @param maxWork the most work units that the pricing tree may take
+     */
+    public record Goal(int minBound, int maxBound, double maxWork) {}
+
+    private static final double PRICING_STEP_SIZE = 0.001;
+    private static final double FINAL_STEP_SIZE = 0.0003;
+    private static final int MOVE_COUNT = 20;
+    /** Above the rounding errors of a load whose LP worth is exactly 1. */
+    private static final long PRICING_THRESHOLD = HOST_WORTH + 32;
+
+    private final PackingNode root;
+    private final Goal goal;
+    private final SeededRandom random;
+    private final Consumer<Pattern> violatedLoads;
+    private @Nullable Proposal best;
+
+    /** Creates a prover that reports the loads which exact pricing finds to {@code violatedLoads}. */
+    public RootProver(PackingNode root, Goal goal, SeededRandom random, Consumer<Pattern> violatedLoads) {
+        this.root = root;
+        this.goal = goal;
+        this.random = random;
+        this.violatedLoads = violatedLoads;
+    }
+
+    public Optional<Proposal> getProposal() {
+        return Optional.ofNullable(best);
+    }
+
+    /** Takes prices from the proximal master, with twice the iterations after each attempt that falls short. */
+    public void runProximalLp(WarmStart start, WorkBudget budget) {
+        ColumnGeneration lp = new ColumnGeneration(root, start, random);
+        long attemptWork = 0;
+        for (long iterationCount = 8; budget.getRemaining() > attemptWork; iterationCount *= 2) {
+            WorkBudget attempt = budget.createSlice(Long.MAX_VALUE);
+            WorkBudget slice = attempt.createSlice(attempt.getRemaining() / 4);
+            for (long iteration = 0; iteration < iterationCount && !slice.isExhausted(); iteration++) {
+                lp.iterate(PRICING_STEP_SIZE, MOVE_COUNT, slice);
+            }
+            lp.solveMaster(FINAL_STEP_SIZE, 100, attempt);
+            PriceVector prices = PriceVector.round(root, lp.copyPrices(), List.of());
+            if (propose(prices, lp.createSnapshot(2), attempt, violatedLoads.andThen(lp::addColumn))) {
+                return;
+            }
+            attemptWork = attempt.getUsed() / 2;
+        }
+    }
+
+    /** Adds columns and cuts to {@code master} until it proves the lowest useful bound, or neither helps any more. */
+    public void runCutLp(CutMaster master, WorkBudget budget) {
+        Consumer<Pattern> columns = violatedLoads.andThen(master::addColumn);
+        while (master.solve(budget)) {
+            WarmStart solution = master.getSolution();
+            ColumnGeneration heuristic = new ColumnGeneration(root, solution.limitColumns(0), random);
+            for (int pass = 0; pass < PASSES; pass++) {
+                heuristic.generateColumns(MOVE_COUNT, budget);
+            }
+            heuristic.createSnapshot(4).getColumns().forEach(column -> master.addColumn(column.pattern()));
+            PriceVector prices = master.roundPrices();
+            long total = prices.computeTotal();
+            long deficit = (goal.minBound() - 1) * PRICING_THRESHOLD - total;
+            // T System.out.printf(" lp %.5f cuts %d at %.2f%n", 1.0*total/HOST_WORTH, master.getCuts().size(),
+            // budget.getUsed()/1e9);
+            WorkBudget slice = budget.createSlice(budget.getRemaining() / 3);
+            if (deficit < 0) {
+                if (propose(prices, master.getSolution(), slice, columns)) {
+                    return;
+                }
+                master.addCuts(budget);
+                continue;
+            }
+            CertificateDraft draft = new CertificateDraft(prices, random, slice);
+            CertificateTuner.learnMultipliers(draft, PRICING_THRESHOLD, slice);
+            draft.repairPrices(PRICING_THRESHOLD, slice.createSlice(200_000L * root.getTypeCount()), columns);
+            // T System.out.printf("   loss %.5f%n", 1.0*(total-prices.computeTotal())/HOST_WORTH);
+            if (!master.addCuts(budget) && prices.computeTotal() == total) {
+                return;
+            }
+        }
+    }
+
+    private static final int PASSES = 3;
+
+    /** Proposes the highest bound that is cheap enough, and returns whether {@code prices} promise no higher one. */
+    private boolean propose(PriceVector prices, WarmStart solution, WorkBudget budget, Consumer<Pattern> columns) {
+        List<Pattern> knownLoads =
+                solution.getColumns().stream().map(WarmStart.Column::pattern).toList();
+        int highestBound = Math.min(goal.maxBound(), prices.computeBound(PRICING_THRESHOLD));
+        for (int bound = highestBound;
+                bound > getBound() && !budget.isExhausted();
+                bound -= Math.max(1, (highestBound - bound) / 2)) {
+            CertificateTuner.tune(prices.copy(), bound, knownLoads, goal.maxWork(), random, budget, columns)
+                    .filter(proposal -> proposal.certificate().getBound() > getBound())
+                    .ifPresent(proposal -> best = proposal);
+        }
+        return getBound() >= highestBound;
+    }
+
+    private int getBound() {
+        return best == null ? goal.minBound() - 1 : best.certificate().getBound();
+    }
+}

@@ -1,0 +1,115 @@
+package io.roundpack.packing.pricing;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.records.packing.SubsetRowCut;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Integer prices of a node's types, with the penalties of subset-row cuts. Prices can only fall. */
+public final class PriceVector {
+    /** The integer price that stands for an LP price of 1. */
+    public static final int HOST_WORTH = 1 << 24;
+
+    final PackingNode node;
+    final List<SubsetRowCut> cuts;
+    private final long[] prices;
+    /** Empty if there are no cuts. */
+    private final List<BitSet> cutsByType = new ArrayList<>();
+
+    PriceVector(PackingNode node, long[] prices, List<SubsetRowCut> cuts) {
+        this.node = node;
+        this.prices = prices;
+        this.cuts = cuts;
+        for (int type = 0; type < prices.length && !cuts.isEmpty(); type++) {
+            cutsByType.add(new BitSet());
+        }
+        for (int cut = 0; cut < cuts.size(); cut++) {
+            for (int type : cuts.get(cut).getTypesList()) {
+                cutsByType.get(type).set(cut);
+            }
+        }
+    }
+
+    /** Rounds LP prices, by which a full host is worth about 1. A negative price counts as 0. */
+    public static PriceVector round(PackingNode node, double[] prices, List<SubsetRowCut> cuts) {
+        long[] rounded = new long[node.getTypeCount()];
+        Arrays.setAll(rounded, type -> Math.round(Math.max(0, prices[type]) * HOST_WORTH));
+        return new PriceVector(node, rounded, cuts);
+    }
+
+    public PriceVector copy() {
+        return new PriceVector(node, prices.clone(), cuts);
+    }
+
+    long getPrice(int type) {
+        return prices[type];
+    }
+
+    /** Returns the worth of all the node's VMs, net of penalties. */
+    public long computeTotal() {
+        long total = 0;
+        for (int type = 0; type < prices.length; type++) {
+            total = Math.addExact(total, Math.multiplyExact(prices[type], node.getCount(type)));
+        }
+        for (SubsetRowCut cut : cuts) {
+            int copyCount = cut.getTypesList().stream().mapToInt(node::getCount).sum();
+            total = Math.subtractExact(total, Math.multiplyExact(cut.getPenalty(), copyCount / 2));
+        }
+        return total;
+    }
+
+    /** Returns the highest worth of a load with which these prices still prove {@code bound}. */
+    public long computeThreshold(int bound) {
+        long total = computeTotal();
+        if (total < 1 || bound < 2) {
+            throw new IllegalArgumentException(
+                    "The price total (" + total + ") must be at least 1 and bound (" + bound + ") at least 2.");
+        }
+        return (total - 1) / (bound - 1);
+    }
+
+    /** Returns the bound that these prices prove if no load is worth more than {@code threshold}. */
+    public int computeBound(long threshold) {
+        return Math.toIntExact(Math.floorDiv(computeTotal() - 1, threshold) + 1);
+    }
+
+    /** Returns the worth of {@code load}, net of penalties. */
+    public long computeWorth(Pattern load) {
+        long worth = 0;
+        BitSet oddCuts = new BitSet();
+        for (int index = 0; index < load.size(); index++) {
+            worth = Math.addExact(worth, prices[load.getType(index)]);
+            if (!cuts.isEmpty()) {
+                BitSet typeCuts = cutsByType.get(load.getType(index));
+                for (int cut = typeCuts.nextSetBit(0); cut >= 0; cut = typeCuts.nextSetBit(cut + 1)) {
+                    worth -= oddCuts.get(cut) ? cuts.get(cut).getPenalty() : 0;
+                    oddCuts.flip(cut);
+                }
+            }
+        }
+        return worth;
+    }
+
+    /** Lowers the prices in {@code load} until it is worth at most {@code threshold}, sparing types with many copies. */
+    public void repair(Pattern load, long threshold) {
+        for (long excess = computeWorth(load) - threshold; excess > 0; excess = computeWorth(load) - threshold) {
+            double[] shares = Arrays.stream(load.toArray())
+                    .mapToDouble(type -> (double) prices[type] / node.getCount(type))
+                    .toArray();
+            double totalShare = 0;
+            for (double share : shares) {
+                totalShare += share;
+            }
+            for (int index = 0; index < shares.length; index++) {
+                lowerPrice(load.getType(index), (long) Math.ceil(shares[index] / totalShare * (double) excess));
+            }
+        }
+    }
+
+    void lowerPrice(int type, long amount) {
+        prices[type] = Math.max(0, prices[type] - amount);
+    }
+}
