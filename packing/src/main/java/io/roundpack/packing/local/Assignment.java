@@ -33,13 +33,11 @@ final class Assignment {
         this.items = items;
         this.hostCount = hostCount;
         node = items.node;
-        itemsByHost = new IntList[hostCount];
+        itemsByHost = IntList.createLists(hostCount);
         hostByItem = new int[items.itemCount];
         excesses = new int[hostCount][items.dimensionCount];
         conflictCounts = new int[hostCount];
-        for (int host = 0; host < hostCount; host++) {
-            itemsByHost[host] = new IntList();
-        }
+
         for (int item = 0; item < hosts.length; item++) {
             addItem(item, hosts[item]);
         }
@@ -69,6 +67,10 @@ final class Assignment {
     /** Returns the initial host count, which {@link #addHost} must not exceed. */
     int getHostLimit() {
         return itemsByHost.length;
+    }
+
+    int[] copyHosts() {
+        return hostByItem.clone();
     }
 
     int getHost(int item) {
@@ -182,7 +184,7 @@ final class Assignment {
     }
 
     /** Unassigns the items of {@code host} and gives its index to the last host. */
-    void removeHost(int host) {
+    private void removeHost(int host) {
         for (int item : itemsByHost[host].toArray()) {
             moveItem(item, NO_HOST);
         }

@@ -101,10 +101,12 @@ public final class DominanceIndex {
      */
     public int findCandidates(int[] queries, int queryOffset, int fromWord, int toWord, int[] candidates) {
         int[] offsets = bitsetOffsets;
-        for (int column = 0; column < offsets.length; column++) {
-            offsets[column] = column < columnCount
-                    ? (column * LEVEL_COUNT + getLevel(column, queries[queryOffset + column])) * wordsPerBitset
-                    : offsets[0];
+        // A constant count lets the compiler unroll the loop.
+        if (columnCount == KERNEL_COLUMN_COUNT) {
+            selectBitsets(queries, queryOffset, KERNEL_COLUMN_COUNT);
+        } else {
+            selectBitsets(queries, queryOffset, columnCount);
+            Arrays.fill(offsets, columnCount, offsets.length, offsets[0]);
         }
         boolean vectorized = scannedWordCount >= SCALAR_WORD_COUNT;
         if (!vectorized) {
@@ -121,6 +123,13 @@ public final class DominanceIndex {
             word = endWord;
         }
         return candidateCount;
+    }
+
+    private void selectBitsets(int[] queries, int queryOffset, int count) {
+        for (int column = 0; column < count; column++) {
+            int level = getLevel(column, queries[queryOffset + column]);
+            bitsetOffsets[column] = (column * LEVEL_COUNT + level) * wordsPerBitset;
+        }
     }
 
     private int collectCandidates(int fromWord, int toWord, int[] candidates, int initialCount) {

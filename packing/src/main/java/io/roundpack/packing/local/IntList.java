@@ -8,6 +8,25 @@ final class IntList {
     private int[] values = new int[8];
     private int size;
 
+    static IntList[] createLists(int count) {
+        IntList[] lists = new IntList[count];
+        for (int index = 0; index < count; index++) {
+            lists[index] = new IntList();
+        }
+        return lists;
+    }
+
+    /** Returns, for each key below {@code keyCount}, its indexes in {@code keys}. Negative keys are skipped. */
+    static IntList[] groupIndexes(int[] keys, int keyCount) {
+        IntList[] groups = createLists(keyCount);
+        for (int index = 0; index < keys.length; index++) {
+            if (keys[index] >= 0) {
+                groups[keys[index]].add(index);
+            }
+        }
+        return groups;
+    }
+
     int size() {
         return size;
     }
@@ -27,13 +46,22 @@ final class IntList {
         values[size++] = value;
     }
 
-    /** Removes one occurrence of {@code value}, which must be present. */
-    void removeValue(int value) {
+    /** Returns the first index of {@code value}, which must be present. */
+    int indexOf(int value) {
         int index = 0;
         while (values[index] != value) {
             index++;
         }
-        values[index] = values[--size];
+        return index;
+    }
+
+    /** Removes one occurrence of {@code value}, which must be present. */
+    void removeValue(int value) {
+        values[indexOf(value)] = values[--size];
+    }
+
+    int removeLast() {
+        return values[--size];
     }
 
     void swap(int firstIndex, int secondIndex) {

@@ -5,15 +5,16 @@ package io.roundpack.packing.local;
  * surcharge that grows while the item finds no host. Surcharges approach the non-linear part of the LP's duals.
  */
 final class ItemPrices {
-    private static final double SIZE_EXPONENT = 3;
-    private static final double MAXIMUM_RATE = 20;
-    private static final double INITIAL_CONVEXITY = 0.01;
-    private static final double SLACK_EXPONENT = 1;
+    private static final double SIZE_EXPONENT = 3.2;
+    private static final double MAXIMUM_RATE = 60;
+    private static final double MINIMUM_RATE = 0.03;
+    private static final double INITIAL_CONVEXITY = 0.007;
+    private static final double SLACK_EXPONENT = 0.75;
     private static final double MINIMUM_SLACK = 0.02;
     private static final double BALANCE_GAIN = 0.5;
     private static final double TRANSIENT_RATE = 0.3;
-    private static final double TRANSIENT_DECAY = 30;
-    private static final double DECAY = 0.1;
+    private static final double TRANSIENT_DECAY = 100;
+    private static final double DECAY = 0;
     /** Keeps the sum of a subset's scaled prices within an {@code int}. */
     private static final double MAXIMUM_PRICE = 4;
 
@@ -37,7 +38,8 @@ final class ItemPrices {
             meanNorm += rates[item] / items.itemCount;
         }
         for (int item = 0; item < items.itemCount; item++) {
-            rates[item] = Math.min(MAXIMUM_RATE, 0.01 + StrictMath.pow(rates[item] / (meanNorm + 1e-9), SIZE_EXPONENT));
+            rates[item] = Math.min(
+                    MAXIMUM_RATE, MINIMUM_RATE + StrictMath.pow(rates[item] / (meanNorm + 1e-9), SIZE_EXPONENT));
         }
     }
 

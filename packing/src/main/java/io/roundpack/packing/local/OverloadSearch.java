@@ -3,6 +3,7 @@ package io.roundpack.packing.local;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an assignment feasible on a fixed number of hosts. Each step exchanges a subset of a violated host's items
@@ -13,6 +14,9 @@ final class OverloadSearch {
     private static final double WEIGHT_GROWTH = 1.2;
     private static final double WEIGHT_RETENTION = 0.8;
     private static final double SUFFICIENT_GAIN = 0.5;
+    /** The cost of one migration, in the units of the overload penalty. */
+    private static final double MIGRATION_PENALTY = 50000;
+
     private static final float MAXIMUM_WEIGHT = 1e6f;
     private static final float CONFLICT_PENALTY = ExchangeBlock.computePenalty(ScaledItems.CAPACITY / 16f);
     /** Discounts current costs, so that rounding errors never pass for an improvement. */
@@ -24,6 +28,7 @@ final class OverloadSearch {
     private final Assignment assignment;
     private final ScaledItems items;
     private final int dimensionCount;
+    private final @Nullable MigrationCosts migrationCosts;
     private final SeededRandom random;
     /** By host, then dimension. One more element weighs the host's conflicts. */
     private final float[][] weights;
@@ -41,7 +46,8 @@ final class OverloadSearch {
     private int bestOutgoing;
     private int bestIncoming;
 
-    OverloadSearch(Assignment assignment, SeededRandom random) {
+    OverloadSearch(Assignment assignment, @Nullable MigrationCosts migrationCosts, SeededRandom random) {
+        this.migrationCosts = migrationCosts;
         this.assignment = assignment;
         this.random = random;
         items = assignment.items;
@@ -55,12 +61,14 @@ final class OverloadSearch {
         slotsPerHost = itemsPerHost < 3.2 ? 8 : itemsPerHost < 5.2 ? 16 : itemsPerHost < 20 ? 32 : 64;
         entryCounts = new int[hostCount];
         int entryCount = hostCount * slotsPerHost;
-        entries = new SubsetList(dimensionCount, entryCount);
+        entries = new SubsetList(
+                items.demands, dimensionCount, entryCount, MAXIMUM_SUBSET_SIZE, 2 * ScaledItems.CAPACITY);
         blocks = new ExchangeBlock[(entryCount + ENTRIES_PER_BLOCK - 1) / ENTRIES_PER_BLOCK];
         for (int block = 0; block < blocks.length; block++) {
             blocks[block] = new ExchangeBlock(
                     dimensionCount, Math.min(ENTRIES_PER_BLOCK, entryCount - block * ENTRIES_PER_BLOCK));
         }
+        updateAllHosts();
     }
 
     /** Assigns every item and returns whether the assignment became feasible. A further call continues the search. */
@@ -71,12 +79,28 @@ final class OverloadSearch {
             assignGreedily(item);
         }
         updateAllHosts();
+        return repairViolations(Long.MAX_VALUE, budget);
+    }
+
+    /** Moves an assigned item, whatever that violates. */
+    void moveItem(int item, int host) {
+        int oldHost = assignment.getHost(item);
+        assignment.moveItem(item, host);
+        assignment.updateExcesses(oldHost);
+        assignment.updateExcesses(host);
+        updateHost(oldHost);
+        updateHost(host);
+    }
+
+    /** Returns whether at most {@code stepLimit} steps made the assignment feasible. */
+    boolean repairViolations(long stepLimit, WorkBudget budget) {
+        long initialStepCount = stepCount;
         IntList violatedHosts = new IntList();
         for (collectViolatedHosts(violatedHosts); !violatedHosts.isEmpty(); collectViolatedHosts(violatedHosts)) {
             for (int index = 0; index < violatedHosts.size(); index++) {
                 budget.charge(unchargedWork);
                 unchargedWork = 0;
-                if (budget.isExhausted()) {
+                if (budget.isExhausted() || stepCount - initialStepCount > stepLimit) {
                     return false;
                 }
                 if (assignment.isViolated(violatedHosts.get(index))) {
@@ -122,9 +146,11 @@ final class OverloadSearch {
         bestScore = cost;
         int blockCount = (assignment.getHostCount() * slotsPerHost - 1) / ENTRIES_PER_BLOCK + 1;
         int firstBlock = random.nextInt(blockCount);
-        double sufficientScore = (1 - SUFFICIENT_GAIN) * cost;
+        // Only a return to an origin can score below zero.
+        double lowestScore = migrationCosts == null ? 0 : Double.NEGATIVE_INFINITY;
+        double sufficientScore = lowestScore + (1 - SUFFICIENT_GAIN) * cost;
         for (int offset = 0; offset < blockCount && bestScore > sufficientScore; offset++) {
-            for (int slot = 1; slot < entryCounts[host] && bestScore > 0; slot++) {
+            for (int slot = 1; slot < entryCounts[host] && bestScore > lowestScore; slot++) {
                 scoreExchanges(host * slotsPerHost + slot, (firstBlock + offset) % blockCount);
             }
         }
@@ -157,6 +183,9 @@ final class OverloadSearch {
             block.addSourceCosts(
                     dimension, assignment.getExcesses(host)[dimension] - demand, weights[host][dimension], scores);
         }
+        if (migrationCosts != null) {
+            addMigrationCosts(migrationCosts, outgoingEntry, blockIndex);
+        }
         unchargedWork += (dimensionCount + 1L) * (40 + block.initialScores.length / 5);
         for (int index = block.findScoreBelow(scores, 0, bestScore);
                 index >= 0;
@@ -172,6 +201,37 @@ final class OverloadSearch {
                 }
             }
         }
+    }
+
+    /** Charges the outgoing items that leave their origin, and credits the items on both sides that return to theirs. */
+    private void addMigrationCosts(MigrationCosts costs, int outgoingEntry, int blockIndex) {
+        int host = outgoingEntry / slotsPerHost;
+        entries.collectMembers(outgoingEntry, assignment.getItems(host), outgoing);
+        float departureCost = (float) MIGRATION_PENALTY * costs.computeDepartureCost(outgoing, host);
+        for (int index = 0; index < scores.length; index++) {
+            scores[index] += departureCost;
+        }
+        for (int index = 0; index < outgoing.size(); index++) {
+            int item = outgoing.get(index);
+            int first = costs.getOrigin(item) * slotsPerHost;
+            for (int slot = 0; first >= 0 && first / ENTRIES_PER_BLOCK == blockIndex && slot < slotsPerHost; slot++) {
+                scores[first % ENTRIES_PER_BLOCK + slot] -= (float) MIGRATION_PENALTY * costs.getCost(item);
+            }
+        }
+        IntList originalItems = costs.getOriginalItems(host);
+        for (int index = 0; index < originalItems.size(); index++) {
+            int item = originalItems.get(index);
+            int first = assignment.getHost(item) * slotsPerHost;
+            if (assignment.getHost(item) != host && first / ENTRIES_PER_BLOCK == blockIndex) {
+                int position = assignment.getItems(assignment.getHost(item)).indexOf(item);
+                for (int entry = first; entry < first + slotsPerHost; entry++) {
+                    if (entries.hasMember(entry, position)) {
+                        scores[entry % ENTRIES_PER_BLOCK] -= (float) MIGRATION_PENALTY * costs.getCost(item);
+                    }
+                }
+            }
+        }
+        unchargedWork += 100 + 5L * originalItems.size();
     }
 
     private float computeConflictCost(int outgoingEntry, int incomingEntry) {
@@ -215,7 +275,8 @@ final class OverloadSearch {
         }
     }
 
-    private void updateHost(int host) {
+    /** Enumerates and scores the subsets of {@code host} again after its items, weights or migration costs changed. */
+    void updateHost(int host) {
         int first = host * slotsPerHost;
         ExchangeBlock block = blocks[first / ENTRIES_PER_BLOCK];
         int start = first % ENTRIES_PER_BLOCK;
@@ -225,10 +286,15 @@ final class OverloadSearch {
         }
         IntList hostItems = assignment.getItems(host);
         hostItems.shuffle(random);
-        int count = entries.enumerateSubsets(
-                first, hostItems, items.demands, MAXIMUM_SUBSET_SIZE, slotsPerHost, 2 * ScaledItems.CAPACITY);
+        entries.startEnumeration(first);
+        int count = entries.enumerateSubsets(hostItems, slotsPerHost);
         entryCounts[host] = count;
         Arrays.fill(block.initialScores, start, start + count, -computeCost(host));
+        for (int slot = 0; migrationCosts != null && slot < count; slot++) {
+            entries.collectMembers(first + slot, hostItems, incoming);
+            block.initialScores[start + slot] +=
+                    (float) MIGRATION_PENALTY * migrationCosts.computeDepartureCost(incoming, host);
+        }
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             Arrays.fill(block.weights[dimension], start, start + count, weights[host][dimension]);
             int excess = assignment.getExcesses(host)[dimension];

@@ -13,7 +13,7 @@ final class PoolExchanges {
     /** A step scans at most this many words of each bitset, so that they stay in a 1 MiB L2 cache. */
     private static final double WINDOW_WORD_COUNT = 192;
 
-    private static final double FIRST_QUERY_COUNT = 300;
+    private static final double FIRST_QUERY_COUNT = 200;
     private static final double QUERY_SIZE = 4;
 
     private final Assignment assignment;
@@ -23,6 +23,7 @@ final class PoolExchanges {
     private final int columnCount;
     private final int priceColumn;
     private final int slotsPerHost;
+    private final int queryLimit;
     /** Indexed by {@code item * columnCount + column}. */
     private final int[] itemValues;
 
@@ -42,6 +43,7 @@ final class PoolExchanges {
     PoolExchanges(Assignment assignment, int slotsPerHost, int queryLimit, SeededRandom random, WorkBudget budget) {
         this.assignment = assignment;
         this.slotsPerHost = slotsPerHost;
+        this.queryLimit = queryLimit;
         this.random = random;
         this.budget = budget;
         items = assignment.items;
@@ -53,8 +55,9 @@ final class PoolExchanges {
         }
         entryCounts = new int[assignment.getHostLimit()];
         candidates = new int[entryCounts.length * slotsPerHost];
-        entries = new SubsetList(columnCount, candidates.length);
-        queries = new SubsetList(columnCount, queryLimit);
+        int sumLimit = ScaledItems.CAPACITY + ScaledItems.MAXIMUM_ROUNDING_ERROR;
+        entries = new SubsetList(itemValues, columnCount, candidates.length, MAXIMUM_SUBSET_SIZE, 2 * sumLimit);
+        queries = new SubsetList(itemValues, columnCount, queryLimit, (int) QUERY_SIZE - 1, sumLimit);
         index = new DominanceIndex(columnCount, candidates.length, ScaledItems.CAPACITY);
     }
 
@@ -101,8 +104,8 @@ final class PoolExchanges {
         // A host with more subsets than slots gets a new sample of them each time.
         IntList hostItems = assignment.getItems(host);
         hostItems.shuffle(random);
-        entryCounts[host] = entries.enumerateSubsets(
-                first, hostItems, itemValues, MAXIMUM_SUBSET_SIZE, slotsPerHost, 2 * ScaledItems.CAPACITY);
+        entries.startEnumeration(first);
+        entryCounts[host] = entries.enumerateSubsets(hostItems, slotsPerHost);
     }
 
     private void publishEntries(int host) {
@@ -120,16 +123,11 @@ final class PoolExchanges {
         int toWord = wordCount / 8 * (window + 1) / windowCount * 8;
         System.arraycopy(itemValues, item * columnCount, queries.sums, 0, columnCount);
         bestGain = 0;
+        queries.startEnumeration(0);
+        long initialAdditionCount = queries.getAdditionCount();
         int query = 0;
-        for (int limit = (int) FIRST_QUERY_COUNT; bestGain == 0; limit *= 4) {
-            int queryCount = queries.enumerateSubsets(
-                    0,
-                    partners,
-                    itemValues,
-                    (int) QUERY_SIZE - 1,
-                    Math.min(limit, queries.members.length),
-                    ScaledItems.CAPACITY + 8);
-            budget.charge(400 + 2L * columnCount * queryCount + (queryCount - query) * (15L + (toWord - fromWord) / 2));
+        for (int limit = (int) FIRST_QUERY_COUNT; bestGain == 0; limit *= 2) {
+            int queryCount = queries.enumerateSubsets(partners, Math.min(limit, queryLimit));
             for (; query < queryCount; query++) {
                 evaluateQuery(query, fromWord, toWord, item);
             }
@@ -137,6 +135,10 @@ final class PoolExchanges {
                 break;
             }
         }
+        budget.charge(100
+                + 3L * partners.size()
+                + columnCount * (queries.getAdditionCount() - initialAdditionCount)
+                + query * (3L * columnCount + (toWord - fromWord) * 2 / 3));
         if (bestGain > 0) {
             int host = bestEntry / slotsPerHost;
             collectExchange(bestQuery, item, bestEntry);

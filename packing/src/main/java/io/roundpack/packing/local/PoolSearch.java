@@ -11,16 +11,18 @@ import java.util.List;
  * subsets and hence tight fits, which the later, smaller pools disturb as little as possible.
  */
 final class PoolSearch {
-    private static final double POOL_SIZE = 200;
+    private static final double POOL_SIZE = 280;
     private static final double POOL_GROWTH = 0.5;
-    private static final double SCHEDULE_EXPONENT = 1;
-    private static final double INCREMENT = 0.0032;
+    private static final double SCHEDULE_EXPONENT = 1.3;
+    private static final double INCREMENT = 0.0016;
     private static final double INCREMENT_EFFORT_EXPONENT = 0.8;
     private static final double INCREMENT_POOL_EXPONENT = 2;
-    private static final double INCREMENT_POOL_OFFSET = 2;
+    private static final double INCREMENT_POOL_OFFSET = 5;
     private static final double INCREMENT_DENSITY_EXPONENT = 0.5;
-    private static final double QUERY_LIMIT = 1000;
-    private static final double SLOTS_PER_ITEM = 8;
+    private static final double BOOST = 0;
+    private static final double BOOST_LENGTH = 0.1;
+    private static final double QUERY_LIMIT = 500;
+    private static final double SLOTS_PER_ITEM = 11;
     private static final double REINDEX_RATIO = 15;
     private static final double SLACK_MARGIN = 0.03;
 
@@ -87,7 +89,7 @@ final class PoolSearch {
                 reindexTime = start + (long) (REINDEX_RATIO * (budget.getUsed() - start));
             }
             double volumeLimit = 1 + initialPoolVolume * StrictMath.pow(1 - progress, SCHEDULE_EXPONENT);
-            double smallestVolume = runSteps(Math.min(50, 2 * pool.size()));
+            double smallestVolume = runSteps(Math.min(50, 2 * pool.size()), progress);
             if (smallestVolume > volumeLimit && assignment.getHostCount() < assignment.getHostLimit()) {
                 exchanges.indexHost(assignment.addHost());
             } else if (assignment.getHostCount() > 0 && (pool.isEmpty() || smallestVolume < volumeLimit - 2.5)) {
@@ -102,8 +104,9 @@ final class PoolSearch {
         return bestLoads;
     }
 
-    private double runSteps(int stepCount) {
+    private double runSteps(int stepCount, double progress) {
         double stepIncrement = increment
+                * (1 + BOOST * StrictMath.exp(-progress / BOOST_LENGTH))
                 * StrictMath.pow((pool.size() + INCREMENT_POOL_OFFSET) / initialPoolSize, INCREMENT_POOL_EXPONENT);
         double smallestVolume = measurePool();
         double endWork = budget.getUsed() + totalWork / (10 * initialPoolVolume + 50);

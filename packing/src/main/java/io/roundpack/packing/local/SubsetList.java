@@ -2,56 +2,108 @@ package io.roundpack.packing.local;
 
 /** A reusable buffer of item subsets, smallest first, with their column sums. */
 final class SubsetList {
-    private final int columnCount;
-    /** Bit {@code i} stands for the item at index {@code i} of the enumerated list. */
-    final long[] members;
     /** Indexed by {@code subset * columnCount + column}. */
     final int[] sums;
+    /** Bit {@code i} stands for the item at index {@code i} of the enumerated list. */
+    private final long[] members;
 
-    SubsetList(int columnCount, int capacity) {
-        this.columnCount = columnCount;
-        members = new long[capacity];
-        sums = new int[capacity * columnCount];
-    }
+    private final int[] values;
+    private final int columnCount;
+    private final int sizeLimit;
+    private final int sumLimit;
+    private int first;
+    private int next;
+    private int parent;
+    /** The first subset with the same parent as {@code parent}. */
+    private int firstSibling;
+
+    private long additionCount;
 
     /**
-     * Writes subsets of the first 64 of {@code items} from index {@code first} on, and returns their number. The caller
-     * has set the sums of the empty subset, at {@code first}.
+     * Creates a buffer for {@code capacity} subsets of at most {@code sizeLimit} items.
      *
      * @param values indexed by {@code item * columnCount + column}
      * @param sumLimit a subset with a larger sum in any column is skipped, along with its supersets
      */
-    int enumerateSubsets(int first, IntList items, int[] values, int sizeLimit, int countLimit, int sumLimit) {
+    SubsetList(int[] values, int columnCount, int capacity, int sizeLimit, int sumLimit) {
+        this.values = values;
+        this.columnCount = columnCount;
+        this.sizeLimit = sizeLimit;
+        this.sumLimit = sumLimit;
+        members = new long[capacity];
+        sums = new int[capacity * columnCount];
+    }
+
+    /** Starts an enumeration with the empty subset at index {@code first}, whose sums the caller may set. */
+    void startEnumeration(int first) {
+        this.first = first;
         members[first] = 0;
-        int next = first + 1;
+        parent = first;
+        next = first + 1;
+        firstSibling = next;
+    }
+
+    /**
+     * Adds subsets of the first 64 of {@code items} until the enumeration has {@code countLimit}, and returns how many
+     * it has. A further call with a higher limit continues it, with a gap of fewer than 64 subsets.
+     */
+    int enumerateSubsets(IntList items, int countLimit) {
         int end = first + countLimit;
-        for (int parent = first; parent < next && next < end && Long.bitCount(members[parent]) < sizeLimit; parent++) {
-            int indexLimit = Math.min(items.size(), Long.numberOfTrailingZeros(members[parent]));
-            for (int index = 0; index < indexLimit && next < end; index++) {
-                members[next] = members[parent] | (1L << index);
-                int maximum =
-                        addValues(parent * columnCount, values, items.get(index) * columnCount, next * columnCount);
-                next += (maximum - sumLimit - 1) >>> 31;
+        if (parent == first) {
+            for (int index = 0; index < Math.min(items.size(), Long.SIZE) && next < end; index++) {
+                addChild(items, index);
+            }
+            parent++;
+        }
+        for (; parent < next && next < end && Long.bitCount(members[parent]) < sizeLimit; parent++) {
+            if (getParentMembers(parent) != getParentMembers(firstSibling)) {
+                firstSibling = parent;
+            }
+            for (int sibling = firstSibling; sibling < parent && next < end; sibling++) {
+                addChild(items, Long.numberOfTrailingZeros(members[sibling]));
             }
         }
         return next - first;
     }
 
-    private int addValues(int parentOffset, int[] values, int valueOffset, int childOffset) {
-        int maximum = 0;
-        for (int column = 0; column < columnCount; column++) {
-            int sum = sums[parentOffset + column] + values[valueOffset + column];
-            sums[childOffset + column] = sum;
-            maximum = Math.max(maximum, sum);
-        }
-        return maximum;
+    /** Returns how many subsets have been summed so far, skipped ones included. */
+    long getAdditionCount() {
+        return additionCount;
     }
 
-    /** Replaces the content of {@code output} with the members of {@code subset}, which was enumerated from {@code items}. */
+    /** Replaces the content of {@code output} with {@code subset}, which was enumerated from {@code items}. */
     void collectMembers(int subset, IntList items, IntList output) {
         output.clear();
         for (long bits = members[subset]; bits != 0; bits &= bits - 1) {
             output.add(items.get(Long.numberOfTrailingZeros(bits)));
         }
+    }
+
+    /** Returns whether {@code subset} has the item at {@code index} of the enumerated list. */
+    boolean hasMember(int subset, int index) {
+        return index < Long.SIZE && (members[subset] >>> index & 1) != 0;
+    }
+
+    private long getParentMembers(int subset) {
+        return members[subset] & (members[subset] - 1);
+    }
+
+    private void addChild(IntList items, int index) {
+        members[next] = members[parent] | (1L << index);
+        // A constant count lets the compiler unroll the loop for the usual five dimensions and a price.
+        int signs = columnCount == 6 ? addValues(items.get(index), 6) : addValues(items.get(index), columnCount);
+        next += ~signs >>> 31;
+        additionCount++;
+    }
+
+    /** Returns a negative value if a sum exceeds {@code sumLimit}. */
+    private int addValues(int item, int count) {
+        int signs = 0;
+        for (int column = 0; column < count; column++) {
+            int sum = sums[parent * count + column] + values[item * count + column];
+            sums[next * count + column] = sum;
+            signs |= sumLimit - sum;
+        }
+        return signs;
     }
 }
