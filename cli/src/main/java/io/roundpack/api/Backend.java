@@ -7,6 +7,7 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.output.proto.ClusterSettings;
 import io.roundpack.output.proto.LocalSettings;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.output.proto.SlurmSettings;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.service.client.ClusterClient;
 import java.io.IOException;
@@ -19,6 +20,11 @@ public sealed interface Backend {
     /** Stores what a resume needs to use this backend again. */
     RunFile.Builder writeSettings(RunFile.Builder runFile);
 
+    /** Returns the expected delay before the tasks of a job start, as far as it is known without a connection. */
+    default Duration getLaunchCost() {
+        return Duration.ZERO;
+    }
+
     static Backend createDefault() {
         return new Local(SchedulerOptions.DEFAULT);
     }
@@ -28,6 +34,7 @@ public sealed interface Backend {
             case LOCAL, BACKEND_NOT_SET ->
                 new Local(SchedulerOptions.DEFAULT.withLaunchDelay(
                         Duration.ofMillis(runFile.getLocal().getLaunchDelayMillis())));
+            case SLURM -> new Slurm(runFile.getSlurm().getSbatchOptionsList());
             case CLUSTER ->
                 new Cluster(
                         Lists.transform(runFile.getCluster().getMasterAddressesList(), HostAndPort::fromString),
@@ -38,9 +45,34 @@ public sealed interface Backend {
     /** A master and the driver in this process, and worker processes on this machine. */
     record Local(SchedulerOptions scheduler) implements Backend {
         @Override
+        public Duration getLaunchCost() {
+            return scheduler.launchDelay();
+        }
+
+        @Override
         public RunFile.Builder writeSettings(RunFile.Builder runFile) {
             return runFile.setLocal(LocalSettings.newBuilder()
                     .setLaunchDelayMillis(scheduler.launchDelay().toMillis()));
+        }
+    }
+
+    /** The driver in this process, and one Slurm job array per round. Compute nodes must mount the output directory. */
+    record Slurm(List<String> sbatchOptions) implements Backend {
+        /** Slurm's default batch_sched_delay and the start of a JVM. */
+        private static final Duration LAUNCH_COST = Duration.ofSeconds(4);
+
+        public Slurm {
+            sbatchOptions = List.copyOf(sbatchOptions);
+        }
+
+        @Override
+        public Duration getLaunchCost() {
+            return LAUNCH_COST;
+        }
+
+        @Override
+        public RunFile.Builder writeSettings(RunFile.Builder runFile) {
+            return runFile.setSlurm(SlurmSettings.newBuilder().addAllSbatchOptions(sbatchOptions));
         }
     }
 

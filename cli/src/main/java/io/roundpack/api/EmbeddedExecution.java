@@ -1,9 +1,12 @@
 package io.roundpack.api;
 
 import com.google.common.base.Ticker;
+import com.google.common.io.Closer;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.LocalClusterOptions;
+import io.roundpack.batch.slurm.SlurmBackend;
+import io.roundpack.batch.slurm.SlurmConfig;
 import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
@@ -13,9 +16,11 @@ import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.LocalWorkerMain;
+import io.roundpack.runtime.SlurmElementMain;
 import io.roundpack.runtime.TaskCode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Runs the driver in this process, directly on the output directory's store. */
@@ -23,6 +28,7 @@ final class EmbeddedExecution implements Execution {
     // 512 MiB up to 1,000 VMs and 2 GiB at 10,000.
     private static final long MIN_HEAP_BYTES_PER_SLOT = 512L << 20;
     private static final long HEAP_BYTES_PER_VM = (2L << 30) / 10_000;
+    private static final List<String> WORKER_JVM_OPTIONS = List.of("-XX:+UseSerialGC", "-Droundpack.role=worker");
 
     private final RunFile runFile;
     private final RunDeadlines deadlines;
@@ -51,12 +57,36 @@ final class EmbeddedExecution implements Execution {
             throws IOException {
         LocalClusterOptions options = new LocalClusterOptions(
                 LocalWorkerMain.class,
-                JavaCommand.createOptions(List.of("-XX:+UseSerialGC", "-Droundpack.role=worker")),
+                JavaCommand.createOptions(WORKER_JVM_OPTIONS),
                 runFile.getDefinition().getSpec().getSlotCount(),
-                Math.max(MIN_HEAP_BYTES_PER_SLOT, HEAP_BYTES_PER_VM * vmCount),
+                computeHeapBytes(vmCount),
                 OutputDirectory.getLogDirectory(directory.getPath()).resolve("workers.log"));
         LocalCluster cluster = LocalCluster.start(options, local.scheduler());
         return new EmbeddedExecution(directory, runFile, deadlines, cluster, cluster::close);
+    }
+
+    /** Closing the backend waits for Slurm's controller, so it is left to {@code resources}, after the result. */
+    static Execution startSlurmBackend(
+            Backend.Slurm slurm,
+            OutputDirectory directory,
+            RunFile runFile,
+            RunDeadlines deadlines,
+            int vmCount,
+            Closer resources) {
+        List<String> jvmOptions = new ArrayList<>(WORKER_JVM_OPTIONS);
+        jvmOptions.add("-Xmx" + computeHeapBytes(vmCount));
+        SlurmBackend backend = resources.register(new SlurmBackend(new SlurmConfig(
+                directory.getPath().resolve("slurm"),
+                JavaCommand.createCommand(SlurmElementMain.class, jvmOptions),
+                runFile.getDefinition().getSpec().getSlotCount(),
+                slurm.sbatchOptions(),
+                System.getenv(),
+                SlurmConfig.DEFAULT_QUERY_INTERVAL)));
+        return new EmbeddedExecution(directory, runFile, deadlines, backend, () -> {});
+    }
+
+    private static long computeHeapBytes(int vmCount) {
+        return Math.max(MIN_HEAP_BYTES_PER_SLOT, HEAP_BYTES_PER_VM * vmCount);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.roundpack.api;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.io.Closer;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
@@ -59,6 +60,7 @@ public final class Run implements Closeable {
     private final @Nullable ClusterClient client;
 
     private final ExecutionMonitor monitor = new ExecutionMonitor();
+    private final Closer resources = Closer.create();
 
     private Run(
             Workload workload,
@@ -95,8 +97,7 @@ public final class Run implements Closeable {
         Backend backend = options.backend.orElseGet(Backend::createDefault);
         return createWithClient(backend, client -> {
             int workerCount = Runtime.getRuntime().availableProcessors();
-            Duration launchCost =
-                    backend instanceof Backend.Local local ? local.scheduler().launchDelay() : Duration.ZERO;
+            Duration launchCost = backend.getLaunchCost();
             if (client != null) {
                 // Before the directory exists, so that a wrong address or wrong credentials leave nothing behind.
                 LeaderStatus leader = client.getLeaderStatus(
@@ -249,7 +250,9 @@ public final class Run implements Closeable {
         if (client != null) {
             client.close();
         }
-        directory.close();
+        try (resources) {
+            directory.close();
+        }
     }
 
     private boolean isFinal(RunResult result) {
@@ -264,6 +267,10 @@ public final class Run implements Closeable {
     private Execution startExecution() throws IOException {
         if (client != null) {
             return new ClusterExecution(client, directory.getStore(), runFile, deadlines.search(), mode);
+        }
+        if (backend instanceof Backend.Slurm slurm) {
+            return EmbeddedExecution.startSlurmBackend(
+                    slurm, directory, runFile, deadlines, workload.getVms().size(), resources);
         }
         return EmbeddedExecution.startLocalWorkers(
                 (Backend.Local) backend,

@@ -48,6 +48,9 @@ final class JobMonitor {
     JobResult runJob() throws IOException, InterruptedException {
         directory.stageInputs(job.sharedInputs());
         enqueueAttempts();
+        if (!client.hasSubmitted()) {
+            client.prepareSubmission(getRemainingTime());
+        }
         submitMissingElements();
         Duration nextQueryTime = stopwatch.elapsed().plus(queryInterval);
         while (true) {
@@ -129,11 +132,7 @@ final class JobMonitor {
 
     private void replaceElements() throws IOException, InterruptedException {
         if (unusedArrayCount < MAX_UNUSED_ARRAY_COUNT) {
-            try {
-                submitMissingElements();
-            } catch (IOException e) {
-                LOGGER.warn("Cannot add elements to Slurm job {}: {}", directory.getJobName(), e.getMessage());
-            }
+            submitMissingElements();
         } else if (countActiveElements() == 0) {
             throw new IOException(unusedArrayCount + " Slurm job arrays ended without starting a task. "
                     + elements.keySet().stream()
@@ -148,8 +147,16 @@ final class JobMonitor {
         int missingCount =
                 Math.min(client.getMaxArraySize(), tracker.countNeededAttempts()) - Math.max(0, availableCount);
         if (missingCount > 0 && !directory.listQueuedAttempts().isEmpty()) {
-            client.submitArray(directory, missingCount, getRemainingTime());
-            unusedArrayCount++;
+            try {
+                client.submitArray(directory, missingCount, getRemainingTime());
+                unusedArrayCount++;
+            } catch (IOException e) {
+                if (!client.hasSubmitted()) {
+                    throw e;
+                }
+                // A restarting controller or a full queue must not end the run. The next query leads here again.
+                LOGGER.warn("Cannot submit Slurm job {}: {}", directory.getJobName(), e.getMessage());
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.store.AtomicFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the jobs of one owner on Slurm. Every driver of that owner must use the same directory. */
-public final class SlurmBackend implements BatchBackend, AutoCloseable {
+public final class SlurmBackend implements BatchBackend, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlurmBackend.class);
     private static final String JOB_PREFIX = "roundpack-";
     private static final String EPOCH_PREFIX = "epoch-";
@@ -33,18 +34,15 @@ public final class SlurmBackend implements BatchBackend, AutoCloseable {
     /** Removes ended jobs, so that a slow controller or file system cannot delay a job's result. */
     private final ExecutorService cleaner = Executors.newSingleThreadExecutor();
 
-    /**
-     * Connects to Slurm.
-     *
-     * @throws IOException if Slurm is unreachable or rejects the configured options
-     */
-    public SlurmBackend(SlurmConfig config) throws IOException, InterruptedException {
+    /** Does not contact Slurm: every call to it is within a job's time limit. */
+    public SlurmBackend(SlurmConfig config) {
         this.config = config;
         client = new SlurmClient(config);
     }
 
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
+        AtomicFiles.createDirectories(config.directory());
         if (isFenced(job)) {
             return createFencedResult(job);
         }

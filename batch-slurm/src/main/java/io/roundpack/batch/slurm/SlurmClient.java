@@ -31,29 +31,36 @@ final class SlurmClient {
 
     private final SlurmConfig config;
     private final Path script;
-    private final int maxArraySize;
+    private volatile int maxArraySize;
+    private volatile boolean hasSubmitted;
 
-    /** Reads the cluster's limits and checks that it would accept a job with the configured options. */
-    SlurmClient(SlurmConfig config) throws IOException, InterruptedException {
+    SlurmClient(SlurmConfig config) {
         this.config = config;
-        maxArraySize = ARRAY_LIMIT
-                .matcher(runCommand(List.of("scontrol", "show", "config"), COMMAND_TIMEOUT))
+        script = config.directory().resolve("element.sh");
+        maxArraySize = config.workerCount();
+    }
+
+    /** Reads the cluster's limits and writes the batch script. Precedes the first submission. */
+    void prepareSubmission(Duration remainingTime) throws IOException, InterruptedException {
+        int arrayLimit = ARRAY_LIMIT
+                .matcher(runCommand(List.of("scontrol", "show", "config"), remainingTime))
                 .results()
                 .mapToInt(limit -> Integer.parseInt(limit.group(1)))
                 .reduce(config.workerCount(), Math::min);
-        if (maxArraySize == 0) {
+        if (arrayLimit == 0) {
             throw new IOException("This Slurm cluster has job arrays disabled (MaxArraySize=0).");
         }
+        maxArraySize = arrayLimit;
         // The element command is passed as the script's arguments, so no path is ever parsed by a shell.
-        script = config.directory().resolve("element.sh");
-        AtomicFiles.createDirectories(config.directory());
         AtomicFiles.writeFile(script, ByteString.copyFromUtf8("#!/bin/sh\nexec \"$@\"\n"));
-        List<String> command = createSbatchCommand(new JobDirectory(config.directory()), maxArraySize, Duration.ZERO);
-        command.add(1, "--test-only");
-        runCommand(command, COMMAND_TIMEOUT);
     }
 
-    /** Returns the least of the worker count, MaxArraySize and max_array_tasks. */
+    /** Returns whether Slurm has accepted an array, which shows that the configuration is valid. */
+    boolean hasSubmitted() {
+        return hasSubmitted;
+    }
+
+    /** Returns the least of the worker count and, once they are known, MaxArraySize and max_array_tasks. */
     int getMaxArraySize() {
         return maxArraySize;
     }
@@ -61,6 +68,7 @@ final class SlurmClient {
     void submitArray(JobDirectory job, int elementCount, Duration remainingTime)
             throws IOException, InterruptedException {
         runCommand(createSbatchCommand(job, elementCount, remainingTime), remainingTime);
+        hasSubmitted = true;
     }
 
     /** The last use of an option wins, so a site's options can replace only the defaults before them. */
@@ -71,7 +79,6 @@ final class SlurmClient {
         command.addAll(List.of(
                 "--array=0-" + (elementCount - 1),
                 "--job-name=" + job.getJobName(),
-                "--chdir=" + job.path(),
                 "--output=" + job.path().toString().replace("%", "%%") + "/" + JobDirectory.LOG_PATTERN,
                 script.toString()));
         command.addAll(config.elementCommand());

@@ -65,7 +65,7 @@ class SlurmBackendTest {
         return sharedDirectory.resolve("it's $HOME 100%a");
     }
 
-    private SlurmBackend createBackend(List<String> elementCommand, String... sbatchOptions) throws Exception {
+    private SlurmBackend createBackend(List<String> elementCommand, String... sbatchOptions) {
         Map<String, String> environment = new HashMap<>(cluster.getEnvironment());
         environment.putAll(Map.of("SQUEUE_PARTITION", "other", "SCANCEL_PARTITION", "other"));
         return new SlurmBackend(new SlurmConfig(
@@ -84,11 +84,15 @@ class SlurmBackendTest {
         return new Job("run", epoch, EchoElement.VERSION, tasks, List.of(SHARED_INPUT), ByteString.EMPTY, timeLimit);
     }
 
+    private static Future<JobResult> startJob(SlurmBackend backend, String... inputs) {
+        FutureTask<JobResult> result = new FutureTask<>(() -> backend.runJob(createJob(1, LONG_LIMIT, inputs)));
+        new Thread(result).start();
+        return result;
+    }
+
     /** Starts a job of one echo task and one blocking task, and returns once only the second is running. */
     private Future<JobResult> startBlockedJob(SlurmBackend backend) {
-        FutureTask<JobResult> result =
-                new FutureTask<>(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a", "block:" + signalDirectory)));
-        new Thread(result).start();
+        Future<JobResult> result = startJob(backend, "echo:a", "block:" + signalDirectory);
         waitForBlockedAttempt(1);
         return result;
     }
@@ -102,9 +106,10 @@ class SlurmBackendTest {
     void jobWithMoreTasksThanMaxArraySizeRunsAsOneArray() throws Exception {
         JobResult result;
         try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
-            assertThat(backend.getWorkerCount()).isEqualTo(PrivateSlurmCluster.MAX_ARRAY_SIZE);
+
             result = backend.runJob(createJob(
                     1, LONG_LIMIT, "echo:a", "echo:b", "echo:c", "echo:d", "echo:e", "read:" + SHARED_INPUT.id()));
+            assertThat(backend.getWorkerCount()).isEqualTo(PrivateSlurmCluster.MAX_ARRAY_SIZE);
         }
 
         assertThat(result.status()).isEqualTo(Status.COMPLETE);
@@ -190,10 +195,26 @@ class SlurmBackendTest {
     }
 
     @Test
-    void rejectedOptionsFailBeforeAnyJob() {
-        assertThatIOException()
-                .isThrownBy(() -> createBackend(ECHO_COMMAND, "--partition=absent"))
-                .withMessageContaining("invalid partition specified: absent");
+    void rejectedOptionsFailTheFirstJobWithTheMessageOfSbatch() {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=absent")) {
+            assertThatIOException()
+                    .isThrownBy(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a")))
+                    .withMessageContaining("invalid partition specified: absent");
+        }
+    }
+
+    @Test
+    void laterRejectedSubmissionsAreRetried() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            backend.runJob(createJob(1, LONG_LIMIT, "echo:a"));
+            cluster.runCommand("scontrol", "update", "PartitionName=batch", "State=DRAIN");
+            Future<JobResult> result = startJob(backend, "echo:b");
+            waitUntil(() -> Files.readString(clusterDirectory.resolve("slurmctld.log"))
+                    .contains("Required partition not available"));
+            cluster.runCommand("scontrol", "update", "PartitionName=batch", "State=UP");
+
+            assertThat(result.get().status()).isEqualTo(Status.COMPLETE);
+        }
     }
 
     @Test

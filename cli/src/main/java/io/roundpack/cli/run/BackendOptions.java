@@ -6,6 +6,8 @@ import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.SchedulerMixin;
 import io.roundpack.model.BadInputException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Mixin;
@@ -14,7 +16,8 @@ import picocli.CommandLine.Option;
 /** The options that select where rounds execute. */
 final class BackendOptions {
     enum Kind {
-        LOCAL
+        LOCAL,
+        SLURM
     }
 
     @Mixin
@@ -23,8 +26,14 @@ final class BackendOptions {
     @Option(
             names = "--backend",
             paramLabel = "NAME",
-            description = "Without a cluster: local (worker processes on this machine, the default).")
+            description = "Without a cluster: local (worker processes on this machine, the default) or slurm.")
     private @Nullable Kind kind;
+
+    @Option(
+            names = "--sbatch-option",
+            paramLabel = "OPTION",
+            description = "Passed to sbatch, as in --sbatch-option=--partition=batch. Repeatable.")
+    private List<String> sbatchOptions = new ArrayList<>();
 
     @ArgGroup(validate = false, heading = SchedulerMixin.HEADING)
     private SchedulerMixin schedulerMixin = new SchedulerMixin();
@@ -46,6 +55,10 @@ final class BackendOptions {
     private Backend selectKind(Backend defaultBackend) throws IOException {
         if (kind != null && clusterOptions.hasMasters()) {
             throw new BadInputException("--backend and --cluster are mutually exclusive.");
+        } else if (kind == Kind.SLURM) {
+            return new Backend.Slurm(sbatchOptions);
+        } else if (!sbatchOptions.isEmpty()) {
+            throw new BadInputException("--sbatch-option requires --backend slurm.");
         } else if (kind == Kind.LOCAL) {
             return Backend.createDefault();
         } else if (defaultBackend instanceof Backend.Cluster cluster) {
