@@ -104,6 +104,7 @@
                     <include name="packing/src/main/"/>
                     <include name="records/src/main/"/>
                     <include name="search-api/src/main/"/>
+                    <include name="verifier/src/main/"/>
                   </fileset>
                 </checksum>
                 <echo file="${project.build.outputDirectory}/io/roundpack/runtime/task-code.txt"

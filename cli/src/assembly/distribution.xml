@@ -25,6 +25,11 @@
       <outputDirectory>lib</outputDirectory>
       <destName>roundpack-cli.jar</destName>
     </file>
+    <file>
+      <source>../verifier/standalone/check_run.py</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

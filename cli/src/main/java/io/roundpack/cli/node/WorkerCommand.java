@@ -8,7 +8,7 @@ import io.roundpack.batch.cluster.worker.WorkerOptions.PeerAddress;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
-import io.roundpack.runtime.TaskCode;
+import io.roundpack.runtime.WorkerTaskFunction;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -74,7 +74,7 @@ public final class WorkerCommand implements Callable<Integer> {
         try (Worker unused = Worker.start(
                 options,
                 Credentials.readFiles(cluster.credentialsDirectory()),
-                TaskCode.createTaskFunction(),
+                new WorkerTaskFunction(),
                 () -> Runtime.getRuntime().halt(KILLED_EXIT_STATUS))) {
             lifecycle.awaitStopRequest();
         }

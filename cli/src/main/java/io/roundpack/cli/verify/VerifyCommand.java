@@ -1,11 +1,14 @@
 package io.roundpack.cli.verify;
 
 import com.google.errorprone.annotations.FormatMethod;
+import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.runtime.TaskCode;
+import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
@@ -20,13 +23,18 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "verify",
         description = "Check the placement and the proof in an output directory.",
-        footer = {"  roundpack verify runs/tonight", "  roundpack verify runs/tonight --full --input vms.csv"})
+        footer = {
+            "  roundpack verify runs/tonight",
+            "  roundpack verify runs/tonight --full --input vms.csv",
+            "  roundpack verify runs/tonight --full --cluster m1:7400,m2:7400,m3:7400"
+        })
 public final class VerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "The output directory. It is only read.")
     private Path directory;
@@ -40,8 +48,15 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--input", paramLabel = "FILE", description = "Also check that the run solved this file.")
     private @Nullable Path inputFile;
 
+    @Mixin
+    private ClusterOptions cluster;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (cluster.hasMasters() && !full) {
+            throw new BadInputException(
+                    "--cluster requires --full, since only re-proving the bounds runs as a batch job.");
+        }
         // Rejects a directory that holds no run as bad input.
         OutputDirectory.readRunFile(directory);
         try {
@@ -109,6 +124,11 @@ public final class VerifyCommand implements Callable<Integer> {
             // The replay is untrusted, so another version can cause a false rejection but never a false acceptance.
             Console.printWarning("The run has code version " + codeVersion + ", and this build has "
                     + TaskCode.getVersion() + ". If a replayed task fails, verify with the run's build.");
+        }
+        if (cluster.hasMasters()) {
+            try (ClusterClient client = cluster.getCluster().openClient()) {
+                return ClusterProof.proveBounds(run, client);
+            }
         }
         return new ProofChecker(run.rules(), run.records().blobs(), TaskCode.createTaskFunction()::replayTask)
                 .checkTasks(run.iterateProofTasks(), Runtime.getRuntime().availableProcessors());

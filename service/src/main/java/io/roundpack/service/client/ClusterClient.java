@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.grpc.Deadline;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.service.proto.JobRequest;
+import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.ReadBlobsRequest;
@@ -111,6 +113,29 @@ public final class ClusterClient implements AutoCloseable {
                 .setRunId(runId)
                 .setFirstRound(firstRound)
                 .build()));
+    }
+
+    /** Runs a batch job, from its start again after each failover, and returns the result of each task. */
+    public List<ByteString> runJob(JobRequest job) throws IOException {
+        while (true) {
+            LeaderStatus leader = getLeaderStatus(createDeadline());
+            if (!leader.getCodeVersion().equals(job.getCodeVersion()) || leader.getWorkerCount() == 0) {
+                throw new IOException("The job needs workers of code version " + job.getCodeVersion()
+                        + ", but the cluster has " + leader.getWorkerCount() + " workers of code version "
+                        + leader.getCodeVersion() + ".");
+            }
+            try {
+                JobResponse response =
+                        callLeader(stub -> stub.withDeadlineAfter(timeout.plusMillis(job.getTimeLimitMillis()))
+                                .runJob(job));
+                if (!response.getError().isEmpty()) {
+                    throw new IOException("The batch job failed: " + response.getError());
+                }
+                return response.getTaskResultsList();
+            } catch (ClusterUnreachableException ignored) {
+                // The job outlasted the timeout for finding a leader. The next status call has a fresh one.
+            }
+        }
     }
 
     public BlobReader createBlobReader(String runId) {

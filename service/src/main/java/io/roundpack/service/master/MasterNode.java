@@ -51,7 +51,8 @@ public final class MasterNode implements Closeable {
                     supervisor,
                     new RunQueries(context, supervisor),
                     new StatusReporter(
-                            replica, batchMaster, supervisor, function.getCodeVersion(), options.scheduler())));
+                            replica, batchMaster, supervisor, function.getCodeVersion(), options.scheduler()),
+                    new ClientJobs(batchMaster)));
             Server server = Rpc.startServer(options.bindAddress(), credentials, services);
             resources.register(server::shutdownNow);
             resources.register(supervisor);

@@ -7,6 +7,8 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import io.roundpack.engine.CodeVersionException;
 import io.roundpack.service.proto.BlobList;
+import io.roundpack.service.proto.JobRequest;
+import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.ReadBlobsRequest;
@@ -32,11 +34,13 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase {
     private final RunSupervisor supervisor;
     private final RunQueries queries;
     private final StatusReporter statusReporter;
+    private final ClientJobs clientJobs;
 
-    RunService(RunSupervisor supervisor, RunQueries queries, StatusReporter statusReporter) {
+    RunService(RunSupervisor supervisor, RunQueries queries, StatusReporter statusReporter, ClientJobs clientJobs) {
         this.supervisor = supervisor;
         this.queries = queries;
         this.statusReporter = statusReporter;
+        this.clientJobs = clientJobs;
     }
 
     @Override
@@ -106,6 +110,12 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase {
     @Override
     public void readBlobs(ReadBlobsRequest request, StreamObserver<BlobList> response) {
         respondAsLeader(response, () -> queries.readBlobs(request));
+    }
+
+    @Override
+    public void runJob(JobRequest request, StreamObserver<JobResponse> response) {
+        Context call = Context.current();
+        respondAsLeader(response, () -> clientJobs.runJob(request, call));
     }
 
     private <T> void respondAsLeader(StreamObserver<T> response, Callable<T> handler) {

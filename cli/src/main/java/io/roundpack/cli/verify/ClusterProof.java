@@ -1,0 +1,68 @@
+package io.roundpack.cli.verify;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+import static io.roundpack.verifier.VerificationException.checkValue;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.records.ledger.BlobReference;
+import io.roundpack.records.ledger.Manifest;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.runtime.WorkerTaskFunction;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.JobRequest;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
+import io.roundpack.verifier.proto.ProofResult;
+import io.roundpack.verifier.proto.ProofTask;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+
+/** Re-proves a run's bounds in batch jobs. The cluster need not hold the run, and receives no VM name. */
+final class ClusterProof {
+    /** Well below the limit on a message. */
+    private static final int MAX_JOB_BYTES = 32 << 20;
+
+    private static final Duration JOB_TIME_LIMIT = Duration.ofHours(12);
+
+    private ClusterProof() {}
+
+    static ProofCounts proveBounds(AuditedRun run, ClusterClient cluster) throws IOException {
+        ProofCounts total = ProofCounts.ZERO;
+        for (Iterator<ProofTask> tasks = run.iterateProofTasks(); tasks.hasNext(); ) {
+            JobRequest job = createNextJob(run, tasks);
+            List<ByteString> results = cluster.runJob(job);
+            checkValue("the number of task results", results.size(), job.getTaskInputsCount());
+            for (ByteString content : results) {
+                ProofResult result = ProofResult.parseFrom(content);
+                checkCondition(result.getProved(), "%s", result.getFailure());
+                total = total.addCounts(new ProofCounts(result.getCertificateCount(), result.getNodeCount()));
+            }
+        }
+        return total;
+    }
+
+    private static JobRequest createNextJob(AuditedRun run, Iterator<ProofTask> tasks) throws IOException {
+        JobRequest.Builder job = JobRequest.newBuilder()
+                .setCodeVersion(TaskCode.getVersion())
+                .setTimeLimitMillis(JOB_TIME_LIMIT.toMillis());
+        BlobReference spec = run.manifests().get(0).getSpec();
+        Set<BlobReference> sharedInputs = new HashSet<>();
+        for (long byteCount = 0; byteCount < MAX_JOB_BYTES && tasks.hasNext(); ) {
+            ProofTask task = tasks.next().toBuilder().setSpec(spec).build();
+            job.addTaskInputs(WorkerTaskFunction.encodeProofTask(task));
+            byteCount += task.getSerializedSize();
+            Manifest parent = task.getClosingTask().getParent();
+            for (BlobReference input : List.of(spec, parent.getIncumbent(), parent.getHints())) {
+                if (input.getSize() > 0 && sharedInputs.add(input)) {
+                    job.addSharedInputs(run.records().readBytes(input));
+                    byteCount += input.getSize();
+                }
+            }
+        }
+        return job.build();
+    }
+}
