@@ -39,6 +39,10 @@ final class IntList {
         return values[index];
     }
 
+    int getRandom(SeededRandom random) {
+        return values[random.nextInt(size)];
+    }
+
     void add(int value) {
         if (size == values.length) {
             values = Arrays.copyOf(values, 2 * size);

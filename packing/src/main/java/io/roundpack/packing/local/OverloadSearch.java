@@ -15,7 +15,7 @@ final class OverloadSearch {
     private static final double WEIGHT_RETENTION = 0.8;
     private static final double SUFFICIENT_GAIN = 0.5;
     /** The cost of one migration, in the units of the overload penalty. */
-    private static final double MIGRATION_PENALTY = 50000;
+    private static final double MIGRATION_PENALTY = 20000;
 
     private static final float MAXIMUM_WEIGHT = 1e6f;
     private static final float CONFLICT_PENALTY = ExchangeBlock.computePenalty(ScaledItems.CAPACITY / 16f);

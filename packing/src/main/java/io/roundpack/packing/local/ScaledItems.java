@@ -14,6 +14,9 @@ final class ScaledItems {
 
     final PackingNode node;
     final int itemCount;
+    /** An additional index with zero demands, which stands for the empty side of a move. */
+    final int noItem;
+
     final int dimensionCount;
     final boolean hasConflicts;
     final int[] types;
@@ -37,6 +40,7 @@ final class ScaledItems {
     ScaledItems(PackingNode node) {
         this.node = node;
         itemCount = node.countItems();
+        noItem = itemCount;
         dimensionCount = node.getDimensionCount();
         types = new int[itemCount];
         firstItemByType = new int[node.getTypeCount()];
@@ -52,7 +56,7 @@ final class ScaledItems {
         scales = new double[dimensionCount];
         capacities = new int[dimensionCount];
         roundingErrors = new int[dimensionCount];
-        demands = new int[itemCount * dimensionCount];
+        demands = new int[(itemCount + 1) * dimensionCount];
         volumes = new double[dimensionCount];
         squaredNorms = new double[itemCount];
         double maximum = 0;
