@@ -3,6 +3,7 @@ package io.roundpack.service.master;
 import io.grpc.Status;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.store.CrashPoints;
 import io.roundpack.store.replicated.RunCatalog;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
@@ -15,7 +16,8 @@ record DriverContext(
         BatchBackend backend,
         SearchTaskFunction function,
         MasterMetrics metrics,
-        ChangeSignal changes) {
+        ChangeSignal changes,
+        CrashPoints crashPoints) {
     private static final Logger LOGGER = LoggerFactory.getLogger(DriverContext.class);
 
     /** Fails the calling RPC with NOT_FOUND if there is no such run. */

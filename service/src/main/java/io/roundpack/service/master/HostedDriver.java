@@ -90,7 +90,7 @@ final class HostedDriver {
             return CloseReason.forFailure(lastError);
         }
         long startNanos = System.nanoTime();
-        RunStore store = context.catalog().openStore(runId);
+        RunStore store = context.catalog().openStore(runId, context.crashPoints());
         RunSpec spec = RunQueries.readDefinition(run, store).getSpec();
         // During an upgrade the next leader may have the run's version, so this too is retried.
         context.function().checkCodeVersion(spec);

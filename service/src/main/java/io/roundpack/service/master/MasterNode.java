@@ -11,6 +11,7 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
+import io.roundpack.store.CrashPoints;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
 import java.io.Closeable;
@@ -33,6 +34,17 @@ public final class MasterNode implements Closeable {
     public static MasterNode start(
             Options options, Credentials credentials, SearchTaskFunction function, MeterRegistry registry)
             throws IOException {
+        return start(options, credentials, function, registry, CrashPoints.NONE);
+    }
+
+    /** Starts a master whose drivers call {@code crashPoints} at each step of a commit, for fault tests. */
+    public static MasterNode start(
+            Options options,
+            Credentials credentials,
+            SearchTaskFunction function,
+            MeterRegistry registry,
+            CrashPoints crashPoints)
+            throws IOException {
         Closer resources = Closer.create();
         try {
             Replica replica = resources.register(Replica.open(options.replica(), credentials));
@@ -40,8 +52,8 @@ public final class MasterNode implements Closeable {
             resources.register(batchMaster::close);
             new BatchMetrics(batchMaster).bindTo(registry);
             MasterMetrics metrics = new MasterMetrics(registry, replica);
-            DriverContext context =
-                    new DriverContext(replica.getCatalog(), batchMaster, function, metrics, new ChangeSignal());
+            DriverContext context = new DriverContext(
+                    replica.getCatalog(), batchMaster, function, metrics, new ChangeSignal(), crashPoints);
             RunSupervisor supervisor = new RunSupervisor(context);
             metrics.bindActiveRuns(supervisor::countActiveRuns);
 
