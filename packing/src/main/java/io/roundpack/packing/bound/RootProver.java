@@ -24,9 +24,10 @@ public final class RootProver {
      */
     public record Goal(int minBound, int maxBound, double maxWork) {}
 
-    private static final double PRICING_STEP_SIZE = 0.001;
-    private static final double FINAL_STEP_SIZE = 0.0003;
-    private static final int MOVE_COUNT = 20;
+    private static final double INITIAL_STEP_SIZE = 0.03;
+ private static final long INITIAL_LP_WORK_PER_TYPE = 400_000;
+    private static final double FINAL_STEP_SIZE = 0.0002;
+    private static final int MOVE_COUNT = 10;
     /** Above the rounding errors of a load whose LP worth is exactly 1. */
     private static final long PRICING_THRESHOLD = HOST_WORTH + 32;
 
@@ -48,22 +49,31 @@ public final class RootProver {
         return Optional.ofNullable(best);
     }
 
-    /** Takes prices from the proximal master, with twice the iterations after each attempt that falls short. */
+    /** Takes prices from the proximal master, with four times the work after each attempt that falls short. */
     public void runProximalLp(WarmStart start, WorkBudget budget) {
         ColumnGeneration lp = new ColumnGeneration(root, start, random);
-        long attemptWork = 0;
-        for (long iterationCount = 8; budget.getRemaining() > attemptWork; iterationCount *= 2) {
-            WorkBudget attempt = budget.createSlice(Long.MAX_VALUE);
-            WorkBudget slice = attempt.createSlice(attempt.getRemaining() / 4);
-            for (long iteration = 0; iteration < iterationCount && !slice.isExhausted(); iteration++) {
-                lp.iterate(PRICING_STEP_SIZE, MOVE_COUNT, slice);
-            }
-            lp.solveMaster(FINAL_STEP_SIZE, 100, attempt);
+        long lpWork = INITIAL_LP_WORK_PER_TYPE * root.getTypeCount();
+        do {
+            annealPrices(lp, budget.createSlice(Math.min(lpWork, budget.getRemaining() / 2)));
             PriceVector prices = PriceVector.round(root, lp.copyPrices(), List.of());
-            if (propose(prices, lp.createSnapshot(2), attempt, violatedLoads.andThen(lp::addColumn))) {
+            if (propose(prices, lp.createSnapshot(2), budget, violatedLoads.andThen(lp::addColumn)) && best != null) {
                 return;
             }
-            attemptWork = attempt.getUsed() / 2;
+            lpWork *= 4;
+        } while (budget.getRemaining() > lpWork / 4);
+    }
+
+    /** Long steps cross the flat parts of the objective, and short ones leave few known loads above a worth of 1. */
+    private static void annealPrices(ColumnGeneration lp, WorkBudget budget) {
+        double totalWork = (double) budget.getRemaining();
+        while (!budget.isExhausted()) {
+            double remainingShare = budget.getRemaining() / totalWork;
+            double stepSize = FINAL_STEP_SIZE + INITIAL_STEP_SIZE * remainingShare * remainingShare;
+            if (remainingShare > 0.15) {
+                lp.iterate(stepSize, MOVE_COUNT, budget);
+            } else {
+                lp.solveMaster(stepSize, 12, budget);
+            }
         }
     }
 
@@ -100,7 +110,7 @@ public final class RootProver {
         }
     }
 
-    private static final int PASSES = 3;
+    private static final int PASSES = 4;
 
     /** Proposes the highest bound that is cheap enough, and returns whether {@code prices} promise no higher one. */
     private boolean propose(PriceVector prices, WarmStart solution, WorkBudget budget, Consumer<Pattern> columns) {

@@ -17,8 +17,10 @@ final class TreeSample {
     private static final double MAX_NODE_COUNT = 1e30;
 
     /** A node that stands for {@code weight} nodes of the tree. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
     record Node(int[] path, double weight) {}
 
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
     private record Parent(Node node, long deficit, int[] children) {}
 
     private final Knapsack knapsack;
