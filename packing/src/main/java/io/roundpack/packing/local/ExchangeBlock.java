@@ -8,7 +8,7 @@ import java.util.Arrays;
  * Vector API, they are also fast enough before they are compiled.
  */
 final class ExchangeBlock {
-    private static final float SURCHARGE_SLOPE = 16;
+
     private static final float SURCHARGE_RANGE = ScaledItems.CAPACITY / 2048f;
 
     /** By dimension, then entry. */
@@ -20,7 +20,10 @@ final class ExchangeBlock {
     /** The negated current cost of the entry's host, or infinity for an unused entry. */
     final float[] initialScores;
 
-    ExchangeBlock(int dimensionCount, int entryCount) {
+    private final float surchargeSlope;
+
+    ExchangeBlock(int dimensionCount, int entryCount, float surchargeSlope) {
+        this.surchargeSlope = surchargeSlope;
         demands = new float[dimensionCount][entryCount];
         remainingExcesses = new float[dimensionCount][entryCount];
         weights = new float[dimensionCount][entryCount];
@@ -28,22 +31,13 @@ final class ExchangeBlock {
         Arrays.fill(initialScores, Float.POSITIVE_INFINITY);
     }
 
-    /**
-     * Returns zero for an excess up to zero. The penalty is concave above it, so that the search concentrates overload
-     * on few hosts. It has no branch: {@code x + |x|} is twice the positive part of {@code x}.
-     */
-    static float computePenalty(float excess) {
-        float beyondRange = excess - SURCHARGE_RANGE;
-        return (1 + SURCHARGE_SLOPE) * (excess + Math.abs(excess))
-                - SURCHARGE_SLOPE * (beyondRange + Math.abs(beyondRange));
-    }
-
     /** Adds to each score the cost of the entry's host in {@code dimension} after it receives {@code demand}. */
     void addTargetCosts(int dimension, float demand, float[] scores) {
         float[] excesses = remainingExcesses[dimension];
         float[] entryWeights = weights[dimension];
         for (int entry = 0; entry < excesses.length; entry++) {
-            scores[entry] += entryWeights[entry] * computePenalty(excesses[entry] + demand);
+            scores[entry] +=
+                    entryWeights[entry] * OverloadObjective.computePenalty(excesses[entry] + demand, surchargeSlope);
         }
     }
 
@@ -51,7 +45,7 @@ final class ExchangeBlock {
     void addSourceCosts(int dimension, float excess, float weight, float[] scores) {
         float[] entryDemands = demands[dimension];
         for (int entry = 0; entry < entryDemands.length; entry++) {
-            scores[entry] += weight * computePenalty(entryDemands[entry] + excess);
+            scores[entry] += weight * OverloadObjective.computePenalty(entryDemands[entry] + excess, surchargeSlope);
         }
     }
 

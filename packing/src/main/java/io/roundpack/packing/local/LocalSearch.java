@@ -86,7 +86,7 @@ public final class LocalSearch {
         while (assignment.getHostCount() > hostCount) {
             assignment.removeCheapestHost(items.squaredNorms);
         }
-        OverloadSearch search = new OverloadSearch(assignment, null, random);
+        OverloadSearch search = new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, null, random);
         while (search.findFeasible(slice)) {
             loads = assignment.toPatterns();
             upperBound = loads.size();

@@ -3,6 +3,7 @@ package io.roundpack.packing.local;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ public final class MigrationMinimizer {
      */
     private static final double[] SIZE_WEIGHTS = {0.5, 0, 3};
 
+    private static final double BALANCING_WORK_PER_ITEM = 30_000;
     private static final double SWEEP_LIMIT = 30;
 
     private final ScaledItems items;
@@ -69,8 +71,12 @@ public final class MigrationMinimizer {
                     + ") must equal the item count (" + itemCount + ").");
         }
         MigrationMinimizer minimizer = new MigrationMinimizer(instance, vmCounts, currentHosts, placement);
-        minimizer.repairCurrentPlacement(budget.createSlice(budget.getRemaining() / 3 * 2));
-        minimizer.improveBestPlacement(budget);
+        WorkBudget balancingBudget = budget.createSlice(budget.getRemaining() / 10);
+        if (Arrays.stream(currentHosts).anyMatch(host -> host >= 0)) {
+            minimizer.repairCurrentPlacement(budget.createSlice(budget.getRemaining() / 10 * 7));
+            minimizer.improveBestPlacement(budget.createSlice(budget.getRemaining() - balancingBudget.getRemaining()));
+        }
+        minimizer.balanceHeadroom(balancingBudget);
         return Arrays.stream(minimizer.scaledIndexes)
                 .map(index -> minimizer.bestHosts[index])
                 .toArray();
@@ -98,6 +104,23 @@ public final class MigrationMinimizer {
             search.reduceMigrations((int) SWEEP_LIMIT, budget);
             rematched = offerResult(search);
         }
+    }
+
+    /** Moves only items that migrate in any case or have no current host. */
+    private void balanceHeadroom(WorkBudget budget) {
+        IntList movableItems = new IntList();
+        for (int item = 0; item < items.itemCount; item++) {
+            if (bestHosts[item] != currentHosts[item]) {
+                movableItems.add(item);
+            }
+        }
+        Assignment assignment = new Assignment(items, bestHosts, hostIndexLimit);
+        HeadroomBalancer.balanceHosts(
+                assignment,
+                movableItems,
+                new SeededRandom(0),
+                budget.createSlice((long) BALANCING_WORK_PER_ITEM * movableItems.size()));
+        bestHosts = assignment.copyHosts();
     }
 
     /** Returns, in ascending order, the {@code hostLimit} hosts that are the most expensive to empty. */

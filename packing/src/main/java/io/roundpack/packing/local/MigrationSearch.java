@@ -16,7 +16,7 @@ final class MigrationSearch {
     private final int[] selectedHosts;
     private final Assignment assignment;
     private final MigrationCosts costs;
-    private final OverloadSearch search;
+    private OverloadSearch search;
     private final SeededRandom random = new SeededRandom(0);
 
     /**
@@ -28,11 +28,17 @@ final class MigrationSearch {
         this.selectedHosts = selectedHosts;
         assignment = new Assignment(items, toSelectionIndexes(initialHosts), selectedHosts.length);
         costs = new MigrationCosts(toSelectionIndexes(currentHosts), vmCounts, selectedHosts.length);
-        search = new OverloadSearch(assignment, costs, random);
+        search = new OverloadSearch(assignment, OverloadObjective.FEW_MIGRATIONS, costs, random);
     }
 
     boolean findFeasible(WorkBudget budget) {
-        return search.findFeasible(budget);
+        if (search.findFeasible(budget.createSlice(budget.getRemaining() / 2))) {
+            return true;
+        }
+        boolean feasible =
+                new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, costs, random).findFeasible(budget);
+        search = new OverloadSearch(assignment, OverloadObjective.FEW_MIGRATIONS, costs, random);
+        return feasible;
     }
 
     /**

@@ -12,13 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class OverloadSearch {
     private static final double WEIGHT_GROWTH = 1.2;
-    private static final double WEIGHT_RETENTION = 0.8;
+
+    /** A step scans no further block once it can remove this part of the host's cost. */
     private static final double SUFFICIENT_GAIN = 0.5;
-    /** The cost of one migration, in the units of the overload penalty. */
-    private static final double MIGRATION_PENALTY = 20000;
 
     private static final float MAXIMUM_WEIGHT = 1e6f;
-    private static final float CONFLICT_PENALTY = ExchangeBlock.computePenalty(ScaledItems.CAPACITY / 16f);
+    private static final float CONFLICT_PENALTY = ScaledItems.CAPACITY / 8f;
     /** Discounts current costs, so that rounding errors never pass for an improvement. */
     private static final float COST_DISCOUNT = 0.9999f;
 
@@ -29,6 +28,7 @@ final class OverloadSearch {
     private final ScaledItems items;
     private final int dimensionCount;
     private final @Nullable MigrationCosts migrationCosts;
+    private final OverloadObjective objective;
     private final SeededRandom random;
     /** By host, then dimension. One more element weighs the host's conflicts. */
     private final float[][] weights;
@@ -46,11 +46,17 @@ final class OverloadSearch {
     private int bestOutgoing;
     private int bestIncoming;
 
-    OverloadSearch(Assignment assignment, @Nullable MigrationCosts migrationCosts, SeededRandom random) {
+    OverloadSearch(
+            Assignment assignment,
+            OverloadObjective objective,
+            @Nullable MigrationCosts migrationCosts,
+            SeededRandom random) {
         this.migrationCosts = migrationCosts;
         this.assignment = assignment;
+        this.objective = objective;
         this.random = random;
         items = assignment.items;
+
         dimensionCount = items.dimensionCount;
         int hostCount = assignment.getHostCount();
         weights = new float[hostCount][dimensionCount + 1];
@@ -66,7 +72,9 @@ final class OverloadSearch {
         blocks = new ExchangeBlock[(entryCount + ENTRIES_PER_BLOCK - 1) / ENTRIES_PER_BLOCK];
         for (int block = 0; block < blocks.length; block++) {
             blocks[block] = new ExchangeBlock(
-                    dimensionCount, Math.min(ENTRIES_PER_BLOCK, entryCount - block * ENTRIES_PER_BLOCK));
+                    dimensionCount,
+                    Math.min(ENTRIES_PER_BLOCK, entryCount - block * ENTRIES_PER_BLOCK),
+                    objective.surchargeSlope());
         }
         updateAllHosts();
     }
@@ -165,7 +173,7 @@ final class OverloadSearch {
         if (++stepCount % (assignment.getHostCount() + 16) == 0) {
             for (float[] hostWeights : weights) {
                 for (int index = 0; index < hostWeights.length; index++) {
-                    hostWeights[index] = (float) (1 + WEIGHT_RETENTION * (hostWeights[index] - 1));
+                    hostWeights[index] = 1 + objective.weightRetention() * (hostWeights[index] - 1);
                 }
             }
             updateAllHosts();
@@ -177,15 +185,16 @@ final class OverloadSearch {
         int host = outgoingEntry / slotsPerHost;
         ExchangeBlock block = blocks[blockIndex];
         System.arraycopy(block.initialScores, 0, scores, 0, block.initialScores.length);
+        if (migrationCosts != null && !addMigrationCosts(migrationCosts, outgoingEntry, blockIndex)) {
+            return;
+        }
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             int demand = entries.sums[outgoingEntry * dimensionCount + dimension];
             block.addTargetCosts(dimension, demand, scores);
             block.addSourceCosts(
                     dimension, assignment.getExcesses(host)[dimension] - demand, weights[host][dimension], scores);
         }
-        if (migrationCosts != null) {
-            addMigrationCosts(migrationCosts, outgoingEntry, blockIndex);
-        }
+
         unchargedWork += (dimensionCount + 1L) * (40 + block.initialScores.length / 5);
         for (int index = block.findScoreBelow(scores, 0, bestScore);
                 index >= 0;
@@ -203,11 +212,16 @@ final class OverloadSearch {
         }
     }
 
-    /** Charges the outgoing items that leave their origin, and credits the items on both sides that return to theirs. */
-    private void addMigrationCosts(MigrationCosts costs, int outgoingEntry, int blockIndex) {
+    /** Charges the outgoing items that leave their origin, and credits the items on both sides that return to theirs.
+     * Returns false, leaving the scores incomplete, if the charge is too high for an improvement to be likely. */
+    private boolean addMigrationCosts(MigrationCosts costs, int outgoingEntry, int blockIndex) {
         int host = outgoingEntry / slotsPerHost;
         entries.collectMembers(outgoingEntry, assignment.getItems(host), outgoing);
-        float departureCost = (float) MIGRATION_PENALTY * costs.computeDepartureCost(outgoing, host);
+        float departureCost = objective.migrationPenalty() * costs.computeDepartureCost(outgoing, host);
+        unchargedWork += 20;
+        if (departureCost - objective.migrationPenalty() >= Math.max(0, bestScore)) {
+            return false;
+        }
         for (int index = 0; index < scores.length; index++) {
             scores[index] += departureCost;
         }
@@ -215,7 +229,7 @@ final class OverloadSearch {
             int item = outgoing.get(index);
             int first = costs.getOrigin(item) * slotsPerHost;
             for (int slot = 0; first >= 0 && first / ENTRIES_PER_BLOCK == blockIndex && slot < slotsPerHost; slot++) {
-                scores[first % ENTRIES_PER_BLOCK + slot] -= (float) MIGRATION_PENALTY * costs.getCost(item);
+                scores[first % ENTRIES_PER_BLOCK + slot] -= objective.migrationPenalty() * costs.getCost(item);
             }
         }
         IntList originalItems = costs.getOriginalItems(host);
@@ -226,12 +240,13 @@ final class OverloadSearch {
                 int position = assignment.getItems(assignment.getHost(item)).indexOf(item);
                 for (int entry = first; entry < first + slotsPerHost; entry++) {
                     if (entries.hasMember(entry, position)) {
-                        scores[entry % ENTRIES_PER_BLOCK] -= (float) MIGRATION_PENALTY * costs.getCost(item);
+                        scores[entry % ENTRIES_PER_BLOCK] -= objective.migrationPenalty() * costs.getCost(item);
                     }
                 }
             }
         }
         unchargedWork += 100 + 5L * originalItems.size();
+        return true;
     }
 
     private float computeConflictCost(int outgoingEntry, int incomingEntry) {
@@ -254,7 +269,7 @@ final class OverloadSearch {
         float cost = CONFLICT_PENALTY * weights[host][dimensionCount] * assignment.getConflictCount(host);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             cost += weights[host][dimension]
-                    * ExchangeBlock.computePenalty(assignment.getExcesses(host)[dimension]);
+                    * ExchangeBlock.computePenalty(assignment.getExcesses(host)[dimension], objective.surchargeSlope());
         }
         return COST_DISCOUNT * cost;
     }
@@ -293,7 +308,7 @@ final class OverloadSearch {
         for (int slot = 0; migrationCosts != null && slot < count; slot++) {
             entries.collectMembers(first + slot, hostItems, incoming);
             block.initialScores[start + slot] +=
-                    (float) MIGRATION_PENALTY * migrationCosts.computeDepartureCost(incoming, host);
+                    objective.migrationPenalty() * migrationCosts.computeDepartureCost(incoming, host);
         }
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             Arrays.fill(block.weights[dimension], start, start + count, weights[host][dimension]);
