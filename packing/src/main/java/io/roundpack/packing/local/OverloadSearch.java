@@ -269,7 +269,8 @@ final class OverloadSearch {
         float cost = CONFLICT_PENALTY * weights[host][dimensionCount] * assignment.getConflictCount(host);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             cost += weights[host][dimension]
-                    * ExchangeBlock.computePenalty(assignment.getExcesses(host)[dimension], objective.surchargeSlope());
+                    * OverloadObjective.computePenalty(
+                            assignment.getExcesses(host)[dimension], objective.surchargeSlope());
         }
         return COST_DISCOUNT * cost;
     }
