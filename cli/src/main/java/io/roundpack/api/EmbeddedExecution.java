@@ -22,6 +22,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Runs the driver in this process, directly on the output directory's store. */
 final class EmbeddedExecution implements Execution {
@@ -80,7 +81,7 @@ final class EmbeddedExecution implements Execution {
                 JavaCommand.createCommand(SlurmElementMain.class, jvmOptions),
                 runFile.getDefinition().getSpec().getSlotCount(),
                 slurm.sbatchOptions(),
-                System.getenv(),
+                Map.of(),
                 SlurmConfig.DEFAULT_QUERY_INTERVAL)));
         return new EmbeddedExecution(directory, runFile, deadlines, backend, () -> {});
     }

@@ -115,11 +115,13 @@ final class SlurmClient {
 
     private String runCommand(List<String> command, Duration remainingTime) throws IOException, InterruptedException {
         long timeoutMillis = Math.max(1, Math.min(remainingTime.toMillis(), COMMAND_TIMEOUT.toMillis()));
-        ProcessExecutor executor =
-                new ProcessExecutor(command).readOutput(true).timeout(timeoutMillis, TimeUnit.MILLISECONDS);
-        config.environment()
-                .forEach((name, value) -> executor.environment(
-                        name, IGNORED_VARIABLE.matcher(name).matches() ? null : value));
+        ProcessExecutor executor = new ProcessExecutor(command)
+                .environment(config.environment())
+                .readOutput(true)
+                .timeout(timeoutMillis, TimeUnit.MILLISECONDS);
+        System.getenv().keySet().stream()
+                .filter(IGNORED_VARIABLE.asMatchPredicate())
+                .forEach(name -> executor.environment(name, null));
         try {
             ProcessResult result = executor.execute();
             if (result.getExitValue() != 0) {

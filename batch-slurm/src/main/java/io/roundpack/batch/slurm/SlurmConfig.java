@@ -14,7 +14,7 @@ import java.util.Map;
  * @param elementCommand a program that passes its one extra argument to {@link ElementRunner#runElement}
  * @param workerCount the most elements that a job uses at once
  * @param sbatchOptions the site's options, such as the partition and the account
- * @param environment the environment of Slurm's programs, normally this process's
+ * @param environment additional variables for Slurm's programs, such as SLURM_CONF
  * @param queryInterval the time between squeue calls, each of which loads the cluster's controller
  */
 public record SlurmConfig(

@@ -17,9 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -66,14 +64,13 @@ class SlurmBackendTest {
     }
 
     private SlurmBackend createBackend(List<String> elementCommand, String... sbatchOptions) {
-        Map<String, String> environment = new HashMap<>(cluster.getEnvironment());
-        environment.putAll(Map.of("SQUEUE_PARTITION", "other", "SCANCEL_PARTITION", "other"));
+
         return new SlurmBackend(new SlurmConfig(
                 getBackendDirectory(),
                 elementCommand,
                 400,
                 List.of(sbatchOptions),
-                environment,
+                cluster.getEnvironment(),
                 Duration.ofMillis(300)));
     }
 

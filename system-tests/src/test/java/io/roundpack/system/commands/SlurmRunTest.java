@@ -1,0 +1,118 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import io.roundpack.batch.slurm.PrivateSlurmCluster;
+import io.roundpack.cli.Main;
+import io.roundpack.runtime.JavaCommand;
+import io.roundpack.runtime.Logging;
+import io.roundpack.system.harness.ProcessHarness;
+import io.roundpack.system.harness.RoundpackProcess;
+import io.roundpack.system.harness.RunOutput;
+import io.roundpack.system.harness.TestInstance;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SlurmRunTest {
+    private static final TestInstance INSTANCE = TestInstance.createHardInstance();
+    private static final List<String> PLANNING_OPTIONS =
+            List.of("--workers=2", "--max-rounds=3", "--launch-cost=1s", "--max-budget=1s", "--no-heuristics");
+
+    @TempDir
+    private static Path clusterDirectory;
+
+    @AutoClose
+    private static PrivateSlurmCluster cluster;
+
+    @AutoClose
+    private ProcessHarness harness;
+
+    private Path input;
+    private RunOutput output;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        // Unconfigured, the log has three debug lines for each Slurm command.
+        Logging.redirectLog(OutputStream.nullOutputStream());
+        cluster = PrivateSlurmCluster.startCluster(clusterDirectory);
+    }
+
+    @BeforeEach
+    void createInput(@TempDir Path directory) throws IOException {
+        harness = new ProcessHarness(directory);
+        input = INSTANCE.writeVbp(harness.resolvePath("vms.vbp"));
+        output = new RunOutput(harness.resolvePath("run"));
+    }
+
+    private RoundpackProcess startOnSubmitHost(Object... arguments) {
+        // A user's own filters must not hide the run's jobs from it.
+        List<String> launcher = new ArrayList<>(List.of("env", "SQUEUE_PARTITION=other", "SCANCEL_PARTITION=other"));
+        cluster.getEnvironment().forEach((name, value) -> launcher.add(name + "=" + value));
+        launcher.addAll(JavaCommand.createCommand(Main.class, List.of()));
+        return harness.startProcess(launcher, arguments);
+    }
+
+    /** Waits until an element other than {@code excludedElement} has claimed an attempt, and returns its job id. */
+    private String waitForBusyElement(String excludedElement) {
+        List<String> elements = new ArrayList<>();
+        PrivateSlurmCluster.waitUntil(() -> {
+            for (String jobName : cluster.runCommand("squeue", "--noheader", "--format=%j")
+                    .lines()
+                    .toList()) {
+                Path claims = output.directory().resolve(Path.of("slurm", jobName, "claimed"));
+                if (Files.exists(claims)) {
+                    MoreFiles.listFiles(claims)
+                            .forEach(claim -> elements.add(claim.toString().replaceAll(".*@|-\\d+$", "")));
+                }
+            }
+            elements.removeIf(excludedElement::equals);
+            return !elements.isEmpty();
+        });
+        return elements.get(0);
+    }
+
+    @Test
+    void cancelledAndRequeuedTasksAndAKilledDriverGiveTheDigestsOfALocalRun() throws Exception {
+        RunOutput localOutput = new RunOutput(harness.resolvePath("local"));
+        harness.runCommand("solve", input, "--output", localOutput, PLANNING_OPTIONS);
+
+        RoundpackProcess solve =
+                startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", PLANNING_OPTIONS);
+        String cancelledElement = waitForBusyElement("");
+        assertThat(cluster.runCommand("scancel", cancelledElement)).isEmpty();
+        assertThat(cluster.runCommand("scontrol", "requeue", waitForBusyElement(cancelledElement)))
+                .isEmpty();
+        output.waitForRound(2);
+        solve.kill();
+        startOnSubmitHost("resume", output).expectExit(0);
+
+        assertThat(output.readRounds())
+                .anyMatch(round ->
+                        round.get("attempts").intValue() > round.get("tasks").intValue());
+        assertThat(output.readStateDigests()).hasSize(4).isEqualTo(localOutput.readStateDigests());
+        assertThat(output.directory().resolve("slurm")).isDirectoryNotContaining(Files::isDirectory);
+        INSTANCE.checkResult(output);
+        harness.runCommand("verify", output);
+        cluster.waitUntilQueueIsEmpty();
+    }
+
+    @Test
+    void rejectedSubmissionFailsTheCommandAndKeepsTheInitialPlacement() throws IOException {
+        RoundpackProcess solve = startOnSubmitHost(
+                        "solve", input, "--output", output, "--backend=slurm", "--sbatch-option=--partition=absent")
+                .expectExit(1);
+
+        assertThat(solve.readStderr()).contains("invalid partition specified: absent");
+        assertThat(INSTANCE.checkResult(output).get("stop_reason").textValue()).isEqualTo("failed");
+    }
+}
