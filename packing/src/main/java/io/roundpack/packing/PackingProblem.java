@@ -9,7 +9,8 @@ import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.VolumeBound;
-import io.roundpack.packing.strategy.RoundStrategy;
+import io.roundpack.packing.strategy.FindingsMerger;
+import io.roundpack.packing.strategy.RoundPlanner;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.FrontierSummary;
@@ -28,13 +29,13 @@ public final class PackingProblem implements SearchProblem {
     private final ProblemRecord record;
     private final Instance instance;
     private final RootTypes rootTypes;
-    private final RoundStrategy strategy;
+    private final FindingsMerger merger;
 
     public PackingProblem(ProblemRecord record) {
         this.record = record;
         instance = PackingRecords.toInstance(record);
         rootTypes = new RootTypes(instance);
-        strategy = new RoundStrategy(rootTypes.getNode(), !record.getHeuristicsDisabled());
+        merger = new FindingsMerger(rootTypes.getNode());
     }
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
@@ -72,24 +73,25 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
-        return strategy.planRound(state, parseHints(state), frontier, limits);
+        RoundPlanner planner = new RoundPlanner(rootTypes.getNode(), state, parseHints(state), frontier, limits);
+        return record.getHeuristicsDisabled() ? planner.planWithoutHeuristics() : planner.planWithHeuristics();
     }
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
-        return new PackingTask(rootTypes, state, parseHints(state), seed, !record.getHeuristicsDisabled());
+        return new PackingTask(rootTypes, state, () -> parseHints(state), seed, !record.getHeuristicsDisabled());
     }
 
     @Override
     public ByteString combineFindings(List<ByteString> findings) {
-        return strategy.combineFindings(
+        return merger.combineFindings(
                         findings.stream().map(PackingProblem::parseFindings).toList())
                 .toByteString();
     }
 
     @Override
     public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString findings) {
-        return strategy.concludeRound(state, parseHints(state), frontier, parseFindings(findings));
+        return merger.concludeRound(state, parseHints(state), frontier, parseFindings(findings));
     }
 
     private static SearchHints parseHints(SearchState state) {

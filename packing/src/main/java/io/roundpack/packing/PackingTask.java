@@ -22,6 +22,7 @@ import io.roundpack.search.Solution;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the calls of one task attempt to the heuristics and the two trees. */
@@ -36,7 +37,8 @@ final class PackingTask implements SearchTask {
     private final PackingTreeSearch treeSearch;
     private @Nullable LoadedBoundTree lastBoundTree;
 
-    PackingTask(RootTypes rootTypes, SearchState state, SearchHints hints, long seed, boolean usesHeuristics) {
+    PackingTask(
+            RootTypes rootTypes, SearchState state, Supplier<SearchHints> hints, long seed, boolean usesHeuristics) {
         this.rootTypes = rootTypes;
         SeededRandom random = new SeededRandom(seed);
         initialHostCount = state.incumbent().objective();

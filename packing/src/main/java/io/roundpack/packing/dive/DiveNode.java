@@ -1,18 +1,26 @@
 package io.roundpack.packing.dive;
 
+import io.roundpack.packing.local.FirstFitDecreasing;
+import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** An immutable partial placement with the LP of the items that it leaves. */
 final class DiveNode {
+    private static final int COLUMNS_PER_TYPE = 8;
+    private static final int COLUMN_COPY_WORK = 300;
+    private static final double VALUE_NOISE = 0.2;
+
     /** Over root types, in the order in which they were fixed. */
     final List<Pattern> fixedHosts;
 
@@ -52,6 +60,72 @@ final class DiveNode {
                 Arrays.stream(types).map(type -> rootTypes[type]).toArray());
     }
 
+    /** Returns this node with one type per copy. Each column takes consecutive copies from a random one on. */
+    DiveNode splitTypes(SeededRandom random) {
+        int[] firstItems = new int[residual.getTypeCount()];
+        int[] types = new int[residual.countItems()];
+        for (int type = 0, item = 0; type < firstItems.length; item += residual.getCount(type), type++) {
+            firstItems[type] = item;
+            Arrays.fill(types, item, item + residual.getCount(type), type);
+        }
+        List<WarmStart.Column> columns = new ArrayList<>();
+        for (WarmStart.Column column : solution.getColumns()) {
+            int rotation = random.nextInt(1 << 30);
+            int[] items = column.pattern().toArray();
+            Arrays.setAll(
+                    items, index -> firstItems[items[index]] + (rotation + index) % residual.getCount(items[index]));
+            columns.add(new WarmStart.Column(Pattern.of(items), 0));
+        }
+        double[] prices = solution.copyPrices();
+        return new DiveNode(
+                fixedHosts,
+                residual.selectTypes(types, Arrays.stream(types).map(type -> 1).toArray()),
+                new WarmStart(
+                        columns,
+                        Arrays.stream(types).mapToDouble(type -> prices[type]).toArray()),
+                Arrays.stream(types).map(type -> rootTypes[type]).toArray());
+    }
+
+    DiveNode withSolution(WarmStart newSolution) {
+        return new DiveNode(fixedHosts, residual, newSolution, rootTypes);
+    }
+
+    /** Fixes {@code share} of the remaining hosts, at least one, to columns of high value. */
+    DiveNode fixBestColumns(double share, SeededRandom random) {
+        List<WarmStart.Column> candidates = new ArrayList<>();
+        for (WarmStart.Column column : solution.getColumns()) {
+            for (double value = column.value(); value > 0; value--) {
+                candidates.add(new WarmStart.Column(column.pattern(), value * (1 + VALUE_NOISE * random.nextDouble())));
+            }
+        }
+        candidates.sort(Comparator.comparingDouble(column -> -column.value()));
+        double loadCount = Math.max(1, share * solution.computeObjective(residual));
+        int[] counts = residual.copyCounts();
+        List<Pattern> loads = new ArrayList<>();
+        for (int index = 0; index < candidates.size() && loads.size() + 1 <= loadCount; index++) {
+            int[] types = candidates.get(index).pattern().toArray();
+            Arrays.stream(types).forEach(type -> counts[type]--);
+            if (Arrays.stream(types).allMatch(type -> counts[type] >= 0)) {
+                loads.add(candidates.get(index).pattern());
+            } else {
+                Arrays.stream(types).forEach(type -> counts[type]++);
+            }
+        }
+        return fixHosts(loads);
+    }
+
+    /** Offers the placement that local search finds with one host fewer than {@code incumbent}, if any. */
+    void completeByLocalSearch(List<Pattern> start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
+        LocalSearch.complete(
+                        residual, start, incumbent.getHostCount() - 1 - fixedHosts.size(), random.nextLong(), budget)
+                .ifPresent(loads -> incumbent.offer(appendHosts(loads)));
+    }
+
+    /** Offers the placement that adds the items outside {@code start} by first fit. */
+    void completeByFirstFit(List<Pattern> start, Incumbent incumbent) {
+        incumbent.offer(appendHosts(FirstFitDecreasing.repair(residual, start)));
+    }
+
     /** Returns the fixed hosts followed by {@code loads}, over root types. */
     List<Pattern> appendHosts(List<Pattern> loads) {
         List<Pattern> hosts = new ArrayList<>(fixedHosts);
@@ -62,12 +136,22 @@ final class DiveNode {
         return hosts;
     }
 
+    /** Runs column generation until {@code budget} is exhausted, from one to {@code iterationCount} iterations. */
     DiveNode solve(double stepSize, int iterationCount, int moveCount, SeededRandom random, WorkBudget budget) {
-        ColumnGeneration lp = new ColumnGeneration(residual, solution, random);
-        for (int iteration = 0; iteration < iterationCount; iteration++) {
-            lp.iterate(stepSize, moveCount, budget);
+        if (residual.getTypeCount() == 0) {
+            return this;
         }
-        return new DiveNode(fixedHosts, residual, lp.createSnapshot(8), rootTypes);
+        ColumnGeneration lp = new ColumnGeneration(residual, solution, random);
+        int iteration = 0;
+        do {
+            lp.iterate(stepSize, moveCount, budget);
+        } while (++iteration < iterationCount && !budget.isExhausted());
+        budget.charge((long) COLUMN_COPY_WORK * solution.getColumns().size());
+        return withSolution(lp.createSnapshot(COLUMNS_PER_TYPE));
+    }
+
+    double estimateLoadSize() {
+        return Math.max(1, residual.countItems() / Math.max(1, solution.computeObjective(residual)));
     }
 
     double estimateHostCount() {

@@ -1,8 +1,11 @@
 package io.roundpack.packing.strategy;
 
-import io.roundpack.packing.dive.DiveSearch;
+import io.roundpack.packing.dive.BacktrackingDive;
+import io.roundpack.packing.dive.StagedDive;
+import io.roundpack.packing.hints.DiveCheckpoint;
 import io.roundpack.packing.hints.Findings;
 import io.roundpack.packing.hints.Heuristic;
+import io.roundpack.packing.hints.RootLpRecord;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.lp.WarmStart;
@@ -14,19 +17,20 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the heuristics of one task and collects its findings. */
 public final class HeuristicRunner {
     private final PackingNode root;
-    private final SearchHints hints;
+    private final Supplier<SearchHints> hints;
     private final Incumbent incumbent;
     private final SeededRandom random;
     private final Findings.Builder findings = Findings.newBuilder();
     private final Set<Pattern> rootColumns = new LinkedHashSet<>();
     private @Nullable WarmStart rootStart;
 
-    public HeuristicRunner(PackingNode root, SearchHints hints, Incumbent incumbent, SeededRandom random) {
+    public HeuristicRunner(PackingNode root, Supplier<SearchHints> hints, Incumbent incumbent, SeededRandom random) {
         this.root = root;
         this.hints = hints;
         this.incumbent = incumbent;
@@ -35,40 +39,47 @@ public final class HeuristicRunner {
 
     public WarmStart getRootStart() {
         if (rootStart == null) {
-            rootStart = hints.getRootLp().hasWarmStart()
-                    ? WarmStartRecords.toWarmStart(hints.getRootLp().getWarmStart())
-                    : WarmStart.createCold(root);
+            RootLpRecord lp = hints.get().getRootLp();
+            rootStart =
+                    lp.hasWarmStart() ? WarmStartRecords.toWarmStart(lp.getWarmStart()) : WarmStart.createCold(root);
         }
         return rootStart;
     }
 
     public void runHeuristic(Heuristic heuristic, WorkBudget budget) {
-        switch (heuristic.getKindCase()) {
+        if (heuristic.hasBound()) {
+            findings.setBound(new BoundStrategy(root)
+                    .runHeuristic(
+                            heuristic.getBound(),
+                            hints.get().getBound(),
+                            getRootStart(),
+                            random,
+                            budget,
+                            this::addRootColumn));
+            return;
+        }
+        switch (heuristic.getMethod()) {
             case LOCAL_SEARCH ->
                 LocalSearch.reduceHosts(
                                 root, incumbent.getHosts(), incumbent.getLowerBound(), random.nextLong(), budget)
                         .ifPresent(incumbent::offer);
             case ROOT_LP ->
                 findings.setRootLp(RootLp.improve(
-                                root, getRootStart(), hints.getRootLp().getIterationCount(), random, budget))
+                                root, getRootStart(), hints.get().getRootLp().getIterationCount(), random, budget))
                         .setRootLpWeight(1);
-            case DIVE -> DiveSearch.search(root, getRootStart(), incumbent, random, budget);
-            case BOUND ->
-                findings.setBound(new BoundStrategy(root)
-                        .runHeuristic(
-                                heuristic.getBound(),
-                                hints.getBound(),
-                                getRootStart(),
-                                random,
-                                budget,
-                                this::addRootColumn));
-            case KIND_NOT_SET -> throw new IllegalArgumentException("heuristic (" + heuristic + ") has no kind.");
+            case BACKTRACKING_DIVE -> BacktrackingDive.search(root, getRootStart(), incumbent, random, budget);
+            case STAGED_DIVE ->
+                findings.setCheckpoint(
+                        StagedDive.advance(root, getRootStart(), hints.get().getCheckpoint(), incumbent, random, budget)
+                                .orElse(DiveCheckpoint.getDefaultInstance()));
+            case UNRECOGNIZED ->
+                throw new IllegalArgumentException("method (" + heuristic.getMethodValue() + ") is unknown.");
         }
     }
 
     /** Reports a load over root types to the shared LP. */
     public void addRootColumn(Pattern load) {
-        if (rootColumns.size() < RoundStrategy.MAX_REPORTED_COLUMN_COUNT) {
+        if (rootColumns.size() < FindingsMerger.MAX_REPORTED_COLUMN_COUNT) {
             rootColumns.add(load);
         }
     }

@@ -16,25 +16,38 @@ import java.util.List;
  * own seed, and the merge averages the solutions and unites the columns.
  */
 final class RootLp {
-    private static final double INITIAL_STEP_SIZE = 0.04;
+
     private static final double FINAL_STEP_SIZE = 0.001;
-    private static final double STEP_SIZE_DECAY = 0.92;
+
+    private static final double RESTART_STEP_SIZE = 0.02;
+    private static final int MIN_USABLE_ITERATION_COUNT = 25;
     private static final int ROOT_MOVE_COUNT = 10;
     private static final int REPORTED_COLUMNS_PER_TYPE = 2;
     private static final int SHARED_COLUMNS_PER_TYPE = 6;
 
     private RootLp() {}
 
+    /** Returns whether the prices have settled enough to guide dives and to estimate the bound. */
+    static boolean isUsable(RootLpRecord lp) {
+        return lp.getIterationCount() >= MIN_USABLE_ITERATION_COUNT;
+    }
+
     static RootLpRecord improve(
             PackingNode root, WarmStart start, int priorIterationCount, SeededRandom random, WorkBudget budget) {
         ColumnGeneration lp = new ColumnGeneration(root, start, random);
         int iterationCount = priorIterationCount;
+        int maxIterationCount = 100 + root.getTypeCount();
+        double totalWork = Math.max(1, budget.getRemaining());
         do {
+            // Heavy tails need large steps to move at all, and precise prices need small ones.
+            double progress = Math.max(
+                    1 - budget.getRemaining() / totalWork,
+                    (double) (iterationCount - priorIterationCount) / maxIterationCount);
             double stepSize =
-                    Math.max(FINAL_STEP_SIZE, INITIAL_STEP_SIZE * StrictMath.pow(STEP_SIZE_DECAY, iterationCount));
+                    RESTART_STEP_SIZE * StrictMath.pow(FINAL_STEP_SIZE / RESTART_STEP_SIZE, progress * progress);
             lp.iterate(stepSize, Math.min(ROOT_MOVE_COUNT, 3 + iterationCount / 4), budget);
             iterationCount++;
-        } while (!budget.isExhausted() && iterationCount - priorIterationCount < 100 + root.getTypeCount());
+        } while (!budget.isExhausted() && iterationCount - priorIterationCount < maxIterationCount);
         return RootLpRecord.newBuilder()
                 .setWarmStart(WarmStartRecords.toRecord(lp.createSnapshot(REPORTED_COLUMNS_PER_TYPE)))
                 .setIterationCount(iterationCount)

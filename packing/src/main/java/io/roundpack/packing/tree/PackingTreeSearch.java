@@ -88,6 +88,12 @@ public final class PackingTreeSearch {
         return new SolvedNode(root, rootStart.get());
     }
 
+    /** With heuristics, the root's pricing tree is left to the root prover, whose prices are far cheaper to prove. */
+    private boolean mayOpenBoundTree(OpenSubtree open) {
+        return open.visitCount() < MAX_VISIT_COUNT
+                && !(usesHeuristics && open.subtree().path().isEmpty());
+    }
+
     private void offerPlacement(TreeNode node, List<Pattern> hosts) {
         if (hosts.size() < incumbent.getHostCount()) {
             incumbent.offer(hosts.stream().map(node::expandComposites).toList());
@@ -136,7 +142,7 @@ public final class PackingTreeSearch {
             budget.charge(nodeBudget.getUsed());
             if (outcome instanceof NodeSolver.Proven proven) {
                 closeNode(node, proven.certificate());
-            } else if (outcome instanceof NodeSolver.Claimed claimed && open.visitCount() < MAX_VISIT_COUNT) {
+            } else if (outcome instanceof NodeSolver.Claimed claimed && mayOpenBoundTree(open)) {
                 BoundCertificate certificate = claimed.certificate();
                 boundTrees.add(new BoundTree(
                         path, certificate.getBound(), certificate.toByteString(), claimed.rootChildren()));

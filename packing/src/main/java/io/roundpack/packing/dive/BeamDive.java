@@ -1,0 +1,141 @@
+package io.roundpack.packing.dive;
+
+import io.roundpack.packing.beam.BeamSearch;
+import io.roundpack.packing.beam.SmoothedLp;
+import io.roundpack.packing.node.Incumbent;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Dives in stages: sample the good loads of the remaining items, fix some of them by beam search, and repeat. */
+final class BeamDive {
+    private static final double INITIAL_TEMPERATURE = 0.0025;
+    private static final double MAX_INITIAL_TEMPERATURE = 0.02;
+    private static final int STAGE_ITERATION_COUNT = 4;
+    /** The share of an item's sampled loads that survive one stage. */
+    private static final double SURVIVING_SHARE = 0.38;
+
+    private static final double BEAM_WORK_SHARE = 0.25;
+    private static final long MAX_WORK_PER_ITEM = 3_000_000;
+    private static final int MAX_FINAL_ITEM_COUNT = 125;
+    private static final int MIN_STAGE_HOST_COUNT = 14;
+    /** Placements are found up to this many temperatures below the free energy, which ignores their integrality. */
+    private static final double ESTIMATE_TOLERANCE = 16;
+
+    /** A node with one type per item, and its sampled loads. */
+    record Stage(DiveNode node, SmoothedLp lp) {
+        double estimateHostCount() {
+            return node.fixedHosts.size() + lp.getFreeEnergy();
+        }
+
+        int countItems() {
+            return node.residual.getTypeCount();
+        }
+    }
+
+    private final Incumbent incumbent;
+    private final SeededRandom random;
+    private final WorkBudget budget;
+    private final int stagesPerCheckpoint;
+    private final double stageRatio;
+    private final long workPerItem;
+    private final Stage base;
+
+    /**
+     * Prepares dives from {@code start}.
+     *
+     * @param temperature that of {@code start}'s prices, or 0 for LP prices
+     * @param checkpointRatio the share of the items that remain at the next checkpoint
+     */
+    BeamDive(
+            DiveNode start,
+            double temperature,
+            double checkpointRatio,
+            Incumbent incumbent,
+            SeededRandom random,
+            WorkBudget budget) {
+        this.incumbent = incumbent;
+        this.random = random;
+        this.budget = budget;
+        double stageCount =
+                (start.estimateLoadSize() - 1) * StrictMath.log(checkpointRatio) / StrictMath.log(SURVIVING_SHARE);
+        stagesPerCheckpoint = Math.max(1, (int) Math.round(stageCount));
+        stageRatio = StrictMath.pow(checkpointRatio, 1.0 / stagesPerCheckpoint);
+        double stageItemCount = start.residual.countItems() * (1 - checkpointRatio * stageRatio) / (1 - stageRatio);
+        workPerItem = Math.min(MAX_WORK_PER_ITEM, (long) (0.7 * budget.getRemaining() / stageItemCount));
+        base = temperature > 0
+                ? solveStage(start, temperature, 1.5 * temperature, STAGE_ITERATION_COUNT)
+                : solveStage(start, INITIAL_TEMPERATURE, MAX_INITIAL_TEMPERATURE, 2 * STAGE_ITERATION_COUNT);
+    }
+
+    /** Dives until the budget is exhausted, and returns the best stage at the next checkpoint. */
+    Optional<Stage> search() {
+        Stage best = null;
+        do {
+            Stage stage = base;
+            for (int depth = 1; stage != null && !incumbent.isOptimal(); depth++) {
+                stage = advanceStage(stage);
+                if (stage != null && depth >= stagesPerCheckpoint) {
+                    if (depth == stagesPerCheckpoint
+                            && (best == null || stage.estimateHostCount() < best.estimateHostCount())) {
+                        best = stage;
+                    }
+                    if (!isPromising(stage) || budget.getRemaining() < workPerItem * stage.countItems()) {
+                        break;
+                    }
+                }
+            }
+        } while (!incumbent.isOptimal()
+                && budget.getRemaining() > workPerItem * stagesPerCheckpoint * base.countItems());
+        return Optional.ofNullable(best);
+    }
+
+    private boolean isPromising(Stage stage) {
+        return stage.estimateHostCount()
+                < incumbent.getHostCount() - 1 + ESTIMATE_TOLERANCE * stage.lp().getTemperature();
+    }
+
+    private Stage solveStage(DiveNode node, double temperature, double maxTemperature, int iterationCount) {
+        SmoothedLp lp = new SmoothedLp(node.residual, node.solution, temperature, random);
+        long samplingWork = (long) ((1 - BEAM_WORK_SHARE) * workPerItem * node.residual.getTypeCount());
+        for (int iteration = 0; iteration < iterationCount; iteration++) {
+            lp.iterate(samplingWork / iterationCount, maxTemperature, budget);
+        }
+
+        return new Stage(node.withSolution(lp.createSnapshot()), lp);
+    }
+
+    private void advanceBeam(BeamSearch beam, int uncoveredCount, long levelWork) {
+        boolean hasAdvanced = true;
+        while (hasAdvanced && beam.getUncoveredCount() > uncoveredCount) {
+            hasAdvanced = beam.advance(budget.createSlice(levelWork));
+        }
+    }
+
+    /** Returns the next stage, or null at the end of the dive. */
+    private @Nullable Stage advanceStage(Stage stage) {
+        DiveNode node = stage.node();
+        int itemCount = stage.countItems();
+        long beamWork = (long) (BEAM_WORK_SHARE * workPerItem * itemCount);
+        long levelWork = (long) (beamWork / Math.max(4, (1 - stageRatio) * itemCount / node.estimateLoadSize()));
+        BeamSearch beam = new BeamSearch(stage.lp(), random, budget);
+        advanceBeam(beam, (int) (stageRatio * itemCount), levelWork);
+        List<Pattern> fixedLoads = beam.getFixedLoads();
+        int remainingCount = beam.getUncoveredCount();
+        if (itemCount <= MAX_FINAL_ITEM_COUNT) {
+            advanceBeam(beam, 0, levelWork);
+            node.completeByFirstFit(beam.getFixedLoads(), incumbent);
+            if (isPromising(stage) && !incumbent.isOptimal()) {
+                node.completeByLocalSearch(beam.getFixedLoads(), incumbent, random, budget.createSlice(beamWork));
+            }
+        }
+        if (fixedLoads.isEmpty() || remainingCount < MIN_STAGE_HOST_COUNT * node.estimateLoadSize()) {
+            return null;
+        }
+        double temperature = stage.lp().getTemperature() * Math.sqrt((double) itemCount / remainingCount);
+        return solveStage(node.fixHosts(fixedLoads), temperature, 1.5 * temperature, STAGE_ITERATION_COUNT);
+    }
+}

@@ -1,0 +1,99 @@
+package io.roundpack.packing.dive;
+
+import io.roundpack.packing.hints.DiveCheckpoint;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.node.Incumbent;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.Optional;
+
+/**
+ * One dive that all tasks share. In each round every task continues from the same checkpoint with its own seed, and the
+ * merge keeps the next checkpoint with the lowest estimate.
+ */
+public final class StagedDive {
+    private static final double CHECKPOINT_RATIO = 0.62;
+    private static final int MIN_CHECKPOINT_ITEM_COUNT = 110;
+    private static final int CHECKPOINT_LOADS_PER_ITEM = 15;
+    private static final int CHECKPOINT_COLUMNS_PER_TYPE = 3;
+    private static final int MAX_BEAM_ITEM_COUNT = 1600;
+    private static final int MAX_BEAM_COPIES_PER_TYPE = 3;
+    private static final double MAX_BEAM_LOAD_SIZE = 7.5;
+    private static final int MAX_BACKTRACKING_TYPE_COUNT = 500;
+    private static final int LP_STEP_COUNT = 8;
+    private static final double LP_STEP_SIZE = 0.004;
+    private static final int LP_MOVE_COUNT = 4;
+
+    private StagedDive() {}
+
+    /**
+     * Continues from {@code checkpoint}, or from the root if it has no fixed host.
+     *
+     * @return the next checkpoint; empty if the dive has reached its end
+     */
+    public static Optional<DiveCheckpoint> advance(
+            PackingNode root,
+            WarmStart rootStart,
+            DiveCheckpoint checkpoint,
+            Incumbent incumbent,
+            SeededRandom random,
+            WorkBudget budget) {
+        DiveNode node = DiveNode.createRoot(root, rootStart);
+        if (checkpoint.hasFixedHosts()) {
+            node = node.fixHosts(WarmStartRecords.toPatterns(checkpoint.getFixedHosts()));
+            node = (checkpoint.getTemperature() > 0 ? node.splitTypes(random) : node)
+                    .withSolution(WarmStartRecords.toWarmStart(checkpoint.getWarmStart()));
+        }
+        if (checkpoint.getTemperature() > 0 || suitsBeam(node)) {
+            return new BeamDive(
+                            node.splitTypes(random),
+                            checkpoint.getTemperature(),
+                            CHECKPOINT_RATIO,
+                            incumbent,
+                            random,
+                            budget)
+                    .search()
+                    .flatMap(stage ->
+                            toCheckpoint(stage.node(), stage.lp().getTemperature(), stage.estimateHostCount()));
+        }
+        if (node.residual.getTypeCount() <= MAX_BACKTRACKING_TYPE_COUNT) {
+            BacktrackingDive.search(node, incumbent, random, budget);
+            return Optional.empty();
+        }
+        DiveNode next = advanceByLp(node, random, budget);
+        next.completeByFirstFit(next.solution.roundColumns(), incumbent);
+        return toCheckpoint(next, 0, next.estimateHostCount());
+    }
+
+    /** Equal copies fill the load sample with symmetric loads, and large loads are too many to sample. */
+    private static boolean suitsBeam(DiveNode node) {
+        int maxItemCount = Math.min(MAX_BEAM_ITEM_COUNT, MAX_BEAM_COPIES_PER_TYPE * node.residual.getTypeCount());
+        return node.residual.countItems() <= maxItemCount && node.estimateLoadSize() <= MAX_BEAM_LOAD_SIZE;
+    }
+
+    private static DiveNode advanceByLp(DiveNode start, SeededRandom random, WorkBudget budget) {
+        DiveNode node = start;
+        for (int step = 0; step < LP_STEP_COUNT && node.residual.getTypeCount() > 0; step++) {
+            node = node.fixBestColumns(1 - StrictMath.pow(CHECKPOINT_RATIO, 1.0 / LP_STEP_COUNT), random);
+            WorkBudget stepBudget = budget.createSlice(budget.getRemaining() / (LP_STEP_COUNT - step));
+            node = node.solve(LP_STEP_SIZE, Integer.MAX_VALUE, LP_MOVE_COUNT, random, stepBudget);
+        }
+        return node;
+    }
+
+    private static Optional<DiveCheckpoint> toCheckpoint(DiveNode node, double temperature, double estimate) {
+        if (node.residual.countItems() < MIN_CHECKPOINT_ITEM_COUNT) {
+            return Optional.empty();
+        }
+        int columnCount = (temperature > 0 ? CHECKPOINT_LOADS_PER_ITEM : CHECKPOINT_COLUMNS_PER_TYPE)
+                * node.residual.getTypeCount();
+        return Optional.of(DiveCheckpoint.newBuilder()
+                .setFixedHosts(WarmStartRecords.toPatternList(node.fixedHosts))
+                .setWarmStart(WarmStartRecords.toRecord(node.solution.limitColumns(columnCount)))
+                .setTemperature(temperature)
+                .setEstimate(estimate)
+                .build());
+    }
+}
