@@ -24,7 +24,7 @@ public final class PlanSummary {
             rows.add(List.of(
                     resource.name(),
                     resource.unit().isEmpty() ? "none" : resource.unit(),
-                    Resource.formatNumber(workload.computeTotalDemand(dimension)),
+                    Resource.formatNumber(Resource.roundTotal(workload.computeTotalDemand(dimension))),
                     Resource.formatNumber(resource.hostCapacity()),
                     Resource.formatNumber(resource.computeUsableQuantity())));
         }

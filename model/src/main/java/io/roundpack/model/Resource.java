@@ -50,6 +50,11 @@ public record Resource(
         return (formatNumber(quantity) + " " + unit).strip();
     }
 
+    /** Rounds a total for display: a unit conversion can give it ten or more decimal places. */
+    public static BigDecimal roundTotal(BigDecimal total) {
+        return total.setScale(3, RoundingMode.CEILING);
+    }
+
     public static String formatNumber(BigDecimal quantity) {
         return quantity.stripTrailingZeros().toPlainString();
     }

@@ -2,8 +2,9 @@ package io.roundpack.report;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.Locale;
 
-/** Locale-independent number formats. String.format is too slow for a table of 10,000 hosts in a cold JVM. */
+/** Locale-independent number formats. */
 final class Formats {
     private Formats() {}
 
@@ -11,6 +12,10 @@ final class Formats {
     static String formatPercent(double part, double whole) {
         long tenths = whole == 0 ? 0 : (long) (part * 1000 / whole);
         return BigDecimal.valueOf(tenths, 1).toPlainString();
+    }
+
+    static String groupDigits(Number integer) {
+        return String.format(Locale.ROOT, "%,d", integer);
     }
 
     static String formatSeconds(Duration duration) {

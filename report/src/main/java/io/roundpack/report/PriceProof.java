@@ -10,15 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The price argument of docs/proofs.md: {@code fewerHostCount} hosts hold at most {@code fewerHostWorth}. */
 record PriceProof(
-        BigInteger totalPrice,
-        BigInteger threshold,
-        int fewerHostCount,
-        BigInteger fewerHostWorth,
-        List<PricedItem> items) {
+        String totalPrice, String threshold, int fewerHostCount, String fewerHostWorth, List<PricedItem> items) {
     private static final int MAX_ITEM_COUNT = 10;
 
     /** A VM or affinity group, whose price is {@code share} percent of the threshold. */
-    record PricedItem(long price, String share, LoadRow demand) {}
+    record PricedItem(String price, String share, LoadRow demand) {}
 
     /** Returns null if the bound does not rest on prices. */
     static @Nullable PriceProof createProof(Workload workload, RunReport.RootBound bound, List<ResourceRow> resources) {
@@ -39,12 +35,16 @@ record PriceProof(
                             ? vms.get(0).name()
                             : "affinity group " + vms.get(0).affinityGroup();
                     return new PricedItem(
-                            prices.get(item),
+                            Formats.groupDigits(prices.get(item)),
                             Formats.formatPercent(prices.get(item).doubleValue(), threshold.doubleValue()),
                             LoadRow.createRow(name, vms, workload.getInstance(), resources));
                 })
                 .toList();
         return new PriceProof(
-                totalPrice, threshold, fewerHostCount.intValue(), threshold.multiply(fewerHostCount), items);
+                Formats.groupDigits(totalPrice),
+                Formats.groupDigits(threshold),
+                fewerHostCount.intValue(),
+                Formats.groupDigits(threshold.multiply(fewerHostCount)),
+                items);
     }
 }

@@ -26,6 +26,7 @@ public final class ReportHtml {
             String workerSeconds,
             List<ResourceRow> resources,
             int hiddenResourceCount,
+            LargestGroup largestGroup,
             @Nullable PriceProof priceProof,
             ProgressChart chart,
             @Nullable PlacementChanges changes,
@@ -48,7 +49,8 @@ public final class ReportHtml {
     private static Page createPage(RunReport report) {
         Plan plan = report.plan();
         int lowerBound = report.getLastRound().lowerBound();
-        List<ResourceRow> resources = ResourceRow.createRows(plan);
+        LargestGroup largestGroup = LargestGroup.findGroup(plan.getWorkload());
+        List<ResourceRow> resources = ResourceRow.createRows(plan, largestGroup.size());
         return new Page(
                 report,
                 plan,
@@ -60,6 +62,7 @@ public final class ReportHtml {
                 Formats.formatSeconds(report.workerTime()),
                 resources,
                 plan.getWorkload().getResources().size() - resources.size(),
+                largestGroup,
                 PriceProof.createProof(plan.getWorkload(), report.rootBound(), resources),
                 ProgressChart.createChart(report),
                 PlacementChanges.createChanges(plan),

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * The total demand for one resource.
  *
  * @param requiredHosts total demand over usable capacity, rounded up to two decimal places
- * @param binding whether this resource alone requires at least 95% of the plan's hosts
+ * @param binding whether this resource is within 5% of the greatest requirement of a resource or anti-affinity group
  */
 record ResourceRow(
         int dimension,
@@ -29,29 +29,45 @@ record ResourceRow(
     private static final double BINDING_SHARE = 0.95;
 
     /** Returns the most heavily used resources, in the workload's order. */
-    static List<ResourceRow> createRows(Plan plan) {
-        return IntStream.range(0, plan.getWorkload().getResources().size())
-                .mapToObj(dimension -> createRow(plan, dimension))
+    static List<ResourceRow> createRows(Plan plan, int largestGroupSize) {
+        Workload workload = plan.getWorkload();
+        int dimensionCount = workload.getResources().size();
+        double bindingHostCount = BINDING_SHARE
+                * IntStream.range(0, dimensionCount)
+                        .mapToDouble(dimension ->
+                                computeRequiredHosts(workload, dimension).doubleValue())
+                        .reduce(largestGroupSize, Math::max);
+        return IntStream.range(0, dimensionCount)
+                .mapToObj(dimension -> createRow(plan, dimension, bindingHostCount))
                 .sorted(Comparator.comparing(ResourceRow::requiredHosts).reversed())
                 .limit(MAX_ROW_COUNT)
                 .sorted(Comparator.comparingInt(ResourceRow::dimension))
                 .toList();
     }
 
-    private static ResourceRow createRow(Plan plan, int dimension) {
+    private static BigDecimal computeRequiredHosts(Workload workload, int dimension) {
+        return workload.computeTotalDemand(dimension)
+                .divide(computeUsableCapacity(workload.getResources().get(dimension)), 2, RoundingMode.CEILING);
+    }
+
+    private static BigDecimal computeUsableCapacity(Resource resource) {
+        return resource.toQuantity(BigInteger.valueOf(resource.computeUsableCapacity()));
+    }
+
+    private static ResourceRow createRow(Plan plan, int dimension, double bindingHostCount) {
         Workload workload = plan.getWorkload();
         Resource resource = workload.getResources().get(dimension);
         BigDecimal total = workload.computeTotalDemand(dimension);
-        BigDecimal usable = resource.toQuantity(BigInteger.valueOf(resource.computeUsableCapacity()));
-        BigDecimal requiredHosts = total.divide(usable, 2, RoundingMode.CEILING);
+        BigDecimal usable = computeUsableCapacity(resource);
+        BigDecimal requiredHosts = computeRequiredHosts(workload, dimension);
         return new ResourceRow(
                 dimension,
                 resource.name(),
-                resource.formatQuantity(total),
+                resource.formatQuantity(Resource.roundTotal(total)),
                 resource.formatQuantity(resource.hostCapacity()),
                 resource.formatQuantity(usable),
                 requiredHosts,
                 Formats.formatPercent(total.doubleValue(), usable.doubleValue() * plan.getHostCount()),
-                Math.ceil(requiredHosts.doubleValue()) >= BINDING_SHARE * plan.getHostCount());
+                requiredHosts.signum() > 0 && requiredHosts.doubleValue() >= bindingHostCount);
     }
 }

@@ -93,6 +93,18 @@ class ReportBrowserTest {
     }
 
     @Test
+    void antiAffinityGroupThatSetsTheBoundIsNamedInsteadOfAResource() throws IOException {
+        openReport(
+                createPlan("name,cpu,anti_affinity_group\na,1,db\nb,1,db\n", 0, 1),
+                new RootBound(2, List.of(1L, 1L)),
+                2);
+
+        assertThat(findElement("#proof").getText())
+                .contains("group, db, alone requires 2 hosts")
+                .doesNotContain("cpu binding");
+    }
+
+    @Test
     void openGapIsNotCalledOptimal() throws IOException {
         openReport(createPlan(LARGE_VMS, 0, 1, 2), VOLUME_BOUND, 2);
 

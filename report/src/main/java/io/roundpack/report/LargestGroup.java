@@ -1,0 +1,18 @@
+package io.roundpack.report;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import io.roundpack.model.Workload;
+import java.util.Comparator;
+
+/** The anti-affinity group with the most VMs. {@code size} is zero if there is none. */
+record LargestGroup(String name, int size) {
+    static LargestGroup findGroup(Workload workload) {
+        Multiset<String> groups = LinkedHashMultiset.create();
+        workload.getVms().forEach(vm -> groups.addAll(vm.antiAffinityGroups()));
+        return groups.entrySet().stream()
+                .map(group -> new LargestGroup(group.getElement(), group.getCount()))
+                .max(Comparator.comparingInt(LargestGroup::size))
+                .orElse(new LargestGroup("", 0));
+    }
+}
