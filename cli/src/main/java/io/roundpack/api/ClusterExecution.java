@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
@@ -9,6 +10,7 @@ import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.store.RunStore;
 import java.io.IOException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Submits a run to a cluster and mirrors each of its commits. */
 final class ClusterExecution implements Execution {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterExecution.class);
-    /** A reachable leader responds about once a second. */
+    /** A reachable leader responds twice a second. */
     private static final long RESPONSE_TIMEOUT_SECONDS = 2;
 
     private final ClusterClient client;
@@ -91,7 +93,8 @@ final class ClusterExecution implements Execution {
     }
 
     @Override
-    public void close() {
+    public Future<?> shutDown() {
         client.close();
+        return Futures.immediateVoidFuture();
     }
 }

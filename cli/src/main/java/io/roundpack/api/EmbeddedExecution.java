@@ -1,7 +1,6 @@
 package io.roundpack.api;
 
 import com.google.common.base.Ticker;
-import com.google.common.io.Closer;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.LocalClusterOptions;
@@ -18,33 +17,33 @@ import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.LocalWorkerMain;
 import io.roundpack.runtime.SlurmElementMain;
 import io.roundpack.runtime.TaskCode;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** Runs the driver in this process, directly on the output directory's store. */
 final class EmbeddedExecution implements Execution {
     // 512 MiB up to 1,000 VMs and 2 GiB at 10,000.
     private static final long MIN_HEAP_BYTES_PER_SLOT = 512L << 20;
     private static final long HEAP_BYTES_PER_VM = (2L << 30) / 10_000;
-    private static final List<String> WORKER_JVM_OPTIONS = List.of("-XX:+UseSerialGC", "-Droundpack.role=worker");
 
     private final RunFile runFile;
     private final RunDeadlines deadlines;
     private final RunDriver driver;
-    private final Closeable backendResources;
+    private final Runnable backendCloser;
 
     private EmbeddedExecution(
             OutputDirectory directory,
             RunFile runFile,
             RunDeadlines deadlines,
             BatchBackend backend,
-            Closeable backendResources) {
+            Runnable backendCloser) {
         this.runFile = runFile;
         this.deadlines = deadlines;
-        this.backendResources = backendResources;
+        this.backendCloser = backendCloser;
         this.driver = new RunDriver(
                 runFile.getDefinition().getRunId(),
                 directory.getStore(),
@@ -58,7 +57,7 @@ final class EmbeddedExecution implements Execution {
             throws IOException {
         LocalClusterOptions options = new LocalClusterOptions(
                 LocalWorkerMain.class,
-                JavaCommand.createOptions(WORKER_JVM_OPTIONS),
+                JavaCommand.createOptions(JavaCommand.WORKER_OPTIONS),
                 runFile.getDefinition().getSpec().getSlotCount(),
                 computeHeapBytes(vmCount),
                 OutputDirectory.getLogDirectory(directory.getPath()).resolve("workers.log"));
@@ -66,24 +65,18 @@ final class EmbeddedExecution implements Execution {
         return new EmbeddedExecution(directory, runFile, deadlines, cluster, cluster::close);
     }
 
-    /** Closing the backend waits for Slurm's controller, so it is left to {@code resources}, after the result. */
     static Execution startSlurmBackend(
-            Backend.Slurm slurm,
-            OutputDirectory directory,
-            RunFile runFile,
-            RunDeadlines deadlines,
-            int vmCount,
-            Closer resources) {
-        List<String> jvmOptions = new ArrayList<>(WORKER_JVM_OPTIONS);
+            Backend.Slurm slurm, OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount) {
+        List<String> jvmOptions = new ArrayList<>(JavaCommand.WORKER_OPTIONS);
         jvmOptions.add("-Xmx" + computeHeapBytes(vmCount));
-        SlurmBackend backend = resources.register(new SlurmBackend(new SlurmConfig(
+        SlurmBackend backend = new SlurmBackend(new SlurmConfig(
                 directory.getPath().resolve("slurm"),
                 JavaCommand.createCommand(SlurmElementMain.class, jvmOptions),
                 runFile.getDefinition().getSpec().getSlotCount(),
                 slurm.sbatchOptions(),
                 Map.of(),
-                SlurmConfig.DEFAULT_QUERY_INTERVAL)));
-        return new EmbeddedExecution(directory, runFile, deadlines, backend, () -> {});
+                SlurmConfig.DEFAULT_QUERY_INTERVAL));
+        return new EmbeddedExecution(directory, runFile, deadlines, backend, backend::close);
     }
 
     private static long computeHeapBytes(int vmCount) {
@@ -110,8 +103,8 @@ final class EmbeddedExecution implements Execution {
     }
 
     @Override
-    public void close() throws IOException {
+    public Future<?> shutDown() {
         driver.cancelRun();
-        backendResources.close();
+        return CompletableFuture.runAsync(backendCloser);
     }
 }

@@ -2,9 +2,10 @@ package io.roundpack.api;
 
 import io.roundpack.output.Stop;
 import java.io.IOException;
+import java.util.concurrent.Future;
 
 /** Adds rounds to the store of an output directory. {@link Run} relies on none of it to meet the deadline. */
-interface Execution extends AutoCloseable {
+interface Execution {
     /** Runs until the search stops, and calls {@code commitListener} after each commit. */
     Stop runSearch(Runnable commitListener) throws IOException, InterruptedException;
 
@@ -14,6 +15,6 @@ interface Execution extends AutoCloseable {
     /** Returns why the search ended if {@link #runSearch} did not return in time for {@code expectedReason}. */
     Stop explainTimeout(Stop.Reason expectedReason);
 
-    @Override
-    void close() throws IOException;
+    /** Starts to release all processes and jobs, and returns the completion of that. Does not block. */
+    Future<?> shutDown();
 }

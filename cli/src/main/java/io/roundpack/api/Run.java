@@ -1,8 +1,7 @@
 package io.roundpack.api;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
-import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Futures;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
@@ -31,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +46,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Run implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Run.class);
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
     private final Workload workload;
     private final RunFile runFile;
@@ -60,7 +61,7 @@ public final class Run implements Closeable {
     private final @Nullable ClusterClient client;
 
     private final ExecutionMonitor monitor = new ExecutionMonitor();
-    private final Closer resources = Closer.create();
+    private Future<?> executionShutdown = Futures.immediateVoidFuture();
 
     private Run(
             Workload workload,
@@ -74,14 +75,15 @@ public final class Run implements Closeable {
         this.runFile = runFile;
         this.backend = backend;
         this.mode = mode;
-        this.deadlines = RunDeadlines.create(runFile.getDeadlineUnixMillis(), workload);
+        this.deadlines = RunDeadlines.create(
+                runFile.getDeadlineUnixMillis(), workload, Duration.ofNanos(System.nanoTime() - startNanos));
         this.directory = directory;
         this.resultFiles = new ResultFiles(directory, runFile.getDefinition());
         List<RoundReport> rounds = directory.getRoundLog().getReports();
         this.originNanos = startNanos
                 - (rounds.isEmpty()
                         ? 0
-                        : Iterables.getLast(rounds).totalWallTime().toNanos());
+                        : rounds.get(rounds.size() - 1).totalWallTime().toNanos());
         this.client = client;
     }
 
@@ -100,8 +102,9 @@ public final class Run implements Closeable {
             Duration launchCost = backend.getLaunchCost();
             if (client != null) {
                 // Before the directory exists, so that a wrong address or wrong credentials leave nothing behind.
-                LeaderStatus leader = client.getLeaderStatus(
-                        RunDeadlines.create(deadlineMillis, workload).result());
+                LeaderStatus leader =
+                        client.getLeaderStatus(RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
+                                .result());
                 checkCodeVersion("cluster", leader.getCodeVersion());
                 workerCount = leader.getWorkerCount() > 0 ? leader.getWorkerCount() : workerCount;
                 launchCost = Duration.ofMillis(leader.getLaunchDelayMillis());
@@ -220,9 +223,12 @@ public final class Run implements Closeable {
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
         boolean hasRound = directory.getStore().countCommits() > 0;
+        Execution execution = startExecution();
         Stop stop;
-        try (Execution execution = startExecution()) {
+        try {
             stop = monitor.runExecution(execution, deadlines.cutoff(), hasRound, () -> reportRounds(listener));
+        } finally {
+            executionShutdown = execution.shutDown();
         }
         if (!monitor.hasExecutionReturned()) {
             // Fences the abandoned thread, so that no round is committed after the result.
@@ -250,8 +256,10 @@ public final class Run implements Closeable {
         if (client != null) {
             client.close();
         }
-        try (resources) {
-            directory.close();
+        try (directory) {
+            Futures.getChecked(executionShutdown, IOException.class, SHUTDOWN_TIMEOUT);
+        } catch (IOException e) {
+            LOGGER.warn("Run {} did not release its workers", getId(), e);
         }
     }
 
@@ -270,7 +278,7 @@ public final class Run implements Closeable {
         }
         if (backend instanceof Backend.Slurm slurm) {
             return EmbeddedExecution.startSlurmBackend(
-                    slurm, directory, runFile, deadlines, workload.getVms().size(), resources);
+                    slurm, directory, runFile, deadlines, workload.getVms().size());
         }
         return EmbeddedExecution.startLocalWorkers(
                 (Backend.Local) backend,
@@ -295,9 +303,9 @@ public final class Run implements Closeable {
                             + stop.reason().getJsonName() + "). " + stop.cause())
                     .strip());
         }
-        RoundReport round = Iterables.getLast(rounds);
+        RoundReport round = rounds.get(rounds.size() - 1);
         int[] hostByItem = PackingRecords.toHosts(new CommittedRun(directory.getStore()).readIncumbent(round.round()));
-        Plan plan = Planner.createPlan(workload, hostByItem, deadlines.getPlanningTime());
+        Plan plan = Planner.createPlan(workload, hostByItem, deadlines.getPlanningTime(stop.reason(), workload));
         Stop.Reason reason = stop.reason();
         if (plan.getHostCount() == round.lowerBound()) {
             reason = Stop.Reason.OPTIMAL;

@@ -3,9 +3,12 @@ package io.roundpack.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.grpc.Deadline;
 import io.roundpack.model.Workload;
+import io.roundpack.output.Stop;
+import io.roundpack.planning.Planner;
 import java.time.Duration;
 
 /**
@@ -18,31 +21,40 @@ import java.time.Duration;
  */
 record RunDeadlines(Deadline search, Deadline cutoff, Deadline planning, Deadline result) {
     // The reserve covers cold code and several fsyncs on a loaded machine. See journal/deadline.md.
-    private static final long MIN_RESERVE_MILLIS = 800;
+    private static final long MIN_RESERVE_MILLIS = 500;
     private static final long MAX_RESERVE_MILLIS = 10_000;
     private static final int RESERVE_DIVISOR = 50;
     private static final int VMS_PER_RESERVE_MILLISECOND = 10;
 
-    private static final long MAX_PLANNING_MILLIS = 30_000;
+    /** A user who pressed Ctrl-C is waiting. */
+    private static final Duration INTERRUPTED_PLANNING_TIME = Duration.ofSeconds(2);
+
     private static final int PLANNING_DIVISOR = 5;
 
-    static RunDeadlines create(long deadlineUnixMillis, Workload workload) {
+    /** {@code startUpTime} measures how slow this machine is at present. The result takes less time than that. */
+    static RunDeadlines create(long deadlineUnixMillis, Workload workload, Duration startUpTime) {
         long remainingMillis = deadlineUnixMillis - System.currentTimeMillis();
-        long reserveMillis =
-                Longs.constrainToRange(remainingMillis / RESERVE_DIVISOR, MIN_RESERVE_MILLIS, MAX_RESERVE_MILLIS)
-                        + workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND;
+        long slownessMillis = Math.min(startUpTime.toMillis(), remainingMillis / 2);
+        long reserveMillis = Longs.constrainToRange(
+                        Math.max(slownessMillis, remainingMillis / RESERVE_DIVISOR),
+                        MIN_RESERVE_MILLIS,
+                        MAX_RESERVE_MILLIS)
+                + workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND;
         Deadline result = Deadline.after(remainingMillis, MILLISECONDS);
-        long planningMillis = workload.hasCurrentHosts()
-                ? Longs.constrainToRange(remainingMillis / PLANNING_DIVISOR, 0, MAX_PLANNING_MILLIS)
-                : 0;
+        long planningMillis = Longs.constrainToRange(
+                remainingMillis / PLANNING_DIVISOR,
+                0,
+                Planner.computeTimeReserve(workload).toMillis());
         Deadline planning = result.offset(-reserveMillis * 3 / 4, MILLISECONDS);
         Deadline cutoff = planning.offset(-planningMillis, MILLISECONDS);
         return new RunDeadlines(cutoff.offset(-reserveMillis / 4, MILLISECONDS), cutoff, planning, result);
     }
 
     /** A result that is collected after the deadline gets the full time. */
-    Duration getPlanningTime() {
-        return result.isExpired() ? Duration.ofMillis(MAX_PLANNING_MILLIS) : getRemainingTime(planning);
+    Duration getPlanningTime(Stop.Reason reason, Workload workload) {
+        Duration time = result.isExpired() ? Planner.computeTimeReserve(workload) : getRemainingTime(planning);
+        boolean interrupted = reason == Stop.Reason.CANCELLED || reason == Stop.Reason.DETACHED;
+        return interrupted ? Comparators.min(time, INTERRUPTED_PLANNING_TIME) : time;
     }
 
     /** Returns the time until {@code deadline}, or zero after it. */

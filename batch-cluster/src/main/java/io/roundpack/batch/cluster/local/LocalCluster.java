@@ -55,6 +55,8 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
         this.pool = pool;
         // Loopback has no link to relieve, so the submitter combines all summaries.
         master = new BatchMaster(schedulerOptions.withFeature(Feature.TREE_MERGE, false));
+        // Not on the caller's thread: starting a process blocks if the child is stopped before its exec.
+        supervisor.execute(this::superviseProcesses);
         supervisor.execute(this::startServer);
         supervision = supervisor.scheduleWithFixedDelay(
                 this::superviseProcesses,
@@ -70,7 +72,6 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
         int slotCount = computeSlotCount(options);
         WorkerProcessPool pool = new WorkerProcessPool(options, slotCount);
         pool.requireSlots(INITIAL_SLOT_COUNT);
-        pool.startMissingProcesses();
         return new LocalCluster(slotCount, pool, schedulerOptions);
     }
 
