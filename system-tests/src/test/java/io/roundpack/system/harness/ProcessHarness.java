@@ -33,7 +33,7 @@ public final class ProcessHarness implements AutoCloseable {
 
     /** Starts a command. Each argument is converted to a string, and a list to one argument per element. */
     public RoundpackProcess startCommand(Object... arguments) {
-        return startProcess(createLauncher(), arguments);
+        return startProcess(createLauncher(arguments), arguments);
     }
 
     /** Starts a command from a build that differs from this one in its code version. */
@@ -43,7 +43,7 @@ public final class ProcessHarness implements AutoCloseable {
         if (Files.notExists(resources.resolve("task-code.txt"))) {
             Files.writeString(resources.resolve("task-code.txt"), "other sources");
         }
-        List<String> launcher = new ArrayList<>(createLauncher());
+        List<String> launcher = new ArrayList<>(createLauncher(arguments));
         int classPathIndex = launcher.indexOf("-cp") + 1;
         launcher.set(classPathIndex, classes + File.pathSeparator + launcher.get(classPathIndex));
         return startProcess(launcher, arguments);
@@ -74,8 +74,11 @@ public final class ProcessHarness implements AutoCloseable {
         processes.forEach(RoundpackProcess::killProcessTree);
     }
 
-    private static List<String> createLauncher() {
-        return JavaCommand.createCommand(Main.class, List.of("-XX:+UseSerialGC"));
+    private static List<String> createLauncher(Object... arguments) {
+        // Only a worker runs long enough to gain from the optimizing JIT compiler.
+        int compilationLevel = arguments[0].equals("worker") ? 4 : 1;
+        return JavaCommand.createCommand(
+                Main.class, List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=" + compilationLevel));
     }
 
     private static Stream<String> flattenArguments(List<?> arguments) {

@@ -17,35 +17,47 @@ import java.util.stream.Stream;
 
 /** A generated instance, with a placement check that shares no code with Roundpack. */
 public final class TestInstance {
-    private static final int DIMENSION_COUNT = 5;
+    /** Starts the name of every VM in the CSV form. */
+    public static final String NAME_PREFIX = "confidential-vm-";
+
+    public static final String HOST_OPTION = "--host=a=1000,b=1000,c=1000,d=1000,e=1000";
     private static final int CAPACITY = 1000;
 
+    private final int dimensionCount;
     private final List<int[]> demands;
 
-    private TestInstance(int vmCount, int minDemand, int maxDemand) {
+    private TestInstance(int vmCount, int dimensionCount, int minDemand, int maxDemand) {
+        this.dimensionCount = dimensionCount;
         Random random = new Random(1);
         demands = Stream.generate(
-                        () -> random.ints(DIMENSION_COUNT, minDemand, maxDemand).toArray())
+                        () -> random.ints(dimensionCount, minDemand, maxDemand).toArray())
                 .limit(vmCount)
                 .toList();
     }
 
     /** Returns an instance that round 0 leaves open and that a few short rounds prove. */
     public static TestInstance createEasyInstance() {
-        return new TestInstance(40, 100, 500);
+        return new TestInstance(40, 5, 100, 500);
     }
 
-    /** Returns an instance that a few workers do not prove in hours. */
+    /** Returns an instance that stays open: so many dimensions defeat the volume bound and exact pricing. */
     public static TestInstance createHardInstance() {
-        return new TestInstance(1000, 50, 350);
+        return new TestInstance(400, 24, 0, 240);
     }
 
     public Path writeVbp(Path file) throws IOException {
         List<String> lines = new ArrayList<>();
-        lines.add(Integer.toString(DIMENSION_COUNT));
-        lines.add((CAPACITY + " ").repeat(DIMENSION_COUNT).strip());
+        lines.add(Integer.toString(dimensionCount));
+        lines.add((CAPACITY + " ").repeat(dimensionCount).strip());
         lines.add(Integer.toString(demands.size()));
         demands.forEach(demand -> lines.add(Ints.join(" ", demand) + " 1"));
+        return Files.write(file, lines);
+    }
+
+    /** Writes the easy instance in the form that needs {@link #HOST_OPTION}. */
+    public Path writeCsv(Path file) throws IOException {
+        List<String> lines = new ArrayList<>(List.of("name,a,b,c,d,e"));
+        demands.forEach(demand -> lines.add(NAME_PREFIX + (lines.size() - 1) + "," + Ints.join(",", demand)));
         return Files.write(file, lines);
     }
 
@@ -56,9 +68,9 @@ public final class TestInstance {
         Map<String, int[]> loadByHost = new HashMap<>();
         for (int vmIndex = 0; vmIndex < demands.size(); vmIndex++) {
             List<String> fields = Splitter.on(',').splitToList(rows.get(vmIndex + 1));
-            assertThat(fields.get(0)).isEqualTo(Integer.toString(vmIndex));
-            int[] load = loadByHost.computeIfAbsent(fields.get(1), host -> new int[DIMENSION_COUNT]);
-            for (int dimension = 0; dimension < DIMENSION_COUNT; dimension++) {
+            assertThat(fields.get(0)).isIn(Integer.toString(vmIndex), NAME_PREFIX + vmIndex);
+            int[] load = loadByHost.computeIfAbsent(fields.get(1), host -> new int[dimensionCount]);
+            for (int dimension = 0; dimension < dimensionCount; dimension++) {
                 load[dimension] += demands.get(vmIndex)[dimension];
             }
             assertThat(Ints.max(load)).as("load of host %s", fields.get(1)).isLessThanOrEqualTo(CAPACITY);

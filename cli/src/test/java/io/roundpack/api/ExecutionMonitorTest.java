@@ -1,0 +1,72 @@
+package io.roundpack.api;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.SettableFuture;
+import io.grpc.Deadline;
+import io.roundpack.output.Stop;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ExecutionMonitorTest {
+    private final ExecutionMonitor monitor = new ExecutionMonitor();
+    private final SettableFuture<Stop> outcome = SettableFuture.create();
+
+    /** Commits one round and then blocks on {@link #outcome}, whether or not it is cancelled. */
+    private final Execution execution = new Execution() {
+        @Override
+        public Stop runSearch(Runnable commitListener) throws IOException {
+            commitListener.run();
+            return Futures.getChecked(outcome, IOException.class);
+        }
+
+        @Override
+        public void cancelSearch() {}
+
+        @Override
+        public Stop explainTimeout(Stop.Reason expectedReason) {
+            return new Stop(expectedReason);
+        }
+
+        @Override
+        public Future<?> shutDown() {
+            return outcome;
+        }
+    };
+
+    @AfterEach
+    void unblockExecution() {
+        outcome.set(new Stop(Stop.Reason.OPTIMAL));
+    }
+
+    @Test
+    void aHungExecutionEndsAtTheCutoff() throws InterruptedException {
+        Stop stop = monitor.runExecution(execution, Deadline.after(200, MILLISECONDS), false, () -> {});
+
+        assertThat(stop.reason()).isEqualTo(Stop.Reason.DEADLINE);
+        assertThat(monitor.hasExecutionReturned()).isFalse();
+    }
+
+    @Test
+    void aHungListenerEndsAtTheCutoff() throws InterruptedException {
+        Stop stop = monitor.runExecution(
+                execution, Deadline.after(200, MILLISECONDS), false, () -> Futures.getUnchecked(outcome));
+
+        assertThat(stop.reason()).isEqualTo(Stop.Reason.DEADLINE);
+    }
+
+    @Test
+    void aFailureIsReportedWithItsCause() throws InterruptedException {
+        outcome.setException(new IOException("The disk is full"));
+
+        Stop stop = monitor.runExecution(execution, Deadline.after(1, DAYS), false, () -> {});
+
+        assertThat(stop.reason()).isEqualTo(Stop.Reason.FAILED);
+        assertThat(stop.cause()).contains("The disk is full");
+    }
+}

@@ -1,0 +1,68 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JavaApiTest extends CommandTestBase {
+    @Test
+    void aListenerSeesEachRoundAndCanCancel() throws IOException, InterruptedException {
+        List<Integer> rounds = new ArrayList<>();
+        RunResult result;
+        try (Run run = createRun(new SolveOptions())) {
+            assertThatThrownBy(() -> Run.open(output.directory(), new SolveOptions()))
+                    .hasMessageContaining("is locked");
+            result = run.solve(round -> {
+                rounds.add(round.round());
+                if (round.round() == 2) {
+                    run.cancel();
+                }
+            });
+        }
+
+        assertThat(rounds).containsExactly(0, 1, 2);
+        assertThat(result.stop().reason()).isEqualTo(Stop.Reason.CANCELLED);
+        assertThat(HARD_INSTANCE.checkResult(output).get("hosts").intValue()).isEqualTo(result.getHostCount());
+    }
+
+    @Test
+    void aRunThatCrashedAfterItsFirstFileResumesWithItsRoundLimit() throws IOException, InterruptedException {
+        createRun(new SolveOptions().setMaxRounds(0)).close();
+        for (Path path : MoreFiles.listFiles(output.directory())) {
+            if (!path.endsWith("run.pb")) {
+                MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
+
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(Stop.Reason.MAX_ROUNDS);
+        }
+        assertThat(HARD_INSTANCE.checkResult(output).get("rounds").intValue()).isZero();
+
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            assertThat(run.solve(round -> run.cancel()).lastRound().round())
+                    .as("the last round after a limit that was reached")
+                    .isEqualTo(1);
+        }
+    }
+
+    private Run createRun(SolveOptions options) throws IOException {
+        return Run.create(
+                WorkloadReader.readWorkload(harness.resolvePath("hard.vbp"), InputOptions.NONE),
+                output.directory(),
+                options.setWorkerCount(1).setPlanningOverride(planning -> planning.withBudgetRange(1, 1_000_000)));
+    }
+}
