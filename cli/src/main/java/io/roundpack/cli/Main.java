@@ -14,8 +14,10 @@ import io.roundpack.cli.run.SolveCommand;
 import io.roundpack.cli.run.StatusCommand;
 import io.roundpack.cli.verify.VerifyCommand;
 import io.roundpack.model.BadInputException;
+import io.roundpack.rpc.Transport;
 import io.roundpack.runtime.Logging;
 import io.roundpack.runtime.TaskCode;
+import io.roundpack.runtime.WarmUp;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -68,7 +70,21 @@ public final class Main {
 
     public static void main(String[] arguments) {
         Logging.redirectLog(OutputStream.nullOutputStream());
-        System.exit(createCommandLine(arguments).execute(arguments));
+        startWarmUp(List.of(arguments));
+        int exitStatus = createCommandLine(arguments).execute(arguments);
+        Transport.shutDown();
+        System.exit(exitStatus);
+    }
+
+    /** Guesses from the unparsed arguments what the command will need, because parsing them is itself slow. */
+    private static void startWarmUp(List<String> arguments) {
+        boolean usesCluster = arguments.stream().anyMatch(argument -> argument.startsWith("--cluster"));
+        if (!arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0))) {
+            WarmUp.startOutput();
+            WarmUp.startTransport(usesCluster);
+        } else if (usesCluster) {
+            WarmUp.startTransport(usesCluster);
+        }
     }
 
     /** Returns a parser for {@code arguments}. It has only the subcommand that they name: each costs start-up time. */

@@ -6,14 +6,15 @@ import java.util.List;
 
 /** The command line of a child JVM, which runs the same code on the same runtime as this one. */
 public final class JavaCommand {
-    /** Tasks need throughput, not short pauses, and this collector has the cheapest write barrier. */
-    public static final List<String> WORKER_OPTIONS = List.of("-XX:+UseSerialGC");
+    /** Tasks need throughput, not short pauses, and this collector has the cheapest write barrier. The role is for ps. */
+    public static final List<String> WORKER_OPTIONS = List.of("-XX:+UseSerialGC", "-Droundpack.role=worker");
 
     /** bin/roundpack passes the same options. */
     private static final List<String> REQUIRED_OPTIONS = List.of(
             "--add-modules=jdk.incubator.vector",
             "--enable-native-access=ALL-UNNAMED",
-            "-Dsun.misc.unsafe.memory.access=allow");
+            "-Dsun.misc.unsafe.memory.access=allow",
+            "-Dio.grpc.netty.shaded.io.netty.jfr.enabled=false");
 
     private JavaCommand() {}
 

@@ -39,6 +39,9 @@ public final class Rpc {
             throws IOException {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(
                         resolveAddress(bindAddress), createServerCredentials(bindAddress, credentials))
+                .bossEventLoopGroup(Transport.getEventLoops())
+                .workerEventLoopGroup(Transport.getEventLoops())
+                .channelType(Transport.getServerChannelType())
                 .intercept(new CallAuthenticator(credentials))
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -56,6 +59,8 @@ public final class Rpc {
     public static ManagedChannel openChannel(HostAndPort address, Credentials credentials) {
         return NettyChannelBuilder.forAddress(
                         address.getHost(), address.getPort(), createChannelCredentials(address, credentials))
+                .eventLoopGroup(Transport.getEventLoops())
+                .channelType(Transport.getChannelType(), InetSocketAddress.class)
                 .overrideAuthority(TlsIdentity.SERVER_NAME)
                 .proxyDetector(targetAddress -> null)
                 .disableServiceConfigLookUp()

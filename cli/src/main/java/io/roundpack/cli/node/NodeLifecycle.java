@@ -1,9 +1,10 @@
 package io.roundpack.cli.node;
 
+import io.roundpack.cli.Signals;
 import io.roundpack.runtime.Logging;
+import io.roundpack.runtime.WarmUp;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
-import sun.misc.Signal;
 
 /** The process-wide behavior of a node: it logs to stderr and runs until SIGTERM or SIGINT. */
 final class NodeLifecycle {
@@ -11,10 +12,11 @@ final class NodeLifecycle {
 
     NodeLifecycle() {
         Logging.redirectLog(System.err);
+        WarmUp.startLongSearch();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) ->
                 LoggerFactory.getLogger(NodeLifecycle.class).error("Uncaught exception", failure));
-        Signal.handle(new Signal("TERM"), signal -> stopRequest.countDown());
-        Signal.handle(new Signal("INT"), signal -> stopRequest.countDown());
+        Signals.handleSignal("TERM", stopRequest::countDown);
+        Signals.handleSignal("INT", stopRequest::countDown);
     }
 
     void awaitStopRequest() throws InterruptedException {

@@ -1,5 +1,6 @@
 package io.roundpack.cli.node;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.roundpack.cli.Main;
 import io.roundpack.output.DirectoryLock;
@@ -8,6 +9,7 @@ import io.roundpack.store.AtomicFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,15 +40,11 @@ final class NodeProcesses implements Closeable {
         String prefix = getMarker("");
         Optional<String> user = ProcessHandle.current().info().user();
         Map<String, ProcessHandle> nodes = new TreeMap<>();
-        ProcessHandle.allProcesses().forEach(process -> {
-            ProcessHandle.Info info = process.info();
-            String[] arguments = info.arguments().orElse(new String[0]);
-            if (arguments.length > 0
-                    && arguments[0].startsWith(prefix)
-                    && info.user().equals(user)) {
-                nodes.put(arguments[0].substring(prefix.length()), process);
-            }
-        });
+        ProcessHandle.allProcesses()
+                .forEach(process -> readArguments(process).stream()
+                        .filter(argument -> argument.startsWith(prefix)
+                                && process.info().user().equals(user))
+                        .forEach(marker -> nodes.put(marker.substring(prefix.length()), process)));
         return nodes;
     }
 
@@ -87,6 +85,16 @@ final class NodeProcesses implements Closeable {
     @Override
     public void close() throws IOException {
         lock.close();
+    }
+
+    /** {@link ProcessHandle.Info#arguments} omits long command lines. */
+    private static List<String> readArguments(ProcessHandle process) {
+        try {
+            return Splitter.on('\0').splitToList(Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")));
+        } catch (IOException e) {
+            // The process has exited, or its command line is not that of a node.
+            return List.of();
+        }
     }
 
     private String getMarker(String name) {

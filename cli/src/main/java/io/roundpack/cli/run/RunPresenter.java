@@ -3,6 +3,7 @@ package io.roundpack.cli.run;
 import com.google.protobuf.ByteString;
 import io.roundpack.api.Run;
 import io.roundpack.cli.Console;
+import io.roundpack.cli.Signals;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.files.PlanCsv;
@@ -21,7 +22,6 @@ import java.nio.file.Path;
 import java.util.Locale;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
-import sun.misc.Signal;
 
 /** The progress lines, the summary and the exit status of the commands that write a result. */
 final class RunPresenter {
@@ -55,9 +55,9 @@ final class RunPresenter {
         AtomicFiles.createFile(logFile, ByteString.EMPTY);
         Logging.redirectLog(new FileOutputStream(logFile.toFile(), /* append= */ true));
         // Only Ctrl-C stops a cluster's run. A shutdown of this machine or a closed terminal must not.
-        Signal.handle(new Signal("INT"), signal -> run.cancel());
-        Signal.handle(new Signal("TERM"), signal -> run.detach());
-        Signal.handle(new Signal("HUP"), signal -> run.detach());
+        Signals.handleSignal("INT", run::cancel);
+        Signals.handleSignal("TERM", run::detach);
+        Signals.handleSignal("HUP", run::detach);
         printLine("Run " + run.getId());
         return presentResult(run.solve(round -> printLine(formatRound(round))), directory);
     }

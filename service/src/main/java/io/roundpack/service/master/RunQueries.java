@@ -107,7 +107,7 @@ final class RunQueries {
             }
         } catch (BlobUnavailableException e) {
             // One damaged run must not prevent listing the others, or its own deletion.
-            status.setCause(e.getMessage());
+            status.setCause(String.valueOf(e.getMessage()));
         }
         return status.build();
     }
