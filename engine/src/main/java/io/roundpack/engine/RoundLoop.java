@@ -177,17 +177,13 @@ final class RoundLoop {
         long budget = Longs.constrainToRange(
                 request.budget(), 1, FeedbackController.getBudgetLimit(planning, state.feedback()));
         long affordableBudget = clock.getAffordableBudget(
-                countSlots(request), environment.backend().getWorkerCount());
+                RoundPlan.countSlots(request), environment.backend().getWorkerCount());
         timings.setShortenedForDeadline(affordableBudget < budget);
         return new RoundRequest(
                 Math.min(budget, affordableBudget),
                 request.heuristics(),
                 request.mainTreeSlotCount(),
                 request.boundTreeSlotCount());
-    }
-
-    private static int countSlots(RoundRequest request) {
-        return request.heuristics().size() + request.mainTreeSlotCount() + request.boundTreeSlotCount();
     }
 
     private Job createJob(RoundPlan plan) {
@@ -200,7 +196,7 @@ final class RoundLoop {
                 spec.id().bytes(),
                 clock.getJobTimeLimit(
                         plan.request().budget(),
-                        countSlots(plan.request()),
+                        RoundPlan.countSlots(plan.request()),
                         environment.backend().getWorkerCount()));
     }
 

@@ -55,7 +55,10 @@ public final class RoundBenchmark implements Callable<Integer> {
     @Option(names = "--pricing-tree", paramLabel = "DIR", description = "Use the root's pricing tree of this run.")
     private @Nullable Path outputDirectory;
 
-    @Option(names = "--cost-depth", defaultValue = "0", description = "Use a random-cost tree of this depth.")
+    @Option(names = "--bound-slack", defaultValue = "0", description = "Lower that tree's bound, to shrink it.")
+private int boundSlack;
+
+@Option(names = "--cost-depth", defaultValue = "0", description = "Use a random-cost tree of this depth.")
     private int costDepth;
 
     @Option(names = "--children", defaultValue = "8")
@@ -109,7 +112,7 @@ public final class RoundBenchmark implements Callable<Integer> {
     private Workload createWorkload(long seed) throws IOException {
         double totalUnits = hours * UNITS_PER_HOUR;
         if (outputDirectory != null) {
-            return new Workload(new ScaledPricingProblem(outputDirectory, totalUnits), 0);
+            return new Workload(new ScaledPricingProblem(outputDirectory, boundSlack, totalUnits), 0);
         }
         if (costDepth == 0) {
             SyntheticTree tree = new SyntheticTree.KnownSize(seed, (long) (totalUnits / nodeCost), childCount, skew);

@@ -1,10 +1,13 @@
 package io.roundpack.bench.rounds;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.tree.TreeRecords;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.records.ledger.BoundTreeRecord;
+import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.CertificateSink;
@@ -29,7 +32,7 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * Searches the largest proven pricing tree of a finished run again, with each node charged so that the tree takes a
+ * Searches the last root pricing tree of a run again, with each node charged so that the tree takes a
  * given time. A tree of seconds then has its real shape and the duration of one that takes worker-hours. Not
  * thread-safe.
  */
@@ -39,14 +42,15 @@ final class ScaledPricingProblem implements SearchProblem, SearchTask {
     private final double chargedUnitsPerNode;
     private final double timeScale;
 
-    ScaledPricingProblem(Path outputDirectory, double totalUnits) throws IOException {
+    ScaledPricingProblem(Path outputDirectory, int boundSlack, double totalUnits) throws IOException {
         CommittedRun run = new CommittedRun(DirectoryRunStore.openReadOnly(outputDirectory.resolve("store")));
-        tree = findLastProvenRootTree(run);
+        tree = readLastRootTree(run, boundSlack);
         SearchProblem packing = PackingProblem.parse(run.readSpec().getProblem());
         packingTask = packing.createTask(packing.createInitialState().state(), 0);
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
-        long nodeCount =
-                packingTask.searchBoundTree(tree, tree.rootChildren(), budget).nodeCount();
+        BoundTreeResult result = packingTask.searchBoundTree(tree, tree.rootChildren(), budget);
+checkArgument(result instanceof BoundTreeResult.Searched, "The tree is refuted; raise --bound-slack (%s).", boundSlack);
+long nodeCount = result.nodeCount();
         chargedUnitsPerNode = totalUnits / nodeCount;
         timeScale = totalUnits / budget.getUsed();
         System.out.printf(
@@ -57,18 +61,16 @@ final class ScaledPricingProblem implements SearchProblem, SearchTask {
                 timeScale);
     }
 
-    private static BoundTree findLastProvenRootTree(CommittedRun run) throws IOException {
-        int lastRound = run.readLastReport().orElseThrow().round();
-        ByteString definition = run.readRootCertificate(lastRound).getCertificate();
-        for (int round = lastRound; round > 0; round--) {
-            for (BoundTreeRecord record : run.readLedger(round).getOpenedTreesList()) {
-                if (record.getDefinition().equals(definition)) {
-                    return TreeRecords.decodeTree(record);
-                }
-            }
-        }
-        throw new IllegalArgumentException("The run's root bound does not rest on a pricing tree.");
-    }
+    private static BoundTree readLastRootTree(CommittedRun run, int boundSlack) throws IOException {
+for (int round = run.readLastReport().orElseThrow().round(); round > 0; round--) {
+for (BoundTreeRecord record : run.readLedger(round).getOpenedTreesList()) {
+if (record.getNodeCount() == 0) {
+int bound = record.getBound() - boundSlack;
+BoundCertificate certificate = BoundCertificate.parseFrom(record.getDefinition()).toBuilder().setBound(bound).build();
+return new BoundTree(List.of(), bound, certificate.toByteString(), TreeRecords.decodeTree(record).rootChildren());
+}}}
+throw new IllegalArgumentException("The run opened no pricing tree for the root.");
+}
 
     @Override
     public InitialState createInitialState() {

@@ -40,6 +40,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 
 /** Merges the results of one round, in task order. */
@@ -61,7 +63,7 @@ public final class RoundMerger {
     private int minClosedBound = Integer.MAX_VALUE;
 
     /** A result whose covers have been checked against the task's inputs. */
-    private record CheckedResult(int taskIndex, TaskResult result, List<Cover> covers) {}
+    private record CheckedResult(int taskIndex, TaskResult result, List<Cover> covers, int coverByteCount) {}
 
     public RoundMerger(SearchProblem problem, PlanningOptions options, RoundState previous, RoundPlan plan) {
         this.problem = problem;
@@ -123,10 +125,21 @@ public final class RoundMerger {
                 "A subtree was closed with bound %s, below the incumbent (%s).",
                 minClosedBound,
                 objective);
-        recordClosedBoundSubtrees();
+        RoundCovers roundCovers = new RoundCovers(plan.inputs(), Arrays.asList(covers));
+        CompletableFuture<List<TreeSubtrees>> closedBoundSubtrees = CompletableFuture.supplyAsync(
+                () -> roundCovers.encodeClosedBoundSubtrees(refutedTreeIds), ForkJoinPool.commonPool());
+        RoundState state =
+                concludeRound(roundCovers.updateFrontier(previous.proof().frontier()), findings);
+        return new MergedRound(
+                state,
+                ledger.addAllClosedBoundSubtrees(closedBoundSubtrees.join()).build(),
+                workUnits);
+    }
 
+    private RoundState concludeRound(Frontier searchedFrontier, ByteString findings) {
+        int objective = incumbent.objective();
         int round = previous.round() + 1;
-        ProofUpdate proof = new ProofUpdate(round, previous.proof(), applyCovers(), ledger);
+        ProofUpdate proof = new ProofUpdate(round, previous.proof(), searchedFrontier, ledger);
         for (LiveTree proven : proof.recordSearches(refutedTreeIds, workByTreeId)) {
             BoundTree tree = proven.tree();
             if (tree.nodePath().isEmpty()) {
@@ -152,13 +165,12 @@ public final class RoundMerger {
 
         boolean boundsMoved = objective < previous.search().incumbent().objective()
                 || lowerBound > previous.search().lowerBound();
-        RoundState state = new RoundState(
+        return new RoundState(
                 round,
                 new SearchState(incumbent, lowerBound, conclusion.hints()),
                 proof.buildState(),
                 rootCertificate,
-                feedback.computeFeedback(boundsMoved));
-        return new MergedRound(state, ledger.build(), workUnits);
+                feedback.computeFeedback(ledger.getTasksCount(), boundsMoved));
     }
 
     private CheckedResult checkResult(int taskIndex, ByteString resultBytes) {
@@ -168,7 +180,7 @@ public final class RoundMerger {
             checkArgument(
                     result.getTaskId().equals(BlobId.hashContent(task.input()).bytes()), "It belongs to another task.");
             if (result.getRefuted()) {
-                return new CheckedResult(taskIndex, result, List.of());
+                return new CheckedResult(taskIndex, result, List.of(), 0);
             }
             List<OpenRange> inputs = plan.getSubtrees(task);
             List<Cover> taskCovers = TreeRecords.decodeCovers(inputs, result.getCovers());
@@ -177,7 +189,8 @@ public final class RoundMerger {
                     taskCovers.get(index).checkCovers(inputs.get(index).range());
                 }
             }
-            return new CheckedResult(taskIndex, result, taskCovers);
+            return new CheckedResult(
+                    taskIndex, result, taskCovers, result.getCovers().getSerializedSize());
         } catch (InvalidProtocolBufferException | IllegalArgumentException | IndexOutOfBoundsException e) {
             throw new IllegalStateException(
                     "The result of task " + taskIndex + " of round " + (previous.round() + 1) + " is invalid: "
@@ -189,7 +202,7 @@ public final class RoundMerger {
     private void recordResult(CheckedResult checked) {
         RoundPlan.PlannedTask task = plan.tasks().get(checked.taskIndex());
         TaskResult result = checked.result();
-        feedback.recordTask(task, result);
+
         workUnits += result.getWorkUnits();
         if (result.hasImprovedSolution() && result.getImprovedSolution().getObjective() < incumbent.objective()) {
             incumbent = RoundContext.decodeSolution(result.getImprovedSolution());
@@ -200,6 +213,7 @@ public final class RoundMerger {
         TaskRecord.Builder record = TaskRecord.newBuilder().setIndex(checked.taskIndex());
         if (!task.inputIndexes().isEmpty()) {
             int treeId = plan.getSubtrees(task).get(0).treeId();
+            feedback.recordTreeTask(treeId, task, result, checked.coverByteCount());
             if (treeId == OpenRange.MAIN_TREE_ID) {
                 recordMainTask(task, checked, record);
             } else {
@@ -237,43 +251,5 @@ public final class RoundMerger {
         if (certificate.getBound() > rootCertificate.getBound()) {
             rootCertificate = certificate;
         }
-    }
-
-    private void recordClosedBoundSubtrees() {
-        for (int start = 0, end = 0; start < covers.length; start = end) {
-            int treeId = plan.inputs().get(start).open().treeId();
-            List<ClosedRange> closed = new ArrayList<>();
-            for (; end < covers.length && plan.inputs().get(end).open().treeId() == treeId; end++) {
-                closed.addAll(covers[end].closed());
-            }
-            if (treeId != OpenRange.MAIN_TREE_ID && !refutedTreeIds.contains(treeId) && !closed.isEmpty()) {
-                SubtreeListWriter writer = new SubtreeListWriter();
-                ClosedRange.coalesceRanges(closed, 1).forEach(coalesced -> writer.addRange(coalesced.range()));
-                ledger.addClosedBoundSubtrees(
-                        TreeSubtrees.newBuilder().setTreeId(treeId).setSubtrees(writer.buildList()));
-            }
-        }
-    }
-
-    /** Replaces each frontier subtree of which any part was searched. */
-    private Frontier applyCovers() {
-        List<Frontier.Edit> edits = new ArrayList<>();
-        for (int start = 0, end = 0; start < covers.length; start = end) {
-            int frontierIndex = plan.inputs().get(start).frontierIndex();
-            List<OpenRange> replacements = new ArrayList<>();
-            boolean searched = false;
-            for (; end < covers.length && plan.inputs().get(end).frontierIndex() == frontierIndex; end++) {
-                if (covers[end].isSearched()) {
-                    searched = true;
-                    replacements.addAll(covers[end].open());
-                } else {
-                    replacements.add(plan.inputs().get(end).open());
-                }
-            }
-            if (searched) {
-                edits.add(new Frontier.Edit(new Frontier.Interval(frontierIndex, frontierIndex + 1), replacements));
-            }
-        }
-        return previous.proof().frontier().applyEdits(edits);
     }
 }

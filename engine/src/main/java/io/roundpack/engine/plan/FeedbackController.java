@@ -1,25 +1,40 @@
 package io.roundpack.engine.plan;
 
-import com.google.common.math.LongMath;
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.roundpack.engine.proto.PlanFeedback;
 import io.roundpack.engine.proto.TaskResult;
 import io.roundpack.engine.tree.OpenRange;
 import io.roundpack.search.RoundRequest;
 
-/** Adapts the round length and the task width to what the tasks of one round reported. */
+/**
+ * Adapts the round length and the number of subtrees per task to what the tasks of one round reported. The constants
+ * come from journal/round-length.md and journal/partitioning.md.
+ */
 public final class FeedbackController {
-    private static final int MIN_TASK_WIDTH = 16;
-    private static final int MAX_TASK_WIDTH = 256;
-    private static final int MIN_MAIN_NODES_PER_ROUND = 4;
+    private static final int MIN_TASK_WIDTH = 8;
+    private static final int MAX_TASK_WIDTH = 32;
+    /** Tasks that use less of their budget than this need more subtrees; those above the second share need fewer. */
+    private static final double LOW_USED_SHARE = 0.7;
+
+    private static final double HIGH_USED_SHARE = 0.85;
+    /** Below this share of the round's budget, workers idle until the longest task ends. */
+    private static final double TARGET_BUSY_SHARE = 0.55;
+
     private static final int SHRINK_FACTOR = 4;
+    private static final double TREE_GROWTH_FACTOR = 3;
+    /** A heuristic's result waits for the end of its round, whereas a finished tree ends the round early. */
+    private static final double HEURISTIC_GROWTH_FACTOR = 1.5;
+    /** Scarce work shortens rounds only to this multiple of the least budget, below which overhead dominates. */
+    private static final int SCARCE_WORK_BUDGET_FACTOR = 4;
+
+    private static final int MIN_MAIN_NODES_PER_ROUND = 4;
 
     private final PlanningOptions options;
     private final PlanFeedback previous;
     private final RoundPlan plan;
     private final Usage mainUsage = new Usage();
     private final Usage boundUsage = new Usage();
-    private int completeTaskCount;
     private long coverByteCount;
 
     /** Totals over the complete tasks of one kind of tree. */
@@ -35,10 +50,10 @@ public final class FeedbackController {
                 return width;
             }
             double usedShare = (double) workUnits / budget;
-            if (usedShare < 0.8 && subtreeCount >= taskCount * width) {
+            if (usedShare < LOW_USED_SHARE && subtreeCount >= taskCount * width) {
                 return Math.min(MAX_TASK_WIDTH, 2 * width);
             }
-            return usedShare > 0.97 ? Math.max(MIN_TASK_WIDTH, width * 7 / 8) : width;
+            return usedShare > HIGH_USED_SHARE ? Math.max(MIN_TASK_WIDTH, width * 7 / 8) : width;
         }
     }
 
@@ -63,48 +78,52 @@ public final class FeedbackController {
                 : Math.min(options.budgetLimit(), feedback.getBudgetCap());
     }
 
-    public void recordTask(RoundPlan.PlannedTask task, TaskResult result) {
-        completeTaskCount++;
-        if (task.inputIndexes().isEmpty()) {
-            return;
-        }
-        Usage usage = plan.getSubtrees(task).get(0).treeId() == OpenRange.MAIN_TREE_ID ? mainUsage : boundUsage;
+    /** Records a complete task that searched the tree {@code treeId}. */
+    public void recordTreeTask(int treeId, RoundPlan.PlannedTask task, TaskResult result, int taskCoverByteCount) {
+        Usage usage = treeId == OpenRange.MAIN_TREE_ID ? mainUsage : boundUsage;
         usage.budget += task.budget();
         usage.workUnits += Math.min(task.budget(), result.getWorkUnits());
         usage.nodeCount += result.getNodeCount();
         usage.taskCount++;
-        coverByteCount += result.getCovers().getSerializedSize();
         usage.subtreeCount += task.inputIndexes().size();
+        coverByteCount += taskCoverByteCount;
     }
 
     /** Returns the feedback for the next round; {@code boundsMoved} if this one changed the incumbent or the bound. */
-    public PlanFeedback computeFeedback(boolean boundsMoved) {
+    public PlanFeedback computeFeedback(int completeTaskCount, boolean boundsMoved) {
         PlanFeedback.Builder next = previous.toBuilder()
                 .setMainTaskWidth(mainUsage.adaptWidth(previous.getMainTaskWidth()))
                 .setBoundTaskWidth(boundUsage.adaptWidth(previous.getBoundTaskWidth()))
-                .setBudgetCap(computeBudgetCap());
-        long budget = boundsMoved || isStarved()
-                ? previous.getSuggestedBudget() / SHRINK_FACTOR
-                : LongMath.saturatedMultiply(previous.getSuggestedBudget(), 2);
+                .setBudgetCap(computeBudgetCap(completeTaskCount));
         if (coverByteCount > 0) {
             next.setCoverBytesPerTask((int) (coverByteCount / (mainUsage.taskCount + boundUsage.taskCount)));
         }
         if (mainUsage.taskCount > 0) {
-            next.setMainNodeCost(mainUsage.workUnits / Math.max(mainUsage.nodeCount, mainUsage.taskCount));
+            next.setMainNodeCost(Math.max(1, mainUsage.workUnits / Math.max(mainUsage.nodeCount, mainUsage.taskCount)));
+        }
+        long budget = boundsMoved ? previous.getSuggestedBudget() / SHRINK_FACTOR : adaptBudget();
+        if (2 * plan.request().mainTreeSlotCount() >= RoundPlan.countSlots(plan.request())) {
             budget = Math.max(budget, MIN_MAIN_NODES_PER_ROUND * next.getMainNodeCost());
         }
         return next.setSuggestedBudget(constrainBudget(options, budget)).build();
     }
 
-    /** Returns whether the trees had too few large subtrees to keep half of the requested slots busy. */
-    private boolean isStarved() {
+    /** Lengthens the round unless the trees had too few large subtrees to keep the requested slots busy. */
+    private long adaptBudget() {
         RoundRequest request = plan.request();
-        int treeSlotCount = request.mainTreeSlotCount() + request.boundTreeSlotCount();
-        double idleSlotCount = treeSlotCount - (double) (mainUsage.workUnits + boundUsage.workUnits) / request.budget();
-        return 2 * idleSlotCount > treeSlotCount + request.heuristics().size();
+        double slotCount = RoundPlan.countSlots(request);
+        double heuristicShare = request.heuristics().size() / slotCount;
+        double busyShare = heuristicShare + (mainUsage.workUnits + boundUsage.workUnits) / slotCount / request.budget();
+        double factor = Doubles.constrainToRange(
+                busyShare * busyShare / (TARGET_BUSY_SHARE * TARGET_BUSY_SHARE),
+                1.0 / SHRINK_FACTOR,
+                heuristicShare * HEURISTIC_GROWTH_FACTOR + (1 - heuristicShare) * TREE_GROWTH_FACTOR);
+        long budget = previous.getSuggestedBudget();
+        return Math.max(
+                (long) (factor * budget), Math.min(2 * budget, SCARCE_WORK_BUDGET_FACTOR * options.minBudget()));
     }
 
-    private long computeBudgetCap() {
+    private long computeBudgetCap(int completeTaskCount) {
         if (2 * completeTaskCount < plan.tasks().size()) {
             long floor = Math.max(1, options.minBudget() / (SHRINK_FACTOR * SHRINK_FACTOR));
             return Math.max(floor, plan.request().budget() / SHRINK_FACTOR);

@@ -40,12 +40,14 @@ public record PlanningOptions(
     public enum Policy {
         /** Rounds are short while the bounds move or work is scarce. Otherwise all have {@code maxBudget}. */
         ADAPTIVE_ROUND_LENGTH,
-        /** Sibling ranges are split, and tasks search shallow subtrees first, while subtrees are scarce. */
+        /** Sibling ranges are split, and tasks search large subtrees first, while subtrees are scarce. */
         WIDENING,
         /** Only the leftmost subtrees are searched, depth-first, while subtrees are plentiful. */
         DEPTH_FIRST_WINDOW,
         /** Each slot has several tasks of decreasing budget. Otherwise it has one. */
         TASK_WAVES,
+        /** A task closes the smallest subtrees that its last search returned. Otherwise they enter the frontier. */
+        CLOSING_SMALL_SUBTREES,
         /** Subtrees are dealt in the order of their estimated size. Otherwise they are only shuffled. */
         SIZE_ESTIMATES
     }

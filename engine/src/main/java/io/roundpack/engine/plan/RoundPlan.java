@@ -27,6 +27,10 @@ public record RoundPlan(RoundRequest request, List<Input> inputs, List<PlannedTa
      */
     public record PlannedTask(ByteString input, long budget, List<Integer> inputIndexes) {}
 
+    public static int countSlots(RoundRequest request) {
+        return request.heuristics().size() + request.mainTreeSlotCount() + request.boundTreeSlotCount();
+    }
+
     public List<OpenRange> getSubtrees(PlannedTask task) {
         return selectSubtrees(inputs, task.inputIndexes());
     }

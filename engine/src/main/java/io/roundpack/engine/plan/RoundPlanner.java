@@ -33,7 +33,11 @@ public final class RoundPlanner {
     /** A task loses its warm starts and its last, unfinished node, so it should hold many nodes. */
     private static final long MIN_MAIN_NODES_PER_TASK = 50;
 
+    /** Each interruption of a search wastes up to one node. */
+    private static final long MIN_NODES_PER_SLICE = 16;
+
     private static final int SPLITS_PER_TASK = 4;
+    private static final int MAX_WIDENING_SLICE_COUNT = 32;
 
     private final Blob spec;
     private final PlanningOptions options;
@@ -89,6 +93,17 @@ public final class RoundPlanner {
 
     private TaskInput.Builder createInput(long budget) {
         return TaskInput.newBuilder().setBudget(budget).setSeed(random.nextLong());
+    }
+
+    private TaskInput.Builder createTreeInput(int treeId, long budget, long requestedSliceCount) {
+        long nodeCost = treeId == OpenRange.MAIN_TREE_ID ? state.feedback().getMainNodeCost() : 1;
+        long expectedNodeCount = nodeCost == 0 ? 0 : budget / nodeCost;
+        long sliceCount =
+                Longs.min(requestedSliceCount, MAX_WIDENING_SLICE_COUNT, expectedNodeCount / MIN_NODES_PER_SLICE);
+        return createInput(budget)
+                .setWideningSliceCount((int) sliceCount)
+                .setClosesSmallSubtrees(expectedNodeCount >= MIN_MAIN_NODES_PER_TASK
+                        && options.isEnabled(PlanningOptions.Policy.CLOSING_SMALL_SUBTREES));
     }
 
     private RoundPlan.PlannedTask encodeTask(Draft draft, BlobId roundInputId) {
@@ -172,12 +187,14 @@ public final class RoundPlanner {
                 && window.size() < windowSize
                 && request.mainTreeSlotCount() + request.boundTreeSlotCount() > 1;
         if (widens) {
-            window = SubtreeDealer.splitRanges(window, (long) SPLITS_PER_TASK * budgets.size());
+            window = SubtreeDealer.splitRanges(
+                    window, Math.min(windowSize - window.size(), (long) SPLITS_PER_TASK * budgets.size()));
         }
         int firstDraft = drafts.size();
         int taskCount = Math.min(budgets.size(), window.size());
         for (long budget : budgets.subList(0, taskCount)) {
-            drafts.add(new Draft(createInput(budget).setWidens(widens), new ArrayList<>()));
+            drafts.add(new Draft(
+                    createTreeInput(treeId, budget, widens ? windowSize / window.size() : 0), new ArrayList<>()));
         }
         int[] tasks = SubtreeDealer.assignTasks(
                 window, taskCount, options.isEnabled(PlanningOptions.Policy.SIZE_ESTIMATES), random);

@@ -2,6 +2,7 @@ package io.roundpack.engine.plan;
 
 import io.roundpack.engine.state.Frontier;
 import io.roundpack.engine.tree.NodeRange;
+import io.roundpack.engine.tree.OpenRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,24 +25,22 @@ final class SubtreeDealer {
         return window;
     }
 
-    /** Makes about {@code splitCount} more subtrees by splitting sibling ranges, the shallowest first. */
+    /** Makes about {@code splitCount} more subtrees by splitting sibling ranges, the largest first. */
     static List<RoundPlan.Input> splitRanges(List<RoundPlan.Input> window, long splitCount) {
-        int maxDepth =
-                window.stream().mapToInt(input -> input.open().getDepth()).max().orElse(0);
-        long[] possibleSplits = new long[maxDepth + 1];
+        long[] possibleSplits = new long[OpenRange.MAX_SIZE_RANK + 1];
         for (RoundPlan.Input input : window) {
-            possibleSplits[input.open().getDepth()] += input.open().range().siblingCount() - 1;
+            possibleSplits[input.open().getSizeRank()] += input.open().range().siblingCount() - 1;
         }
-        double[] splitShares = new double[maxDepth + 1];
+        double[] splitShares = new double[possibleSplits.length];
         long remaining = splitCount;
-        for (int depth = 0; depth <= maxDepth && remaining > 0; depth++) {
-            splitShares[depth] = Math.min(1, (double) remaining / possibleSplits[depth]);
-            remaining -= possibleSplits[depth];
+        for (int rank = OpenRange.MAX_SIZE_RANK; rank >= 0 && remaining > 0; rank--) {
+            splitShares[rank] = Math.min(1, (double) remaining / possibleSplits[rank]);
+            remaining -= possibleSplits[rank];
         }
         List<RoundPlan.Input> parts = new ArrayList<>();
         for (RoundPlan.Input input : window) {
             int siblingCount = input.open().range().siblingCount();
-            int partCount = 1 + (int) Math.ceil(splitShares[input.open().getDepth()] * (siblingCount - 1));
+            int partCount = 1 + (int) Math.ceil(splitShares[input.open().getSizeRank()] * (siblingCount - 1));
             addParts(input, partCount, parts);
         }
         return parts;
@@ -66,7 +65,8 @@ final class SubtreeDealer {
         // The sort key is (size rank, random number, index).
         long[] keys = new long[window.size()];
         for (int index = 0; index < keys.length; index++) {
-            long rank = bySize ? Math.min(window.get(index).open().getDepth(), 2047) : 0;
+            long rank =
+                    bySize ? OpenRange.MAX_SIZE_RANK - window.get(index).open().getSizeRank() : 0;
             keys[index] = rank << 52 | (random.nextLong() >>> 44) << 32 | index;
         }
         Arrays.parallelSort(keys);

@@ -12,8 +12,10 @@ import java.util.List;
  * more of them, and the round ends about one small task after the mean finish time.
  */
 final class TaskWaves {
-    /** Each wave takes this share of the remaining budget, so a worker at that share of the mean speed delays nothing. */
-    private static final double WAVE_SHARE = 0.35;
+    /** Each wave takes this share of the remaining budget, so a worker at that relative speed delays nothing. */
+    private static final double WAVE_SHARE = 0.4;
+    /** A round in which a task is lost or work is scarce lasts at least as long as its longest task. */
+    private static final double MAX_TASK_SHARE = 0.3;
 
     private static final int MAX_WAVE_COUNT = 8;
 
@@ -26,7 +28,8 @@ final class TaskWaves {
         for (int wavesLeft = Math.min(maxWaveCount, MAX_WAVE_COUNT); remaining > 0; wavesLeft--) {
             long affordableCount = Longs.constrainToRange(remaining / minTaskBudget, 1, wavesLeft);
             long budget = Math.max(
-                    (long) (remaining * WAVE_SHARE), LongMath.divide(remaining, affordableCount, RoundingMode.CEILING));
+                    (long) Math.min(remaining * WAVE_SHARE, slotBudget * MAX_TASK_SHARE),
+                    LongMath.divide(remaining, affordableCount, RoundingMode.CEILING));
             waves.addAll(Collections.nCopies(slotCount, budget));
             remaining -= budget;
         }

@@ -42,8 +42,8 @@ public record RoundContext(SearchProblem problem, SearchState state, Map<Integer
                     ? new MainTreeSearcher(task, certificates, result)
                     : new BoundTreeSearcher(task, requireNonNull(trees.get(treeId)), result);
             List<OpenRange> inputs = TreeRecords.decodeOpenRanges(input.getSubtrees());
-            new SliceScheduler(searcher, inputs, input.getWidens())
-                    .searchInputs(budget)
+            new SliceScheduler(searcher, inputs, budget)
+                    .searchInputs(input.getWideningSliceCount(), input.getClosesSmallSubtrees())
                     .ifPresent(covers -> result.setCovers(TreeRecords.encodeCovers(inputs, covers)));
         } else {
             task.runHeuristic(input.getHeuristic(), budget);

@@ -40,21 +40,24 @@ public sealed interface SyntheticTree {
                 return List.of();
             }
             SplittableRandom random = new SplittableRandom(parent.seed);
-            double[] weights = random.doubles(count)
-                    .map(exponent -> StrictMath.pow(skew, exponent))
-                    .toArray();
             int largestIndex = random.nextInt(count);
-            weights[(largestIndex + 1) % count] = 1;
-            weights[largestIndex] = skew;
-            double nodesPerWeight =
-                    (parent.size - 1 - count) / Arrays.stream(weights).sum();
-            long[] sizes = Arrays.stream(weights)
-                    .mapToLong(weight -> 1 + (long) (weight * nodesPerWeight))
-                    .toArray();
-            sizes[largestIndex] += parent.size - 1 - Arrays.stream(sizes).sum();
-            return Arrays.stream(sizes)
-                    .mapToObj(size -> createNode(random.nextLong(), parent.depth + 1, size))
-                    .toList();
+            double logSkew = StrictMath.log(skew);
+            double[] weights = new double[count];
+            double totalWeight = 0;
+            for (int offset = 0; offset < count; offset++) {
+                weights[offset] = offset == 0 ? skew : offset == 1 ? 1 : StrictMath.exp(logSkew * random.nextDouble());
+                totalWeight += weights[offset];
+            }
+            Node[] children = new Node[count];
+            long remaining = parent.size - 1;
+            for (int offset = count - 1; offset >= 0; offset--) {
+                long size = offset == 0
+                        ? remaining
+                        : 1 + (long) (weights[offset] / totalWeight * (parent.size - 1 - count));
+                children[(largestIndex + offset) % count] = createNode(random.nextLong(), parent.depth + 1, size);
+                remaining -= size;
+            }
+            return Arrays.asList(children);
         }
 
         @Override
