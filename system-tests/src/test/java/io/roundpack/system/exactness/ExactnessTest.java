@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import io.roundpack.engine.RunOutcome;
 import io.roundpack.model.Instance;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.packing.PackingRecords;
+import io.roundpack.search.SearchState;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
@@ -31,15 +34,32 @@ class ExactnessTest {
     @ParameterizedTest
     @MethodSource("listCombinations")
     void provesTheOptimumThatBruteForceFinds(InstanceFamily family, SolverMode mode) {
-        IntStream.range(0, SEED_COUNT).parallel().forEach(seed -> {
-            // Random's first outputs are correlated for consecutive seeds, so the seed is mixed first.
-            Random random = new Random(new SplittableRandom(seed).nextLong() + mode.ordinal());
-            try {
-                checkRun(family.generateInstance(random), mode, random);
-            } catch (Exception | AssertionError e) {
-                throw new AssertionError(family + ", " + mode + ", seed " + seed + ": " + e, e);
+        // Heuristic rounds use their whole budgets, which makes those runs ten times as slow.
+        IntStream.range(0, mode.usesHeuristics() ? SEED_COUNT / 10 : SEED_COUNT)
+                .parallel()
+                .forEach(seed -> {
+                    // Random's first outputs are correlated for consecutive seeds, so the seed is mixed first.
+                    Random random = new Random(
+                            new SplittableRandom(seed).nextLong() + mode.name().hashCode());
+                    try {
+                        checkRun(generateInstance(family, random), mode, random);
+                    } catch (Exception | AssertionError e) {
+                        throw new AssertionError(family + ", " + mode + ", seed " + seed + ": " + e, e);
+                    }
+                });
+    }
+
+    /** Prefers instances that round 0 leaves open, since the others exercise no search. */
+    private static Instance generateInstance(InstanceFamily family, Random random) {
+        while (true) {
+            Instance instance = family.generateInstance(random);
+            SearchState initial = new PackingProblem(PackingRecords.toRecord(instance))
+                    .createInitialState()
+                    .state();
+            if (initial.lowerBound() < initial.incumbent().objective() || random.nextInt(20) == 0) {
+                return instance;
             }
-        });
+        }
     }
 
     private static void checkRun(Instance instance, SolverMode mode, Random random) throws Exception {
@@ -58,7 +78,7 @@ class ExactnessTest {
         assertThat(run.manifests())
                 .extracting(manifest -> manifest.getLowerBound())
                 .isSorted();
-        ProofChecker checker = new ProofChecker(run.rules(), store, SolverMode.TASK_FUNCTION::replayTask);
+        ProofChecker checker = new ProofChecker(run.rules(), store, mode.createTaskFunction()::replayTask);
         run.iterateProofTasks().forEachRemaining(checker::checkTask);
     }
 }

@@ -24,10 +24,10 @@ enum SolverMode {
     /** Budgets of a few work units make every subtree cross many rounds. */
     TINY_BUDGETS,
     TREES_ONLY_WITH_TINY_BUDGETS,
+    /** Like the previous mode, and pricing trees cross rounds too. */
+    DEFERRED_PRICING,
     /** Like the previous mode, with duplicated, failed and hanging attempts that cut rounds short. */
     FAULTY;
-
-    static final SearchTaskFunction TASK_FUNCTION = new SearchTaskFunction("test", PackingProblem::parse);
 
     /** Enough to solve most of the test instances in one task. */
     private static final long AMPLE_BUDGET = 2_000_000;
@@ -35,16 +35,26 @@ enum SolverMode {
     /** Turns a search that does not terminate into a test failure. */
     private static final int MAX_ROUND = 20_000;
 
+    SearchTaskFunction createTaskFunction() {
+        return this == DEFERRED_PRICING || this == FAULTY
+                ? new SearchTaskFunction("test", problem -> new DeferredPricingProblem(PackingProblem.parse(problem)))
+                : new SearchTaskFunction("test", PackingProblem::parse);
+    }
+
+    boolean usesHeuristics() {
+        return this == WHOLE_SOLVER || this == TINY_BUDGETS;
+    }
+
     RunOutcome solveInstance(Instance instance, Random random, RunStore store)
             throws IOException, InterruptedException {
         ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
-                .setHeuristicsDisabled(this != WHOLE_SOLVER && this != TINY_BUDGETS)
+                .setHeuristicsDisabled(!usesHeuristics())
                 .build();
         long budget = this == WHOLE_SOLVER || this == TREES_ONLY ? AMPLE_BUDGET : 1L << random.nextInt(18);
         PlanningOptions planning = PlanningOptions.DEFAULT.withBudgetRange(budget, budget);
         Faults faults = this == FAULTY ? new Faults(random.nextLong(), 0.3, 0.2, 0.2) : Faults.NONE;
         int slotCount = 1 + random.nextInt(4);
-        return new InProcessBackend(TASK_FUNCTION, slotCount, faults)
+        return new InProcessBackend(createTaskFunction(), slotCount, faults)
                 .createDriver(store)
                 .startRun(
                         new RunOptions(problem.toByteString(), random.nextLong(), slotCount, planning),

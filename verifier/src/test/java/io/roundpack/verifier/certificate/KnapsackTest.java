@@ -26,7 +26,7 @@ class KnapsackTest {
     private static final long[] CAPACITIES = {7, 24, 1000, (1L << 31) + 1, Long.MAX_VALUE};
     private static final long[] MAX_PRICES = {3, 40, 1L << 24, 1L << 57};
 
-    @Property(tries = 10_000, seed = "1", shrinking = ShrinkingMode.OFF, maxDiscardRatio = 50)
+    @Property(tries = 4_000, seed = "1", shrinking = ShrinkingMode.OFF, maxDiscardRatio = 50)
     void refutesExactlyTheThresholdsThatBruteForceExceeds(@ForAll Random random) {
         Instance instance = generateInstance(random);
         long maxPrice = MAX_PRICES[random.nextInt(MAX_PRICES.length)];

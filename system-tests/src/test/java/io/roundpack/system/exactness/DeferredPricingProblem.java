@@ -1,0 +1,123 @@
+package io.roundpack.system.exactness;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.BoundTree;
+import io.roundpack.search.BoundTreeResult;
+import io.roundpack.search.CertificateSink;
+import io.roundpack.search.ClosedSubtree;
+import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.InitialState;
+import io.roundpack.search.MainTreeResult;
+import io.roundpack.search.OpenSubtree;
+import io.roundpack.search.RoundConclusion;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.SearchProblem;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.SearchTask;
+import io.roundpack.search.Solution;
+import io.roundpack.search.Step;
+import io.roundpack.search.Subtree;
+import io.roundpack.search.WorkBudget;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Runs the real solver, but searches each pricing tree that closed a node again, through the frontier and with no
+ * budget. An instance small enough for brute force would otherwise finish every pricing tree inside one task.
+ */
+record DeferredPricingProblem(SearchProblem solver) implements SearchProblem {
+    @Override
+    public InitialState createInitialState() {
+        return solver.createInitialState();
+    }
+
+    @Override
+    public void checkSolution(Solution solution) {
+        solver.checkSolution(solution);
+    }
+
+    @Override
+    public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
+        return solver.planRound(state, frontier, limits);
+    }
+
+    @Override
+    public SearchTask createTask(SearchState state, long seed) {
+        return new DeferringTask(solver.createTask(state, seed));
+    }
+
+    @Override
+    public ByteString combineFindings(List<ByteString> findings) {
+        return solver.combineFindings(findings);
+    }
+
+    @Override
+    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString findings) {
+        return solver.concludeRound(state, frontier, findings);
+    }
+
+    private record DeferringTask(SearchTask task) implements SearchTask {
+        @Override
+        public MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates) {
+            Map<Subtree, BoundTree> treesByNode = new HashMap<>();
+            MainTreeResult result = task.searchMainTree(subtree, budget, (path, bound, certificate) -> {
+                certificates.accept(path, bound, certificate);
+                int typeCount = countPricedTypes(certificate);
+                if (typeCount > 0) {
+                    Subtree rootChildren = new Subtree(List.of(new Step(0, typeCount, 0)), typeCount);
+                    treesByNode.put(Subtree.ofNode(path), new BoundTree(path, bound, certificate, rootChildren));
+                }
+            });
+            List<ClosedSubtree> closed = new ArrayList<>();
+            List<OpenSubtree> open = new ArrayList<>();
+            List<BoundTree> trees = new ArrayList<>();
+            for (ClosedSubtree node : result.closed()) {
+                if (treesByNode.containsKey(node.subtree())) {
+                    open.add(new OpenSubtree(node.subtree(), 0));
+                    trees.add(treesByNode.get(node.subtree()));
+                } else {
+                    closed.add(node);
+                }
+            }
+            open.addAll(result.open());
+            trees.addAll(result.boundTrees());
+            return new MainTreeResult(closed, open, trees, result.nodeCount());
+        }
+
+        private static int countPricedTypes(ByteString certificate) {
+            try {
+                return BoundCertificate.parseFrom(certificate).getPrices().getOrderCount();
+            } catch (InvalidProtocolBufferException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public BoundTreeResult searchBoundTree(BoundTree tree, Subtree subtree, WorkBudget budget) {
+            budget.charge(budget.getRemaining());
+            return task.searchBoundTree(tree, subtree, budget);
+        }
+
+        @Override
+        public void runHeuristic(ByteString heuristic, WorkBudget budget) {
+            task.runHeuristic(heuristic, budget);
+        }
+
+        @Override
+        public Optional<Solution> getImprovedSolution() {
+            return task.getImprovedSolution();
+        }
+
+        @Override
+        public ByteString getFindings() {
+            return task.getFindings();
+        }
+    }
+}
