@@ -10,8 +10,8 @@ record LargestGroup(String name, int size) {
     static LargestGroup findGroup(Workload workload) {
         Multiset<String> groups = LinkedHashMultiset.create();
         workload.getVms().forEach(vm -> groups.addAll(vm.antiAffinityGroups()));
-        return groups.entrySet().stream()
-                .map(group -> new LargestGroup(group.getElement(), group.getCount()))
+        return groups.elementSet().stream()
+                .map(group -> new LargestGroup(group, groups.count(group)))
                 .max(Comparator.comparingInt(LargestGroup::size))
                 .orElse(new LargestGroup("", 0));
     }
