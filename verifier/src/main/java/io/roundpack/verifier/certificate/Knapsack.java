@@ -1,19 +1,15 @@
 package io.roundpack.verifier.certificate;
 
-import static io.roundpack.verifier.VerificationException.checkCondition;
-
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.ListMultimap;
-import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.roundpack.records.packing.MultiplierVector;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The claim of a price certificate: no feasible load is worth more than {@link #threshold}. Arrays are indexed by
@@ -37,59 +33,13 @@ public final class Knapsack {
 
     final List<MultiplierVector> multipliers;
 
-    /** Validates a price argument, and returns the claim from which {@code bound} follows. */
-    static Knapsack deriveClaim(TypeTable table, PriceArgument argument, int bound) {
-        checkCondition(bound >= 2, "the bound of a price certificate (%d) must be at least 2", bound);
-        checkCondition(
-                argument.getPricesCount() == table.getTypeCount()
-                        && argument.getPricesList().stream().allMatch(price -> price >= 0),
-                "prices must hold one non-negative value for each of the %d types",
-                table.getTypeCount());
-        List<Integer> pricedTypes = IntStream.range(0, table.getTypeCount())
-                .filter(type -> argument.getPrices(type) > 0 && table.getCount(type) > 0)
-                .boxed()
-                .toList();
-        checkCondition(
-                argument.getOrderList().stream().sorted().toList().equals(pricedTypes),
-                "order must list each of the %d types with a positive price and count once",
-                pricedTypes.size());
-        long totalPrice = pricedTypes.stream()
-                .mapToLong(type -> LongMath.saturatedMultiply(argument.getPrices(type), table.getCount(type)))
-                .reduce(0, LongMath::saturatedAdd);
-        checkCondition(
-                totalPrice >= 1 && totalPrice < Long.MAX_VALUE,
-                "the total price (%d) must be positive and below 2^63 - 1",
-                totalPrice);
-        long totalPenalty = argument.getCutsList().stream()
-                .mapToLong(cut -> computePenalty(table, cut))
-                .reduce(0, LongMath::saturatedAdd);
-        checkCondition(
-                totalPenalty < totalPrice,
-                "the total penalty (%d) must be below the total price (%d)",
-                totalPenalty,
-                totalPrice);
-        return new Knapsack(table, argument, (totalPrice - totalPenalty - 1) / (bound - 1));
-    }
-
-    /** Validates a cut, and returns what it deducts from the total price of the node. */
-    private static long computePenalty(TypeTable table, SubsetRowCut cut) {
-        List<Integer> types = cut.getTypesList();
-        checkCondition(
-                cut.getPenalty() >= 0
-                        && Comparators.isInStrictOrder(types, Integer::compare)
-                        && types.stream().allMatch(type -> type >= 0 && type < table.getTypeCount()),
-                "a cut must have a non-negative penalty (%d) and ascending type ids (%s)",
-                cut.getPenalty(),
-                types);
-        return LongMath.saturatedMultiply(
-                cut.getPenalty(), types.stream().mapToLong(table::getCount).sum() / 2);
-    }
-
-    /** Requires an {@code argument} that {@link #deriveClaim} accepts, and a threshold below its total price. */
+    /** Requires an {@code argument} that {@link PriceArguments} accepts, and a threshold below its total price. */
     Knapsack(TypeTable table, PriceArgument argument, long threshold) {
         this.threshold = threshold;
         types = Ints.toArray(argument.getOrderList());
-        capacities = table.getCapacities();
+        capacities = argument.getUsableCapacitiesCount() == 0
+                ? table.getCapacities()
+                : Longs.toArray(argument.getUsableCapacitiesList());
         multipliers = argument.getMultipliersList();
         prices = Arrays.stream(types).mapToLong(argument::getPrices).toArray();
         demands = Arrays.stream(types).mapToObj(table::getDemands).toArray(long[][]::new);

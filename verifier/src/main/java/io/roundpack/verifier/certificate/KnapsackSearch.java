@@ -20,7 +20,7 @@ final class KnapsackSearch {
 
     private final Knapsack knapsack;
     private final LinearTests tests;
-    private final @Nullable LaneFilter[] filters;
+    private final ChildFilter filter;
     private final Frame root;
     private @Nullable SuffixTable suffixTable;
     private long nodeCount;
@@ -31,13 +31,15 @@ final class KnapsackSearch {
         final int depth;
         final long[] residuals = knapsack.capacities.clone();
         final int[] slacks = tests.initialSlacks.clone();
-        /** A superset of the positions that fit beside the load, without those that conflict with it. */
-        final long[] compatible = new long[LaneFilter.countWords(knapsack.getPositionCount())];
-        /** The subset of {@link #compatible} that no filter has pruned as a child. */
-        final long[] candidates = compatible.clone();
+        /** A bitset of the children that the filter keeps. */
+        final long[] candidates = filter.createBitset();
 
+        final long[] compatibleBuffer = filter.createBitset();
         /** A bitset of the cuts of which the load holds an odd number of copies. */
         final long[] oddCuts = new long[(knapsack.penalties.length + Long.SIZE - 1) / Long.SIZE];
+
+        /** A bitset of the positions that do not conflict with the load: this frame's buffer or an ancestor's. */
+        long[] compatible = compatibleBuffer;
 
         @Nullable
         Frame child;
@@ -53,8 +55,8 @@ final class KnapsackSearch {
         }
 
         void resetChildren(int firstPosition) {
-            nextPosition = firstPosition;
-            System.arraycopy(compatible, 0, candidates, 0, compatible.length);
+            boolean hasCandidates = filter.filterPositions(slacks, firstPosition, compatible, candidates);
+            nextPosition = hasCandidates ? firstPosition : Integer.MAX_VALUE;
         }
 
         int[] copyPath() {
@@ -69,7 +71,7 @@ final class KnapsackSearch {
     KnapsackSearch(Knapsack knapsack) {
         this.knapsack = knapsack;
         tests = new LinearTests(knapsack);
-        filters = new LaneFilter[tests.initialSlacks.length];
+        filter = new ChildFilter(tests, knapsack.getPositionCount());
         root = new Frame(null);
         for (int position = 0; position < knapsack.getPositionCount(); position++) {
             root.compatible[position / Long.SIZE] |= 1L << position;
@@ -145,11 +147,7 @@ final class KnapsackSearch {
                 return NONE;
             }
             frame.nextPosition = position + 1;
-            int lane = tests.findViolatedLane(frame.slacks, position);
-            if (lane != NONE) {
-                // Few lanes are tight at any one node. A lane that prunes one child usually prunes many.
-                getFilter(lane).retainPassing(frame.slacks[lane], frame.candidates);
-            } else if (fitsExactly(frame, position)) {
+            if (!tests.isChildPruned(frame.slacks, position) && fitsExactly(frame, position)) {
                 return position;
             }
         }
@@ -179,19 +177,26 @@ final class KnapsackSearch {
         if (frame.worth > knapsack.threshold) {
             throw createRefutation(frame);
         }
-        System.arraycopy(parent.compatible, 0, frame.compatible, 0, frame.compatible.length);
-        long[] conflicts = knapsack.conflicts[position];
-        for (int word = 0; word < conflicts.length; word++) {
-            frame.compatible[word] &= ~conflicts[word];
-        }
+        excludeConflicts(frame);
         tests.computeChildSlacks(parent.slacks, parent.worth, position, frame.slacks, frame.worth);
         long[] demands = knapsack.demands[position];
         for (int dimension = 0; dimension < demands.length; dimension++) {
             frame.residuals[dimension] = parent.residuals[dimension] - demands[dimension];
-            getFilter(dimension).retainPassing(frame.slacks[dimension], frame.compatible);
         }
         frame.resetChildren(frame.lastCopyCount < knapsack.copyLimits[position] ? position : position + 1);
         return frame;
+    }
+
+    private void excludeConflicts(Frame frame) {
+        long[] conflicts = knapsack.conflicts[frame.lastPosition];
+        frame.compatible = frame.parent.compatible;
+        if (conflicts.length > 0) {
+            System.arraycopy(frame.compatible, 0, frame.compatibleBuffer, 0, frame.compatible.length);
+            frame.compatible = frame.compatibleBuffer;
+            for (int word = 0; word < conflicts.length; word++) {
+                frame.compatible[word] &= ~conflicts[word];
+            }
+        }
     }
 
     private void deductPenalties(Frame frame) {
@@ -200,15 +205,6 @@ final class KnapsackSearch {
             frame.worth -= ((frame.oddCuts[cut / Long.SIZE] >>> cut) & 1) * knapsack.penalties[cut];
             frame.oddCuts[cut / Long.SIZE] ^= 1L << cut;
         }
-    }
-
-    private LaneFilter getFilter(int lane) {
-        LaneFilter filter = filters[lane];
-        if (filter == null) {
-            filter = new LaneFilter(tests.copyRequirements(lane));
-            filters[lane] = filter;
-        }
-        return filter;
     }
 
     /** Equivalent to {@link BitSet#nextSetBit}, whose words the filters could not access as vectors. */

@@ -21,6 +21,7 @@ final class LinearTests {
     private static final int VALUE_BITS = 30;
     private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
 
+    final int laneCount;
     /** Lane d is the capacity of dimension d. The zeros that pad the arrays to whole vectors pass every child. */
     final int[] initialSlacks;
 
@@ -40,7 +41,8 @@ final class LinearTests {
                 .filter(vector -> vector.length == dimensionCount && Longs.min(vector) >= 0)
                 .filter(vector -> computeMagnitude(knapsack, vector) < Long.MAX_VALUE)
                 .forEach(vectors::add);
-        initialSlacks = new int[SPECIES.loopBound(dimensionCount + vectors.size() + SPECIES.length() - 1)];
+        laneCount = dimensionCount + vectors.size();
+        initialSlacks = new int[SPECIES.loopBound(laneCount + SPECIES.length() - 1)];
         costs = new int[knapsack.getPositionCount()][initialSlacks.length];
         requirements = new int[costs.length][initialSlacks.length];
         worthShift = countBits(knapsack.threshold + 1) - VALUE_BITS;
@@ -119,18 +121,14 @@ final class LinearTests {
         return Arrays.stream(requirements).mapToInt(row -> row[lane]).toArray();
     }
 
-    /** Returns a lane that prunes the child at {@code position}, or -1. */
-    int findViolatedLane(int[] slacks, int position) {
+    boolean isChildPruned(int[] slacks, int position) {
         int[] required = requirements[position];
         for (int lane = 0; lane < slacks.length; lane += SPECIES.length()) {
             if (loadVector(slacks, lane).lt(loadVector(required, lane)).anyTrue()) {
-                while (slacks[lane] >= required[lane]) {
-                    lane++;
-                }
-                return lane;
+                return true;
             }
         }
-        return -1;
+        return false;
     }
 
     /** Both worths must be at most the threshold. A negative one counts as 0, so that no slack is negative. */

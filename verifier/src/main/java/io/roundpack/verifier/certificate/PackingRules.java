@@ -82,7 +82,7 @@ public final class PackingRules {
                 checkVolume(certificate.getVolume().getDimension(), bound);
                 yield Optional.empty();
             }
-            case PRICES -> Optional.of(Knapsack.deriveClaim(types, certificate.getPrices(), bound));
+            case PRICES -> Optional.of(PriceArguments.deriveClaim(types, certificate.getPrices(), bound));
             case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
         };
     }

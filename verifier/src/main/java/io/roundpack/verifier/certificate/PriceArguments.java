@@ -1,0 +1,117 @@
+package io.roundpack.verifier.certificate;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+
+import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
+import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.records.packing.SubsetRowCut;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Checks the parts of a price argument that need no knapsack search. */
+final class PriceArguments {
+    private static final int MAX_SUM_COUNT = 1 << 17;
+
+    private PriceArguments() {}
+
+    /** Validates a price argument, and returns the claim from which {@code bound} follows. */
+    static Knapsack deriveClaim(TypeTable table, PriceArgument argument, int bound) {
+        checkCondition(bound >= 2, "the bound of a price certificate (%d) must be at least 2", bound);
+        checkCondition(
+                argument.getPricesCount() == table.getTypeCount()
+                        && argument.getPricesList().stream().allMatch(price -> price >= 0),
+                "prices must hold one non-negative value for each of the %d types",
+                table.getTypeCount());
+        List<Integer> pricedTypes = IntStream.range(0, table.getTypeCount())
+                .filter(type -> argument.getPrices(type) > 0 && table.getCount(type) > 0)
+                .boxed()
+                .toList();
+        checkCondition(
+                argument.getOrderList().stream().sorted().toList().equals(pricedTypes),
+                "order must list each of the %d types with a positive price and count once",
+                pricedTypes.size());
+        long totalPrice = pricedTypes.stream()
+                .mapToLong(type -> LongMath.saturatedMultiply(argument.getPrices(type), table.getCount(type)))
+                .reduce(0, LongMath::saturatedAdd);
+        checkCondition(
+                totalPrice >= 1 && totalPrice < Long.MAX_VALUE,
+                "the total price (%d) must be positive and below 2^63 - 1",
+                totalPrice);
+        long totalPenalty = argument.getCutsList().stream()
+                .mapToLong(cut -> computePenalty(table, cut))
+                .reduce(0, LongMath::saturatedAdd);
+        checkCondition(
+                totalPenalty < totalPrice,
+                "the total penalty (%d) must be below the total price (%d)",
+                totalPenalty,
+                totalPrice);
+        checkUsableCapacities(table, argument);
+        return new Knapsack(table, argument, (totalPrice - totalPenalty - 1) / (bound - 1));
+    }
+
+    /** Validates a cut, and returns what it deducts from the total price of the node. */
+    private static long computePenalty(TypeTable table, SubsetRowCut cut) {
+        List<Integer> types = cut.getTypesList();
+        checkCondition(
+                cut.getPenalty() >= 0
+                        && Comparators.isInStrictOrder(types, Integer::compare)
+                        && types.stream().allMatch(type -> type >= 0 && type < table.getTypeCount()),
+                "a cut must have a non-negative penalty (%d) and ascending type ids (%s)",
+                cut.getPenalty(),
+                types);
+        return LongMath.saturatedMultiply(
+                cut.getPenalty(), types.stream().mapToLong(table::getCount).sum() / 2);
+    }
+
+    private static void checkUsableCapacities(TypeTable table, PriceArgument argument) {
+        long[] capacities = table.getCapacities();
+        List<Long> claims = argument.getUsableCapacitiesList();
+        checkCondition(
+                claims.isEmpty() || claims.size() == capacities.length,
+                "usable_capacities (%s) must be empty or have one value for each dimension",
+                claims);
+        for (int dimension = 0; dimension < claims.size(); dimension++) {
+            long claim = claims.get(dimension);
+            long minClaim = claim >= capacities[dimension] ? 1 : Math.max(1, findMaxSum(table, argument, dimension));
+            checkCondition(
+                    claim >= minClaim,
+                    "the usable capacity of dimension %d (%d) must be at least %d",
+                    dimension,
+                    claim,
+                    minClaim);
+        }
+    }
+
+    /** Returns the greatest sum of demands that fits the capacity, with any number of copies of each priced type. */
+    private static long findMaxSum(TypeTable table, PriceArgument argument, int dimension) {
+        long capacity = table.getCapacities()[dimension];
+        List<Long> sums = new ArrayList<>(List.of(0L));
+        Set<Long> knownSums = new HashSet<>(sums);
+        long[] demands = argument.getOrderList().stream()
+                .mapToLong(type -> table.getDemands(type)[dimension])
+                .sorted()
+                .toArray();
+        for (long demand : demands) {
+            if (knownSums.contains(demand)) {
+                // Smaller demands add up to this one, so it yields no new sum.
+                continue;
+            }
+            for (int index = 0; index < sums.size() && sums.size() <= MAX_SUM_COUNT; index++) {
+                if (sums.get(index) <= capacity - demand && knownSums.add(sums.get(index) + demand)) {
+                    sums.add(sums.get(index) + demand);
+                }
+            }
+            checkCondition(
+                    sums.size() <= MAX_SUM_COUNT,
+                    "the usable capacity of dimension %d depends on more than %d sums",
+                    dimension,
+                    MAX_SUM_COUNT);
+        }
+        return Collections.max(sums);
+    }
+}
