@@ -16,26 +16,16 @@ import java.util.function.Consumer;
  * threshold for all loads alike; spending it on the types that fill the tree prunes far more.
  */
 public final class CertificateTuner {
-    /** A tree this small costs less than another tuning step. */
-    private static final double NEGLIGIBLE_WORK = 5e7;
+    /** Tuning is serial and the tree is parallel, so tuning stops at this share of the tree's work. */
+    private static final double MAX_TUNING_SHARE = 0.1;
 
-    private static final int[] MULTIPLIER_BATCH_SIZES = {4, 6, 8, 8};
-    private static final int DISCOUNT_STEP_COUNT = 10;
-    private static final int STEP_MULTIPLIERS = 3;
     private static final double DISCOUNT_SHARE = 0.8;
     /** The share of the slack that pays for loads which the LP did not know. */
     private static final double REPAIR_SHARE = 0.1;
 
-    private CertificateTuner() {}
+    private static final double MIN_REPAIR_WORK = 1e8;
 
-    /** Adds multipliers until the tree for {@code threshold} is negligible, or more would not pay. */
-    static void learnMultipliers(CertificateDraft draft, long threshold, WorkBudget budget) {
-        for (int count : MULTIPLIER_BATCH_SIZES) {
-            if (draft.addMultipliers(count, threshold, budget) < NEGLIGIBLE_WORK) {
-                return;
-            }
-        }
-    }
+    private CertificateTuner() {}
 
     /**
      * Returns a certificate for {@code bound}, unless loads above the threshold use up the slack. Modifies {@code prices}.
@@ -58,27 +48,19 @@ public final class CertificateTuner {
         }
         long reserve = (long) (REPAIR_SHARE * slack / (bound - 1));
         long threshold = prices.computeThreshold(bound) - reserve;
-        CertificateDraft draft = new CertificateDraft(prices, random, budget);
-        learnMultipliers(draft, threshold, budget);
-        for (int step = 0; step < DISCOUNT_STEP_COUNT; step++) {
-            double work = draft.addMultipliers(STEP_MULTIPLIERS, threshold, budget);
-            // T System.out.printf(" %.1e", work);
-            if (work < NEGLIGIBLE_WORK * (4 + step) || budget.isExhausted()) {
-                break;
-            }
-            draft.discountFrequentTypes((long) (DISCOUNT_SHARE * slack / DISCOUNT_STEP_COUNT), threshold, budget);
+        CertificateDraft draft = new CertificateDraft(prices, random);
+        WorkBudget tuning = budget.createSlice(budget.getRemaining() / 2);
+        double work = draft.selectMultipliers(threshold, tuning);
+        while (tuning.getUsed() < MAX_TUNING_SHARE * work && !tuning.isExhausted()) {
+            work = draft.discountFrequentTypes((long) (DISCOUNT_SHARE * slack), threshold, tuning);
             threshold = prices.computeThreshold(bound) - reserve;
         }
-        double work = draft.estimateWork(threshold, budget);
-        // T System.out.printf(" | L=%d slack %.4f est %.1e left %.4f at %.2f", bound, slack/HOST_WORTH, work,
-        // (prices.computeTotal()-threshold*(bound-1.0))/HOST_WORTH, budget.getUsed()/1e9);
+        work = draft.estimateWork(threshold, budget);
         if (work > maxWork) {
             return Optional.empty();
         }
-        WorkBudget slice = budget.createSlice((long) (4 * work + NEGLIGIBLE_WORK));
+        WorkBudget slice = budget.createSlice((long) (4 * work + MIN_REPAIR_WORK));
         boolean isSearched = draft.repairPrices(threshold, slice, violatedLoads);
-        // T System.out.printf(" searched %b %.1e left %.4f%n", isSearched, 1.0*slice.getUsed(),
-        // (prices.computeTotal()-threshold*(bound-1.0))/HOST_WORTH);
         int repairedBound = Math.min(bound, prices.computeBound(threshold));
         return Optional.of(new Proposal(draft.toCertificate(repairedBound), isSearched ? slice.getUsed() : work));
     }

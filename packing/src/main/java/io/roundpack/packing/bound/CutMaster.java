@@ -39,6 +39,12 @@ public final class CutMaster {
         start.getColumns().forEach(column -> valuesByColumn.merge(column.pattern(), column.value(), Double::sum));
     }
 
+    /** Returns the typical work units of one solve. */
+    public static long estimateSolveWork(PackingNode node) {
+        long rowCount = node.getTypeCount();
+        return rowCount * (rowCount * rowCount * 2 / 5 + 300_000);
+    }
+
     public WarmStart getSolution() {
         return new WarmStart(
                 valuesByColumn.entrySet().stream()

@@ -74,7 +74,6 @@ final class InteriorPointSolver {
             addMultiple(values, valueChanges, stepLength);
             addMultiple(duals, dualChanges, stepLength);
             addMultiple(reducedCosts, reducedCostChanges, stepLength);
-            // T System.out.print(".");
         }
         return true;
     }

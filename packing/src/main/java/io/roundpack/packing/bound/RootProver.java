@@ -25,7 +25,7 @@ public final class RootProver {
     public record Goal(int minBound, int maxBound, double maxWork) {}
 
     private static final double INITIAL_STEP_SIZE = 0.03;
- private static final long INITIAL_LP_WORK_PER_TYPE = 400_000;
+    private static final long INITIAL_LP_WORK_PER_TYPE = 400_000;
     private static final double FINAL_STEP_SIZE = 0.0002;
     private static final int MOVE_COUNT = 10;
     /** Above the rounding errors of a load whose LP worth is exactly 1. */
@@ -90,8 +90,6 @@ public final class RootProver {
             PriceVector prices = master.roundPrices();
             long total = prices.computeTotal();
             long deficit = (goal.minBound() - 1) * PRICING_THRESHOLD - total;
-            // T System.out.printf(" lp %.5f cuts %d at %.2f%n", 1.0*total/HOST_WORTH, master.getCuts().size(),
-            // budget.getUsed()/1e9);
             WorkBudget slice = budget.createSlice(budget.getRemaining() / 3);
             if (deficit < 0) {
                 if (propose(prices, master.getSolution(), slice, columns)) {
@@ -100,10 +98,9 @@ public final class RootProver {
                 master.addCuts(budget);
                 continue;
             }
-            CertificateDraft draft = new CertificateDraft(prices, random, slice);
-            CertificateTuner.learnMultipliers(draft, PRICING_THRESHOLD, slice);
+            CertificateDraft draft = new CertificateDraft(prices, random);
+            draft.selectMultipliers(PRICING_THRESHOLD, slice);
             draft.repairPrices(PRICING_THRESHOLD, slice.createSlice(200_000L * root.getTypeCount()), columns);
-            // T System.out.printf("   loss %.5f%n", 1.0*(total-prices.computeTotal())/HOST_WORTH);
             if (!master.addCuts(budget) && prices.computeTotal() == total) {
                 return;
             }

@@ -153,6 +153,11 @@ public final class PackingNode {
         return new PackingNode(capacities, selectedDemands, typeCounts.clone(), selectedConflicts);
     }
 
+    /** Returns this node with {@code usableCapacities}, which must admit exactly the same loads. */
+    public PackingNode withCapacities(long[] usableCapacities) {
+        return new PackingNode(usableCapacities.clone(), demands, counts, conflicts);
+    }
+
     private static void addConflict(BitSet[] rows, int type, int otherType) {
         rows[type] = (BitSet) rows[type].clone();
         rows[type].set(otherType);

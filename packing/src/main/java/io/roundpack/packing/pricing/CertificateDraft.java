@@ -13,22 +13,20 @@ import java.util.stream.IntStream;
 /** A price certificate under construction: it learns multipliers and lowers prices to make its tree small and true. */
 public final class CertificateDraft {
     private static final int STRATUM_SIZE = 300;
-    private static final int MAX_MULTIPLIER_COUNT = 123;
+    private static final int MAX_MULTIPLIER_COUNT = 59;
 
     private final PriceVector prices;
+    private final long[] discounts;
     private final SeededRandom random;
-    /** Where {@link #repairPrices} ran out of budget. These are in the large subtrees that a sample can miss. */
-    private final List<TreeSample.Node> interruptedNodes = new ArrayList<>();
-
     private Knapsack knapsack;
-    private List<LagrangianBound> bounds;
+    private List<LagrangianBound> bounds = List.of();
 
     /** Creates a draft that modifies {@code prices}. */
-    public CertificateDraft(PriceVector prices, SeededRandom random, WorkBudget budget) {
+    public CertificateDraft(PriceVector prices, SeededRandom random) {
         this.prices = prices;
         this.random = random;
-        knapsack = Knapsack.sortByPrice(prices, 1);
-        bounds = List.of(new KnapsackRelaxation(knapsack).solve(new int[0], knapsack.size() / 2, budget));
+        knapsack = Knapsack.sortByDemand(prices);
+        discounts = new long[prices.node.getTypeCount()];
     }
 
     /** Returns the estimated work units of the tree for {@code threshold}. */
@@ -36,41 +34,70 @@ public final class CertificateDraft {
         return sampleTree(threshold, 3 * STRATUM_SIZE, budget).getWork();
     }
 
-    /** Adds up to {@code count} multiplier vectors, and returns the estimated work of the tree without them. */
-    public double addMultipliers(int count, long threshold, WorkBudget budget) {
-        TreeSample sample = sampleTree(threshold, STRATUM_SIZE, budget);
-        addMultipliers(count, threshold, sample.getNodes(), budget);
-        return sample.getWork();
+    /**
+     * Chooses the multiplier vectors anew, in growing batches, until more would not pay. The present ones compete with
+     * new candidates.
+     *
+     * @return the estimated work of the tree before the last batch
+     */
+    public double selectMultipliers(long threshold, WorkBudget budget) {
+        List<LagrangianBound> candidates = bounds;
+        bounds = List.of(new KnapsackRelaxation(knapsack).solve(new int[0], knapsack.size() / 2, budget));
+        double work = Double.POSITIVE_INFINITY;
+        for (int batchSize = 2; batchSize <= MAX_BATCH_SIZE && work > NEGLIGIBLE_WORK; batchSize++) {
+            TreeSample sample = sampleTree(threshold, STRATUM_SIZE, budget);
+            addMultipliers(batchSize, candidates, threshold, sample.getNodes(), budget);
+            work = sample.getWork();
+        }
+        return work;
     }
 
-    private void addMultipliers(int count, long threshold, List<TreeSample.Node> nodes, WorkBudget budget) {
+    private static final int MAX_BATCH_SIZE = 7;
+    private static final double NEGLIGIBLE_WORK = 2e7;
+    private static final double DISCOUNT_STEP = 0.06;
+
+    private void addMultipliers(
+            int count,
+            List<LagrangianBound> candidates,
+            long threshold,
+            List<TreeSample.Node> nodes,
+            WorkBudget budget) {
         List<LagrangianBound> extended = new ArrayList<>(bounds);
-        int allowedCount = Math.min(count, MAX_MULTIPLIER_COUNT - bounds.size());
-        extended.addAll(MultiplierSelector.selectForNodes(knapsack, threshold, nodes, allowedCount, random, budget));
+        extended.addAll(
+                MultiplierSelector.selectForNodes(knapsack, threshold, nodes, candidates, count, random, budget));
         bounds = extended;
     }
 
     /**
-     * Lowers the price total by at most {@code amount}, along the gradient of the tree's size: each type loses in
-     * proportion to its frequency in the nodes.
+     * Takes one Frank-Wolfe step toward the best division of {@code totalDiscount} among the types, and adds a multiplier
+     * vector. The gradient of the tree's size is taken to be the frequency of each type in its nodes.
+     *
+     * @return the estimated work of the tree before the step
      */
-    public void discountFrequentTypes(long amount, long threshold, WorkBudget budget) {
-        List<TreeSample.Node> nodes =
-                sampleTree(threshold, STRATUM_SIZE, budget).getNodes();
-        double total = 0;
-        double[] frequencies = new double[knapsack.size()];
-        for (TreeSample.Node node : nodes) {
+    public double discountFrequentTypes(long totalDiscount, long threshold, WorkBudget budget) {
+        if (bounds.size() >= MAX_MULTIPLIER_COUNT) {
+            selectMultipliers(threshold, budget);
+        }
+        TreeSample sample = sampleTree(threshold, STRATUM_SIZE, budget);
+        addMultipliers(1, List.of(), threshold, sample.getNodes(), budget);
+        double[] frequencies = new double[discounts.length];
+        double total = 1;
+        for (TreeSample.Node node : sample.getNodes()) {
             for (int position : node.path()) {
-                frequencies[position] += node.weight();
+                frequencies[knapsack.types[position]] += node.weight();
                 total += node.weight();
             }
         }
-        for (int position = 0; position < frequencies.length; position++) {
-            int type = knapsack.types[position];
-            prices.lowerPrice(
-                    type, (long) (frequencies[position] / total * (double) amount) / prices.node.getCount(type));
+        for (int type = 0; type < discounts.length; type++) {
+            double target =
+                    frequencies[type] / total * (double) totalDiscount / Math.max(1, prices.node.getCount(type));
+            long change = Math.min(
+                    prices.getPrice(type), (long) Math.floor(DISCOUNT_STEP * (target - (double) discounts[type])));
+            discounts[type] += change;
+            prices.lowerPrice(type, change);
         }
         reloadPrices(budget);
+        return sample.getWork();
     }
 
     /**
@@ -90,28 +117,15 @@ public final class CertificateDraft {
                 .boxed()
                 .sorted(Comparator.comparingDouble(position -> sizes[position]))
                 .toList();
-        interruptedNodes.clear();
+        // Searches run out of budget in the large subtrees that a sample can miss.
+        List<TreeSample.Node> interruptedNodes = new ArrayList<>();
         for (int rootChild : rootChildren) {
             stack.reset(threshold);
-            stack.skipChildrenBelow(rootChild);
             WorkBudget slice = budget.createSlice(budget.getRemaining() / (3 + 4L * interruptedNodes.size()));
-            while (stack.advance(0, rootChild + 1, Math.min(BestLoads.WORK_QUANTUM, slice.getRemaining()))) {
-                stack.chargeWork(slice);
-                if (stack.isAboveThreshold()) {
-                    Pattern load = stack.toPattern();
-                    violatedLoads.accept(load);
-                    prices.repair(load, threshold);
-                    stack.reloadPathPrices();
-                    slice.charge(500);
-                }
-                if (slice.isExhausted()) {
-                    interruptedNodes.add(new TreeSample.Node(stack.copyPath(), 1));
-                    break;
-                }
-            }
-            stack.chargeWork(budget);
+            PriceRepair.repairChild(stack, rootChild, slice, violatedLoads)
+                    .ifPresent(path -> interruptedNodes.add(new TreeSample.Node(path, 1)));
         }
-        addMultipliers(2, threshold, interruptedNodes, budget);
+        addMultipliers(2, List.of(), threshold, interruptedNodes, budget);
         reloadPrices(budget);
         return interruptedNodes.isEmpty();
     }
@@ -125,7 +139,7 @@ public final class CertificateDraft {
     }
 
     private void reloadPrices(WorkBudget budget) {
-        knapsack = Knapsack.sortByPrice(prices, 1);
+        knapsack = Knapsack.sortByDemand(prices);
         bounds = bounds.stream()
                 .map(bound -> new LagrangianBound(knapsack, bound.multipliers))
                 .toList();

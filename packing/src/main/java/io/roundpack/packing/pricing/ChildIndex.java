@@ -17,7 +17,7 @@ final class ChildIndex {
     static final int LANE_ALIGNMENT = 16;
 
     static final int WORD_ALIGNMENT = 8;
-    private static final int MAX_LEVEL_COUNT = 128;
+    private static final int MAX_LEVEL_COUNT = 256;
 
     final int laneCount;
     final int laneStride;
@@ -81,15 +81,10 @@ final class ChildIndex {
     }
 
     private void fillLane(int lane, int capacity, int[] laneWeights, int[] laneRequirements) {
-        int lowest = Knapsack.MAX_LANE_VALUE;
-        int highest = -Knapsack.MAX_LANE_VALUE;
-        for (int requirement : laneRequirements) {
-            lowest = Math.min(lowest, requirement);
-            highest = Math.max(highest, requirement);
-        }
-        // A slack is rarely below minus one host's worth, so no levels are spent there.
-        int origin = Math.max(lowest, -PriceVector.HOST_WORTH / 2);
-        int shift = Knapsack.computeShift(highest - origin, levelCount - 1);
+        // Most requirements of a multiplier lane are near 0, so its levels span only a quarter of a host's worth.
+        boolean isMultiplierLane = worthMasks[lane] != 0;
+        int origin = isMultiplierLane ? -PriceVector.HOST_WORTH / 8 : 0;
+        int shift = Knapsack.computeShift(isMultiplierLane ? -2 * origin - 1 : capacity * 2 / 3, levelCount - 1);
         int offset = lane * levelCount * wordStride;
         capacities[lane] = capacity;
         levelOrigins[lane] = origin;
@@ -98,7 +93,7 @@ final class ChildIndex {
         for (int position = 0; position < laneWeights.length; position++) {
             weights[position * laneStride + lane] = laneWeights[position];
             requirements[position * laneStride + lane] = laneRequirements[position];
-            int level = Math.max(0, laneRequirements[position] - origin) >> shift;
+            int level = Math.min(levelCount - 1, Math.max(0, laneRequirements[position] - origin) >> shift);
             bitsets[offset + level * wordStride + (position >> 6)] |= 1L << position;
         }
         for (int word = offset + wordStride; word < offset + levelCount * wordStride; word++) {

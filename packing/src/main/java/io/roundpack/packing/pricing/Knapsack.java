@@ -1,7 +1,9 @@
 package io.roundpack.packing.pricing;
 
 import io.roundpack.packing.node.PackingNode;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -56,16 +58,35 @@ final class Knapsack {
         isRelaxed = isShifted;
     }
 
-    /** Returns the knapsack of the types that have a copy and a price of at least {@code minPrice}, highest first. */
-    static Knapsack sortByPrice(PriceVector priceVector, long minPrice) {
-        PackingNode node = priceVector.node;
-        int[] order = IntStream.range(0, node.getTypeCount())
-                .filter(type -> node.getCount(type) > 0 && priceVector.getPrice(type) >= minPrice)
+    /** Returns the knapsack of the types with a price of at least {@code minPrice}, highest price first. */
+    static Knapsack sortByPrice(PriceVector prices, long minPrice) {
+        return sortDescending(prices, minPrice, type -> (double) prices.getPrice(type));
+    }
+
+    /**
+     * Returns the knapsack of the priced types, highest relative demand first. Linear bounds overrate the types that
+     * rarely fit, and this order removes them from the suffix soonest.
+     */
+    static Knapsack sortByDemand(PriceVector prices) {
+        return sortDescending(
+                prices,
+                1,
+                type -> IntStream.range(0, prices.node.getDimensionCount())
+                        .mapToDouble(dimension -> prices.node.getRelativeDemand(type, dimension))
+                        .max()
+                        .orElseThrow());
+    }
+
+    private static Knapsack sortDescending(PriceVector prices, long minPrice, IntToDoubleFunction keyByType) {
+        double[] keys = new double[prices.node.getTypeCount()];
+        Arrays.setAll(keys, keyByType);
+        int[] order = IntStream.range(0, keys.length)
+                .filter(type -> prices.node.getCount(type) > 0 && prices.getPrice(type) >= minPrice)
                 .boxed()
-                .sorted(Comparator.comparingLong(type -> -priceVector.getPrice(type)))
+                .sorted(Comparator.comparingDouble(type -> -keys[type]))
                 .mapToInt(Integer::intValue)
                 .toArray();
-        return new Knapsack(priceVector, order);
+        return new Knapsack(prices, order);
     }
 
     /** Returns the lowest shift with {@code value >> shift <= limit}. */

@@ -32,6 +32,7 @@ final class LoadStack {
     // Entry or row k of the following arrays describes the prefix of length k.
     private long[] worths = new long[0];
     private int[] residuals;
+    private int[] slacks = new int[0];
     private long[] children = new long[0];
     /** The first word of {@link #children} that may hold an unvisited child. */
     private int[] cursors = new int[0];
@@ -76,8 +77,9 @@ final class LoadStack {
         return Arrays.copyOf(path, depth);
     }
 
-    /** Adopts prices on the current path that have fallen. The bounds of the earlier prices remain valid. */
-    void reloadPathPrices() {
+    /** Lowers the current load's worth to the threshold. The bounds of the earlier prices remain valid. */
+    void lowerPathPrices() {
+        knapsack.priceVector.repair(toPattern(), threshold);
         for (int pathIndex = 0; pathIndex < depth; pathIndex++) {
             int position = path[pathIndex];
             knapsack.prices[position] = knapsack.priceVector.getPrice(knapsack.types[position]);
@@ -159,19 +161,20 @@ final class LoadStack {
 
     /** Appends {@code position}, which {@link #peekChild} returned, unless an exact rule prunes it. */
     boolean push(int position) {
-        unchargedWork += 3 + laneStride / 8;
-        if (!subtractWeights(position)) {
+        unchargedWork += 8 + laneStride / 8;
+        if (!meetsRequirements(position)) {
             return false;
         }
         int copyCount = depth > 0 && path[depth - 1] == position ? copyCounts[depth - 1] + 1 : 1;
         int firstChild = copyCount < knapsack.copyLimits[position] ? position : position + 1;
         long worth = Math.addExact(worths[depth], knapsack.prices[position]);
         if (completions != null
-                && !completions.canExceed(firstChild, residuals[(depth + 1) * laneStride], threshold - worth)) {
+                && !completions.canExceed(
+                        firstChild, residuals[depth * laneStride] - knapsack.demands[0][position], threshold - worth)) {
             return false;
         }
         path[depth] = position;
-        if (knapsack.isRelaxed && isNearCapacity() && !knapsack.node.isFeasible(toPattern(depth + 1))) {
+        if (knapsack.isRelaxed && isNearCapacity(position) && !knapsack.node.isFeasible(toPattern(depth + 1))) {
             return false;
         }
         copyCounts[depth] = copyCount;
@@ -180,6 +183,7 @@ final class LoadStack {
         if (depth + 1 == worths.length) {
             resize(2 * worths.length);
         }
+        subtractWeights(position);
         findChildren(firstChild);
         return true;
     }
@@ -210,28 +214,27 @@ final class LoadStack {
         return positions;
     }
 
-    /** Writes the child's residuals, and returns whether the slack reaches its requirement in every lane. */
-    private boolean subtractWeights(int position) {
-        IntVector deficit = IntVector.broadcast(INTS, getDeficit());
-        int row = depth * laneStride;
-        int positionRow = position * laneStride;
-        for (int lane = 0; lane < index.laneCount; lane += INTS.length()) {
-            IntVector residual = IntVector.fromArray(INTS, residuals, row + lane);
-            IntVector slack = residual.sub(deficit.and(IntVector.fromArray(INTS, index.worthMasks, lane)));
-            if (slack.lt(IntVector.fromArray(INTS, index.requirements, positionRow + lane))
-                    .anyTrue()) {
-                return false;
-            }
-            residual.sub(IntVector.fromArray(INTS, index.weights, positionRow + lane))
-                    .intoArray(residuals, row + laneStride + lane);
+    private boolean meetsRequirements(int position) {
+        IntVector differences = IntVector.zero(INTS);
+        for (int lane = 0; lane < laneStride; lane += INTS.length()) {
+            differences = differences.or(IntVector.fromArray(INTS, slacks, depth * laneStride + lane)
+                    .sub(IntVector.fromArray(INTS, index.requirements, position * laneStride + lane)));
         }
-        return true;
+        return !differences.lt(0).anyTrue();
+    }
+
+    private void subtractWeights(int position) {
+        for (int lane = 0; lane < laneStride; lane += INTS.length()) {
+            IntVector.fromArray(INTS, residuals, (depth - 1) * laneStride + lane)
+                    .sub(IntVector.fromArray(INTS, index.weights, position * laneStride + lane))
+                    .intoArray(residuals, depth * laneStride + lane);
+        }
     }
 
     /** Each shifted demand is less than one unit too low, so a residual of one unit per entry proves a fit. */
-    private boolean isNearCapacity() {
+    private boolean isNearCapacity(int position) {
         for (int dimension = 0; dimension < knapsack.capacities.length; dimension++) {
-            if (residuals[(depth + 1) * laneStride + dimension] <= depth) {
+            if (residuals[depth * laneStride + dimension] - knapsack.demands[dimension][position] <= depth) {
                 return true;
             }
         }
@@ -256,15 +259,16 @@ final class LoadStack {
         intersectRows(rowCount, firstWord);
         cursors[depth] = firstWord;
         skipChildrenBelow(firstChild);
-        unchargedWork += 15 + (long) rowCount * (wordStride - firstWord + 4) / 10;
+        unchargedWork += 30 + laneStride / 2 + (long) rowCount * (wordStride - firstWord + 4) / 10;
     }
 
     private void selectLaneRows() {
         IntVector deficit = IntVector.broadcast(INTS, getDeficit());
         for (int lane = 0; lane < index.laneCount; lane += INTS.length()) {
-            IntVector.fromArray(INTS, residuals, depth * laneStride + lane)
-                    .sub(deficit.and(IntVector.fromArray(INTS, index.worthMasks, lane)))
-                    .sub(IntVector.fromArray(INTS, index.levelOrigins, lane))
+            IntVector slack = IntVector.fromArray(INTS, residuals, depth * laneStride + lane)
+                    .sub(deficit.and(IntVector.fromArray(INTS, index.worthMasks, lane)));
+            slack.intoArray(slacks, depth * laneStride + lane);
+            slack.sub(IntVector.fromArray(INTS, index.levelOrigins, lane))
                     .max(0)
                     .lanewise(VectorOperators.ASHR, IntVector.fromArray(INTS, index.levelShifts, lane))
                     .min(index.levelCount - 1)
@@ -278,8 +282,23 @@ final class LoadStack {
         long[] bitsets = index.bitsets;
         for (int word = firstWord & -LONGS.length(); word < wordStride; word += LONGS.length()) {
             LongVector bits = LongVector.fromArray(LONGS, bitsets, rowOffsets[0] + word);
-            for (int row = 1; row < rowCount; row++) {
-                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row] + word));
+            int row = rowCount - 1;
+            for (; row >= 8; row -= 8) {
+                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row] + word)
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 1] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 2] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 3] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 4] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 5] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 6] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 7] + word)));
+                if (!bits.compare(VectorOperators.NE, 0).anyTrue()) {
+                    row = 0;
+                    break;
+                }
+            }
+            for (; row > 0; row--) {
+                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row] + word));
             }
             bits.intoArray(children, depth * wordStride + word);
         }
@@ -297,6 +316,7 @@ final class LoadStack {
         copyCounts = Arrays.copyOf(copyCounts, rowCount);
         worths = Arrays.copyOf(worths, rowCount);
         residuals = Arrays.copyOf(residuals, rowCount * laneStride);
+        slacks = Arrays.copyOf(slacks, rowCount * laneStride);
         children = Arrays.copyOf(children, rowCount * wordStride);
         cursors = Arrays.copyOf(cursors, rowCount);
     }

@@ -12,6 +12,7 @@ final class MultiplierSelector {
     private static final int INITIAL_COUNT = 11;
     private static final int CANDIDATES_PER_VECTOR = 10;
     private static final int EVALUATED_NODE_COUNT = 2000;
+    private static final int ANC = 1;
 
     private MultiplierSelector() {}
 
@@ -35,19 +36,22 @@ final class MultiplierSelector {
             Knapsack knapsack,
             long threshold,
             List<TreeSample.Node> allNodes,
+            List<LagrangianBound> knownCandidates,
             int maxCount,
             SeededRandom random,
             WorkBudget budget) {
         List<TreeSample.Node> nodes = TreeSample.resample(allNodes, EVALUATED_NODE_COUNT, random);
         KnapsackRelaxation relaxation = new KnapsackRelaxation(knapsack);
-        List<LagrangianBound> candidates = new ArrayList<>();
-        List<BitSet> prunedNodes = new ArrayList<>();
+        List<LagrangianBound> candidates = new ArrayList<>(knownCandidates);
         for (TreeSample.Node node : TreeSample.resample(nodes, CANDIDATES_PER_VECTOR * (maxCount + 1), random)) {
-            int[] path = Arrays.copyOf(node.path(), node.path().length - random.nextInt((node.path().length + 1) / 2));
+            int[] path = Arrays.copyOf(
+                    node.path(), node.path().length - random.nextInt((node.path().length + ANC - 1) / ANC));
             LagrangianBound candidate = relaxation.solve(path, knapsack.findFirstChild(path), budget);
             candidates.add(candidate);
-            prunedNodes.add(findPrunedNodes(knapsack, candidate, threshold, nodes, budget));
         }
+        List<BitSet> prunedNodes = candidates.stream()
+                .map(candidate -> findPrunedNodes(knapsack, candidate, threshold, nodes, budget))
+                .toList();
         List<LagrangianBound> selected = new ArrayList<>();
         while (selected.size() < maxCount) {
             int best = -1;

@@ -29,10 +29,39 @@ public final class PriceCertificates {
                 knapsack, MultiplierSelector.selectInitial(knapsack, new WorkBudget(Long.MAX_VALUE)), bound));
     }
 
+    static PriceVector readPrices(PackingNode node, BoundCertificate certificate) {
+        PriceArgument argument = certificate.getPrices();
+        List<Long> capacities = argument.getUsableCapacitiesList();
+        return new PriceVector(
+                capacities.isEmpty() ? node : node.withCapacities(toArray(capacities)),
+                toArray(argument.getPricesList()),
+                argument.getCutsList());
+    }
+
+    static Knapsack readKnapsack(PackingNode node, BoundCertificate certificate) {
+        int[] order = certificate.getPrices().getOrderList().stream()
+                .mapToInt(Integer::intValue)
+                .toArray();
+        return new Knapsack(readPrices(node, certificate), order);
+    }
+
+    static List<LagrangianBound> readBounds(Knapsack knapsack, BoundCertificate certificate) {
+        return certificate.getPrices().getMultipliersList().stream()
+                .map(vector -> new LagrangianBound(knapsack, toArray(vector.getValuesList())))
+                .toList();
+    }
+
+    private static long[] toArray(List<Long> values) {
+        return values.stream().mapToLong(Long::longValue).toArray();
+    }
+
     static BoundCertificate toCertificate(Knapsack knapsack, List<LagrangianBound> bounds, int bound) {
         PriceArgument.Builder argument = PriceArgument.newBuilder().addAllCuts(knapsack.priceVector.cuts);
         for (int type = 0; type < knapsack.node.getTypeCount(); type++) {
             argument.addPrices(knapsack.priceVector.getPrice(type));
+        }
+        for (int dimension = 0; dimension < knapsack.capacities.length; dimension++) {
+            argument.addUsableCapacities(knapsack.node.getCapacity(dimension));
         }
         Arrays.stream(knapsack.types).forEach(argument::addOrder);
         for (LagrangianBound lagrangian : bounds) {

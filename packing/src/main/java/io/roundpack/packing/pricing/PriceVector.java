@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Integer prices of a node's types, with the penalties of subset-row cuts. Prices can only fall. */
+/** Integer prices of a node's types, with the penalties of subset-row cuts. */
 public final class PriceVector {
     /** The integer price that stands for an LP price of 1. */
     public static final int HOST_WORTH = 1 << 24;

@@ -3,7 +3,6 @@ package io.roundpack.packing.pricing;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.records.packing.BoundCertificate;
-import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Step;
 import io.roundpack.search.Subtree;
@@ -23,18 +22,10 @@ public final class PricingTree {
 
     /** Builds the search tables. Their cost is charged to the first search, so keep the tree between searches. */
     public PricingTree(PackingNode node, BoundCertificate certificate) {
-        PriceArgument argument = certificate.getPrices();
-        PriceVector prices = new PriceVector(node, toArray(argument.getPricesList()), argument.getCutsList());
-        int[] order =
-                argument.getOrderList().stream().mapToInt(Integer::intValue).toArray();
-        Knapsack knapsack = new Knapsack(prices, order);
-        childCount = order.length;
-        threshold = prices.computeThreshold(certificate.getBound());
-        stack = new LoadStack(
-                knapsack,
-                argument.getMultipliersList().stream()
-                        .map(vector -> new LagrangianBound(knapsack, toArray(vector.getValuesList())))
-                        .toList());
+        Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
+        childCount = knapsack.size();
+        threshold = knapsack.priceVector.computeThreshold(certificate.getBound());
+        stack = new LoadStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
     }
 
     public Subtree getRootChildren() {
@@ -118,9 +109,5 @@ public final class PricingTree {
             path.add(new Step(0, childCount, start));
             subtrees.add(new Subtree(path, end - start));
         }
-    }
-
-    private static long[] toArray(List<Long> values) {
-        return values.stream().mapToLong(Long::longValue).toArray();
     }
 }

@@ -21,7 +21,12 @@ final class TreeSample {
     record Node(int[] path, double weight) {}
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-    private record Parent(Node node, long deficit, int[] children) {}
+    private record Parent(Node node, long deficit, int[] children, double importance) {
+        /** A node with many children has much slack, and so have they. */
+        Parent(Node node, long deficit, int[] children) {
+            this(node, deficit, children, node.weight * children.length);
+        }
+    }
 
     private final Knapsack knapsack;
     private final LoadStack stack;
@@ -83,7 +88,7 @@ final class TreeSample {
         double[] intervals = new double[STRATUM_COUNT];
         for (Parent parent : parents) {
             for (int child : parent.children) {
-                intervals[findStratum(parent, child)] += parent.node.weight / stratumSize;
+                intervals[findStratum(parent, child)] += parent.importance / stratumSize;
             }
             budget.charge(8L * parent.children.length);
         }
@@ -95,12 +100,15 @@ final class TreeSample {
         for (Parent parent : parents) {
             for (int child : parent.children) {
                 int stratum = findStratum(parent, child);
-                distances[stratum] -= Math.min(parent.node.weight, intervals[stratum]);
+                distances[stratum] -= Math.min(parent.importance, intervals[stratum]);
                 if (distances[stratum] < 0) {
                     distances[stratum] += intervals[stratum];
                     int[] path = Arrays.copyOf(parent.node.path, parent.node.path.length + 1);
                     path[path.length - 1] = child;
-                    visitNode(new Node(path, Math.max(parent.node.weight, intervals[stratum])), sampled, budget);
+                    visitNode(
+                            new Node(path, parent.node.weight * Math.max(1, intervals[stratum] / parent.importance)),
+                            sampled,
+                            budget);
                 }
             }
         }

@@ -1,16 +1,22 @@
 package io.roundpack.packing.strategy;
 
+import com.google.protobuf.ByteString;
 import io.roundpack.packing.bound.CutMaster;
 import io.roundpack.packing.bound.RootProver;
+import io.roundpack.packing.bound.UsableCapacities;
 import io.roundpack.packing.hints.BoundFindings;
 import io.roundpack.packing.hints.BoundHeuristic;
+import io.roundpack.packing.hints.BoundHeuristic.Prover;
 import io.roundpack.packing.hints.BoundHints;
+import io.roundpack.packing.hints.CutLpRecord;
+import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.pricing.PriceRepair;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.packing.pricing.PricingTree;
 import io.roundpack.records.packing.BoundCertificate;
@@ -37,7 +43,11 @@ final class BoundStrategy {
     /** A proposal replaces an unrefuted tree only if it is this many times cheaper. */
     private static final double REPLACEMENT_SPEEDUP = 4;
 
-    private static final int PROXIMAL_PROVER_COUNT = 3;
+    private static final int MAX_PROXIMAL_PROVER_COUNT = 3;
+    private static final int MAX_REPAIR_COUNT = 2;
+    private static final long MIN_REPAIR_WORK_PER_TYPE = 2_000_000;
+    /** The precision of the cut LP's objective. */
+    private static final double MIN_PROGRESS = 1e-3;
     /** The cut LP factorizes a dense matrix with one row per type. */
     private static final int MAX_CUT_LP_TYPE_COUNT = 2000;
     /** The proximal master's prices are too coarse for an LP value this little above an integer. */
@@ -65,47 +75,58 @@ final class BoundStrategy {
     }
 
     Demand planRound(SearchState state, SearchHints hints, FrontierSummary frontier, RoundLimits limits) {
-        BoundHints boundHints = hints.getBound();
-        int treeSlotCount = frontier.boundTrees().isEmpty() ? 0 : limits.slotCount();
-        BoundHeuristic.Builder prover =
-                BoundHeuristic.newBuilder().setMaxBound(state.incumbent().objective());
-        Optional<BoundTree> tree = findRootTree(frontier);
-        if (tree.isPresent()) {
-            prover.setMinBound(tree.get().bound()).setMaxWork(boundHints.getTreeWork() / REPLACEMENT_SPEEDUP);
-            boolean seeksReplacement = limits.slotCount() >= 8
-                    && boundHints.getTreeWork() > 4 * INITIAL_WORK_PER_SLOT * limits.slotCount()
-                    && boundHints.getTreeRoundCount() < RETRY_PERIOD;
-            return new Demand(seeksReplacement ? List.of(prover.build()) : List.of(), treeSlotCount, 0);
+        RootProof proof = hints.getBound().getProof();
+        int slotCount = limits.slotCount();
+        int treeSlotCount = frontier.boundTrees().isEmpty() ? 0 : slotCount;
+        if (proof.hasRepair()) {
+            long budget = Math.max(limits.suggestedBudget(), MIN_REPAIR_WORK_PER_TYPE * root.getTypeCount());
+            return new Demand(RepairPass.planParts(proof, slotCount, budget), treeSlotCount, budget);
         }
-        int escalationCount = Math.min(MAX_ESCALATION_COUNT, boundHints.getFailedRoundCount());
-        prover.setMaxWork(limits.slotCount()
-                * Math.max(Math.scalb(INITIAL_WORK_PER_SLOT, 2 * escalationCount), (double) limits.minBudget()));
-        boolean isRetryRound = limits.round() % RETRY_PERIOD < 2;
+        if (!proof.hasCertificate()) {
+            List<BoundHeuristic> provers = planProvers(state, hints, limits);
+            boolean usesCuts =
+                    provers.stream().anyMatch(prover -> prover.getProver().getUsesCuts());
+            return new Demand(provers, treeSlotCount, usesCuts ? 4 * CutMaster.estimateSolveWork(root) : 0);
+        }
+        if (frontier.boundTrees().size() == 1 && proof.getRoundCount() == 0) {
+            treeSlotCount = (int) Math.min(slotCount, 1 + 2 * proof.getWork() / (double) limits.suggestedBudget());
+        }
+        // A tree that outlasts its estimate is taken to need as much again.
+        double work = Math.max(proof.getWork(), proof.getRoundCount() * INITIAL_WORK_PER_SLOT * slotCount);
+        boolean seeksReplacement = work > REPLACEMENT_SPEEDUP * INITIAL_WORK_PER_SLOT * slotCount
+                && (slotCount >= RETRY_PERIOD || isRetryRound(limits));
+        Prover.Builder replacement = Prover.newBuilder()
+                .setMinBound(proof.getCertificate().getBound())
+                .setMaxBound(state.incumbent().objective())
+                .setMaxWork(work / REPLACEMENT_SPEEDUP);
+        return new Demand(seeksReplacement ? List.of(toHeuristic(replacement)) : List.of(), treeSlotCount, 0);
+    }
+
+    private List<BoundHeuristic> planProvers(SearchState state, SearchHints hints, RoundLimits limits) {
+        BoundHints history = hints.getBound();
+        int failedRoundCount = history.getFailedRoundCount();
+        double workPerSlot = Math.scalb(INITIAL_WORK_PER_SLOT, 2 * Math.min(MAX_ESCALATION_COUNT, failedRoundCount));
+        Prover.Builder prover = Prover.newBuilder()
+                .setMinBound(state.lowerBound() + 1)
+                .setMaxBound(state.incumbent().objective())
+                .setMaxWork(limits.slotCount() * Math.max(workPerSlot, (double) limits.minBudget()));
         double objective = hints.getRootLp().getObjective();
         List<BoundHeuristic> provers = new ArrayList<>();
-        long minBudget = 0;
-        int cutBound = 1
-                + Math.max(
-                        state.lowerBound(), (int) (objective - (escalationCount < 2 ? 0 : 1) + 1 - MIN_PROXIMAL_SLACK));
-        if (root.getTypeCount() <= MAX_CUT_LP_TYPE_COUNT
-                && cutBound <= prover.getMaxBound()
-                && (boundHints.getStalledRoundCount() < MAX_STALLED_ROUND_COUNT
-                        || (isRetryRound && boundHints.getCutLp().getObjective() > cutBound - 1))) {
-            provers.add(prover.setMinBound(cutBound).setUsesCuts(true).build());
-            minBudget = 3L * root.getTypeCount() * root.getTypeCount() * Math.max(1000, root.getTypeCount() * 2 / 3);
+        if (objective > state.lowerBound() && (failedRoundCount < 2 * RETRY_PERIOD || isRetryRound(limits))) {
+            provers.addAll(Collections.nCopies(
+                    Math.min(MAX_PROXIMAL_PROVER_COUNT, 1 + limits.slotCount() / 8), toHeuristic(prover)));
         }
-        if (objective > state.lowerBound() && (boundHints.getFailedRoundCount() < 2 * RETRY_PERIOD || isRetryRound)) {
-            BoundHeuristic proximal = prover.setMinBound(state.lowerBound() + 1)
-                    .setUsesCuts(false)
-                    .build();
+        // The cut LP aims one host above what the proximal provers should reach, until they have failed twice.
+        int proximalBound = failedRoundCount < 2 ? (int) Math.ceil(objective - MIN_PROXIMAL_SLACK) : (int) objective;
+        int cutBound = Math.max(state.lowerBound(), proximalBound) + 1;
+        boolean isCutLpPromising = history.getStalledRoundCount() < MAX_STALLED_ROUND_COUNT
+                || (isRetryRound(limits) && history.getCutLp().getObjective() > cutBound - 1 + MIN_PROGRESS);
+        if (isCutLpPromising && root.getTypeCount() <= MAX_CUT_LP_TYPE_COUNT && cutBound <= prover.getMaxBound()) {
+            boolean goesFirst = provers.isEmpty() || failedRoundCount > history.getStalledRoundCount();
             provers.add(
-                    Math.min(
-                            provers.size(),
-                            boundHints.getFailedRoundCount() > boundHints.getStalledRoundCount() ? 1 : 0),
-                    proximal);
-            provers.addAll(Collections.nCopies(Math.min(PROXIMAL_PROVER_COUNT - 1, limits.slotCount() / 8), proximal));
+                    goesFirst ? 0 : 1, toHeuristic(prover.setMinBound(cutBound).setUsesCuts(true)));
         }
-        return new Demand(provers, treeSlotCount, minBudget);
+        return provers;
     }
 
     BoundFindings runHeuristic(
@@ -115,17 +136,32 @@ final class BoundStrategy {
             SeededRandom random,
             WorkBudget budget,
             Consumer<Pattern> rootColumns) {
-        RootProver.Goal goal =
-                new RootProver.Goal(heuristic.getMinBound(), heuristic.getMaxBound(), heuristic.getMaxWork());
-        RootProver prover = new RootProver(root, goal, random, rootColumns);
         BoundFindings.Builder findings = BoundFindings.newBuilder();
-        if (heuristic.getUsesCuts()) {
-            CutMaster master = new CutMaster(
+        if (heuristic.hasRepair()) {
+            BoundHeuristic.Repair part = heuristic.getRepair();
+            BoundCertificate repaired = PriceRepair.repairPart(
                     root,
-                    hints.hasCutLp()
-                            ? WarmStartRecords.toWarmStart(hints.getCutLp().getSolution())
-                            : start,
-                    hints.getCutLp().getCutsList());
+                    hints.getProof().getCertificate(),
+                    part.getStartShare(),
+                    part.getEndShare(),
+                    budget,
+                    rootColumns);
+            findings.getRepairBuilder().setRepaired(repaired).setEndShare(part.getEndShare());
+            return findings.build();
+        }
+        Prover goal = heuristic.getProver();
+        PackingNode node = UsableCapacities.tighten(root, budget);
+        RootProver prover = new RootProver(
+                node,
+                new RootProver.Goal(goal.getMinBound(), goal.getMaxBound(), goal.getMaxWork()),
+                random,
+                rootColumns);
+        if (goal.getUsesCuts()) {
+            CutLpRecord cutLp = hints.getCutLp();
+            CutMaster master = new CutMaster(
+                    node,
+                    hints.hasCutLp() ? WarmStartRecords.toWarmStart(cutLp.getSolution()) : start,
+                    cutLp.getCutsList());
             start.getColumns().forEach(column -> master.addColumn(column.pattern()));
             prover.runCutLp(master, budget);
             findings.getCutLpBuilder()
@@ -137,18 +173,26 @@ final class BoundStrategy {
             findings.setHasProximalAttempt(true);
         }
         prover.getProposal()
-                .ifPresent(
-                        proposal -> findings.setProposal(proposal.certificate()).setProposalWork(proposal.work()));
+                .ifPresent(proposal -> findings.getProposalBuilder()
+                        .setCertificate(proposal.certificate())
+                        .setWork(proposal.work()));
         return findings.build();
     }
 
     BoundFindings combineFindings(List<BoundFindings> findings) {
-        BoundFindings.Builder combined = findings.stream()
+        BoundFindings.Builder combined = BoundFindings.newBuilder();
+        findings.stream()
+                .filter(BoundFindings::hasProposal)
+                .map(BoundFindings::getProposal)
                 .max(Comparator.comparingInt(
-                                (BoundFindings finding) -> finding.getProposal().getBound())
-                        .thenComparingDouble(finding -> -finding.getProposalWork()))
-                .orElse(BoundFindings.getDefaultInstance())
-                .toBuilder();
+                                (RootProof proof) -> proof.getCertificate().getBound())
+                        .thenComparingDouble(proof -> -proof.getWork()))
+                .ifPresent(combined::setProposal);
+        findings.stream()
+                .filter(BoundFindings::hasRepair)
+                .map(BoundFindings::getRepair)
+                .reduce(RepairPass::combineProgress)
+                .ifPresent(combined::setRepair);
         findings.stream().filter(BoundFindings::hasCutLp).forEach(finding -> combined.setCutLp(finding.getCutLp()));
         return combined.setHasProximalAttempt(findings.stream().anyMatch(BoundFindings::getHasProximalAttempt))
                 .build();
@@ -159,32 +203,53 @@ final class BoundStrategy {
         BoundHints.Builder next = hints.getBound().toBuilder();
         if (findings.hasCutLp()) {
             double objective = findings.getCutLp().getObjective();
+            double gain = objective - next.getCutLp().getObjective();
             boolean hasProgress =
-                    objective - next.getCutLp().getObjective() > (Math.ceil(objective) - objective) / 20 + 1e-4;
-            next.setCutLp(findings.getCutLp())
-                    .setStalledRoundCount(hasProgress || findings.hasProposal() ? 0 : next.getStalledRoundCount() + 1);
+                    findings.hasProposal() || gain > (Math.ceil(objective) - objective) / 20 + MIN_PROGRESS;
+            next.setCutLp(findings.getCutLp()).setStalledRoundCount(hasProgress ? 0 : next.getStalledRoundCount() + 1);
         }
-        Optional<BoundTree> openTree = findRootTree(frontier);
-        BoundCertificate proposal = findings.getProposal();
-        if (proposal.getBound() <= state.lowerBound()) {
-            if (findings.getHasProximalAttempt() && openTree.isEmpty()) {
-                next.setFailedRoundCount(next.getFailedRoundCount() + 1);
-            }
+        RootProof proof = next.getProof();
+        RootProof proposal =
+                findings.hasRepair() ? RepairPass.advance(root, next, findings.getRepair()) : findings.getProposal();
+        Optional<BoundTree> openTree = findTree(frontier, proof);
+        BoundCertificate certificate = proposal.getCertificate();
+        if (certificate.getBound() > state.lowerBound()) {
+            BoundTree tree = new BoundTree(
+                    List.of(),
+                    certificate.getBound(),
+                    certificate.toByteString(),
+                    new PricingTree(root, certificate).getRootChildren());
             return new Conclusion(
-                    next.setTreeRoundCount(next.getTreeRoundCount() + 1).build(), List.of(), List.of());
+                    next.setProof(proposal).build(),
+                    List.of(tree),
+                    openTree.stream().toList());
         }
-        BoundTree tree = new BoundTree(
-                List.of(),
-                proposal.getBound(),
-                proposal.toByteString(),
-                new PricingTree(root, proposal).getRootChildren());
-        next.setTreeWork(findings.getProposalWork()).setTreeRoundCount(0);
-        return new Conclusion(next.build(), List.of(tree), openTree.stream().toList());
+        if (proof.getCertificate().getBound() <= state.lowerBound()) {
+            boolean hasFailed = findings.getHasProximalAttempt() && !proof.hasCertificate();
+            next.clearProof().setFailedRoundCount(next.getFailedRoundCount() + (hasFailed ? 1 : 0));
+        } else if (openTree.isPresent()) {
+            next.getProofBuilder().setRoundCount(proof.getRoundCount() + 1);
+        } else if (proof.getRepairCount() >= MAX_REPAIR_COUNT) {
+            next.clearProof();
+        } else if (!proof.hasRepair()) {
+            next.getProofBuilder().getRepairBuilder().setRepaired(proof.getCertificate());
+        }
+        return new Conclusion(next.build(), List.of(), List.of());
     }
 
-    private static Optional<BoundTree> findRootTree(FrontierSummary frontier) {
+    private static boolean isRetryRound(RoundLimits limits) {
+        return limits.round() % RETRY_PERIOD < 2;
+    }
+
+    private static BoundHeuristic toHeuristic(Prover.Builder prover) {
+        return BoundHeuristic.newBuilder().setProver(prover).build();
+    }
+
+    /** The packing tree may have opened another tree at the root, which is not this class's to abandon. */
+    private static Optional<BoundTree> findTree(FrontierSummary frontier, RootProof proof) {
+        ByteString definition = proof.getCertificate().toByteString();
         return frontier.boundTrees().stream()
-                .filter(tree -> tree.nodePath().isEmpty())
+                .filter(tree -> tree.definition().equals(definition))
                 .findFirst();
     }
 }

@@ -1,0 +1,106 @@
+package io.roundpack.packing.pricing;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Searches a pricing tree and lowers the prices of each load above the threshold on the spot. Lower prices keep the
+ * searched part valid, so one pass yields prices that no load refutes, and the loads that it reports are diverse. Passes
+ * over different parts of a tree combine by the minimum of each price.
+ */
+public final class PriceRepair {
+    /** The share of the threshold's excess over a host's worth that pays for the lowered prices. */
+    private static final double RESERVE_SHARE = 0.25;
+
+    private PriceRepair() {}
+
+    /**
+     * Repairs the part of the tree from {@code startShare} to {@code endShare}, both in [0, 1], as far as {@code budget}
+     * allows. The parts divide the nodes of depth 2 by a hash, so their sizes are proportional to their shares.
+     */
+    public static BoundCertificate repairPart(
+            PackingNode node,
+            BoundCertificate certificate,
+            double startShare,
+            double endShare,
+            WorkBudget budget,
+            Consumer<Pattern> violatedLoads) {
+        Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
+        List<LagrangianBound> bounds = PriceCertificates.readBounds(knapsack, certificate);
+        long threshold = computeRepairThreshold(node, certificate);
+        LoadStack stack = new LoadStack(knapsack, bounds);
+        for (int first = 0; first < knapsack.size() && !budget.isExhausted(); first++) {
+            stack.reset(threshold);
+            if (!stack.push(first)) {
+                continue;
+            }
+            repairCurrentLoad(stack, budget, violatedLoads);
+            for (int second : stack.listChildren()) {
+                double share = ((((long) first * knapsack.size() + second) * 0x9E3779B97F4A7C15L) >>> 11) * 0x1.0p-53;
+                budget.charge(3);
+                if (startShare <= share && share < endShare) {
+                    repairChild(stack, second, budget.createSlice(budget.getRemaining() / 4), violatedLoads);
+                }
+            }
+        }
+        return PriceCertificates.toCertificate(knapsack, bounds, certificate.getBound());
+    }
+
+    /** Returns {@code first} with the lower price of each type, for two repairs of one certificate. */
+    public static BoundCertificate combineParts(BoundCertificate first, BoundCertificate second) {
+        BoundCertificate.Builder combined = first.toBuilder();
+        for (int type = 0; type < first.getPrices().getPricesCount(); type++) {
+            combined.getPricesBuilder()
+                    .setPrices(
+                            type,
+                            Math.min(
+                                    first.getPrices().getPrices(type),
+                                    second.getPrices().getPrices(type)));
+        }
+        return combined.build();
+    }
+
+    /** Returns the certificate of {@code repaired}, with a lower bound than {@code original} if the reserve ran out. */
+    public static BoundCertificate finishRepair(
+            PackingNode node, BoundCertificate original, BoundCertificate repaired) {
+        Knapsack knapsack = Knapsack.sortByDemand(PriceCertificates.readPrices(node, repaired));
+        int bound = knapsack.priceVector.computeBound(computeRepairThreshold(node, original));
+        return PriceCertificates.toCertificate(
+                knapsack, PriceCertificates.readBounds(knapsack, original), Math.min(original.getBound(), bound));
+    }
+
+    /** Repairs the subtree of one child of the stack's current load, and returns the path at which {@code budget} ran out, if any. */
+    static Optional<int[]> repairChild(LoadStack stack, int child, WorkBudget budget, Consumer<Pattern> violatedLoads) {
+        int[] parent = stack.copyPath();
+        stack.skipChildrenBelow(child);
+        while (stack.advance(parent.length, child + 1, Math.min(BestLoads.WORK_QUANTUM, budget.getRemaining()))) {
+            repairCurrentLoad(stack, budget, violatedLoads);
+            if (budget.isExhausted()) {
+                int[] path = stack.copyPath();
+                stack.moveTo(parent, parent.length);
+                return Optional.of(path);
+            }
+        }
+        stack.chargeWork(budget);
+        return Optional.empty();
+    }
+
+    private static void repairCurrentLoad(LoadStack stack, WorkBudget budget, Consumer<Pattern> violatedLoads) {
+        stack.chargeWork(budget);
+        if (stack.isAboveThreshold()) {
+            violatedLoads.accept(stack.toPattern());
+            stack.lowerPathPrices();
+            budget.charge(1000);
+        }
+    }
+
+    private static long computeRepairThreshold(PackingNode node, BoundCertificate certificate) {
+        long threshold = PriceCertificates.readPrices(node, certificate).computeThreshold(certificate.getBound());
+        return threshold - (long) (RESERVE_SHARE * (double) Math.max(0, threshold - PriceVector.HOST_WORTH));
+    }
+}
