@@ -11,6 +11,7 @@ import io.roundpack.packing.local.MigrationMinimizer;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.WorkBudget;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,8 +61,8 @@ public final class Planner {
         executor.shutdown();
         Plan renamedPlan = minimizeMigrations(workload, hostByItem, 0);
         try {
-            return Uninterruptibles.getUninterruptibly(
-                    searchedPlan, endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(
+                    searchedPlan, endNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
         } catch (TimeoutException | ExecutionException e) {
             LoggerFactory.getLogger(Planner.class)
                     .warn(

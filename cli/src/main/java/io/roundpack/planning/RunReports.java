@@ -1,6 +1,5 @@
 package io.roundpack.planning;
 
-import com.google.common.collect.Iterables;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
@@ -28,7 +27,7 @@ public final class RunReports {
                 plan,
                 new RunReport.RootBound(certificate.getBound(), itemPrices),
                 rounds.stream().map(RunReports::convertRound).toList(),
-                Iterables.getLast(rounds).totalWorkerTime());
+                rounds.get(rounds.size() - 1).totalWorkerTime());
     }
 
     private static List<Long> listItemPrices(Instance instance, BoundCertificate certificate) {
