@@ -25,7 +25,12 @@ final class ItemPrices {
     /** How fast each surcharge grows. Large items are the hardest to assign last, so they must leave the pool first. */
     private final double[] rates;
 
-    ItemPrices(ScaledItems items) {
+    private final double[] lpPrices;
+private static final double LINEAR_SHARE = 0.1;
+private static final double LP_RATE = 0.3;
+private static final double LP_SIZE_EXPONENT = 2;
+
+ItemPrices(ScaledItems items, double[] lpPrices) { this.lpPrices = lpPrices;
         this.items = items;
         basePrices = new double[items.itemCount];
         surcharges = new double[items.itemCount];
@@ -38,8 +43,8 @@ final class ItemPrices {
             meanNorm += rates[item] / items.itemCount;
         }
         for (int item = 0; item < items.itemCount; item++) {
-            rates[item] = Math.min(
-                    MAXIMUM_RATE, MINIMUM_RATE + StrictMath.pow(rates[item] / (meanNorm + 1e-9), SIZE_EXPONENT));
+            rates[item] = (lpPrices.length > 0 ? LP_RATE : 1) * Math.min(
+                    MAXIMUM_RATE, MINIMUM_RATE + StrictMath.pow(rates[item] / (meanNorm + 1e-9), lpPrices.length > 0 ? LP_SIZE_EXPONENT : SIZE_EXPONENT));
         }
     }
 
@@ -78,6 +83,7 @@ final class ItemPrices {
                 price += weights[dimension] * items.getRelativeDemand(item, dimension);
             }
             basePrices[item] = price / totalWeight;
+if (lpPrices.length > 0) basePrices[item] = LINEAR_SHARE * basePrices[item] + (1 - LINEAR_SHARE) * Math.max(0, lpPrices[items.types[item]]);
         }
     }
 }

@@ -70,7 +70,7 @@ public final class LocalSearch {
             long passWork = budget.getRemaining() < PASS_GROWTH * work ? budget.getRemaining() : (long) work;
             WorkBudget passBudget = budget.createSlice(passWork);
             PoolSearch poolSearch = new PoolSearch(
-                    new Assignment(items, loads, upperBound),
+                    new Assignment(items, loads, upperBound), new double[0],
                     lowerBound,
                     random,
                     passBudget.createSlice(1 + (long) ((1 - OVERLOAD_SHARE) * passWork)));

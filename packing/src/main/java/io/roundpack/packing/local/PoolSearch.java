@@ -43,14 +43,14 @@ final class PoolSearch {
     private List<Pattern> bestLoads = List.of();
     double bestHostCount = 1e9;
 
-    PoolSearch(Assignment assignment, int lowerBound, SeededRandom random, WorkBudget budget) {
+    PoolSearch(Assignment assignment, double[] lpPrices, int lowerBound, SeededRandom random, WorkBudget budget) {
         this.assignment = assignment;
         this.lowerBound = lowerBound;
         this.random = random;
         this.budget = budget;
         items = assignment.items;
         pool = assignment.getItems(Assignment.NO_HOST);
-        prices = new ItemPrices(items);
+        prices = new ItemPrices(items, lpPrices);
         poolVolumes = new double[items.dimensionCount];
         indexedPrices = new double[items.itemCount];
         totalWork = budget.getRemaining();
