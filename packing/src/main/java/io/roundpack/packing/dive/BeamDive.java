@@ -125,14 +125,15 @@ final class BeamDive {
         advanceBeam(beam, (int) (stageRatio * itemCount), levelWork);
         List<Pattern> fixedLoads = beam.getFixedLoads();
         int remainingCount = beam.getUncoveredCount();
-        if (itemCount <= MAX_FINAL_ITEM_COUNT) {
+        boolean isLast = fixedLoads.isEmpty() || remainingCount < MIN_STAGE_HOST_COUNT * node.estimateLoadSize();
+        if (isLast || itemCount <= MAX_FINAL_ITEM_COUNT) {
             advanceBeam(beam, 0, levelWork);
             node.completeByFirstFit(beam.getFixedLoads(), incumbent);
             if (isPromising(stage) && !incumbent.isOptimal()) {
                 node.completeByLocalSearch(beam.getFixedLoads(), incumbent, random, budget.createSlice(beamWork));
             }
         }
-        if (fixedLoads.isEmpty() || remainingCount < MIN_STAGE_HOST_COUNT * node.estimateLoadSize()) {
+        if (isLast) {
             return null;
         }
         double temperature = stage.lp().getTemperature() * Math.sqrt((double) itemCount / remainingCount);

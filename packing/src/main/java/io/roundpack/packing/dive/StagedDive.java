@@ -15,7 +15,7 @@ import java.util.Optional;
  */
 public final class StagedDive {
     private static final double CHECKPOINT_RATIO = 0.62;
-    private static final int MIN_CHECKPOINT_ITEM_COUNT = 110;
+    private static final int MIN_CHECKPOINT_ITEM_COUNT = 75;
     private static final int CHECKPOINT_LOADS_PER_ITEM = 15;
     private static final int CHECKPOINT_COLUMNS_PER_TYPE = 3;
     private static final int MAX_BEAM_ITEM_COUNT = 1600;

@@ -4,6 +4,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import org.jspecify.annotations.Nullable;
 
 /** Alternates heuristic pricing and the proximal master on one node. */
 public final class ColumnGeneration {
@@ -18,6 +19,7 @@ public final class ColumnGeneration {
     private final ColumnPool pool = new ColumnPool();
     private final double[] prices;
     private final ProximalMaster master;
+    private @Nullable SimplexMaster simplex;
     private double maxWorth = Double.POSITIVE_INFINITY;
 
     /** Starts from {@code start}, whose columns must be feasible at {@code node}. */
@@ -76,11 +78,20 @@ public final class ColumnGeneration {
 
     /** Runs {@code updateCount} center updates of the master on the columns so far. */
     public void solveMaster(double stepSize, int updateCount, WorkBudget budget) {
+        simplex = null;
         master.solve(stepSize, updateCount, budget);
         if (pool.size() > MAX_COLUMNS_PER_TYPE * prices.length) {
             budget.charge((long) COLUMN_COPY_WORK * pool.size());
             pool.replaceColumns(pool.selectBest(prices, KEPT_COLUMNS_PER_TYPE * prices.length));
         }
+    }
+
+    /** Solves the master on the columns so far to a vertex. The work grows with the cube of the type count. */
+    public void solveMasterExactly(WorkBudget budget) {
+        if (simplex == null) {
+            simplex = new SimplexMaster(node, pool, prices, random);
+        }
+        simplex.solve(budget);
     }
 
     /** Returns the total price of the node's items: an estimate of the LP value, not a bound. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The distinct columns of a master LP in compressed sparse form, with their values. */
 final class ColumnPool {
@@ -24,6 +25,10 @@ final class ColumnPool {
 
     Pattern getPattern(int column) {
         return patterns.get(column);
+    }
+
+    int getIndex(Pattern pattern) {
+        return Objects.requireNonNull(indexByPattern.get(pattern));
     }
 
     /** Adds {@code value} to the column of {@code pattern}, and returns whether that column is new. */

@@ -9,7 +9,9 @@ import java.util.Optional;
 
 /** Chooses the pair of types that a node branches on. */
 final class BranchingRule {
-    private static final double MIN_FRACTION = 0.01;
+    private static final double MIN_BALANCE = 0.02;
+    /** Above one half, because Together is searched first and moves the LP more than Apart does. */
+    private static final double BEST_FRACTION = 0.6;
 
     private BranchingRule() {}
 
@@ -18,7 +20,7 @@ final class BranchingRule {
         return selectFromLp(solution).or(() -> findCompatiblePair(problem));
     }
 
-    /** Prefers high-priced pairs that share a fractional number of hosts. */
+    /** Prefers pairs that share a fractional number of hosts, then high-priced pairs that share a whole one. */
     private static Optional<TypePair> selectFromLp(WarmStart solution) {
         Map<TypePair, Double> sharedHosts = new LinkedHashMap<>();
         for (WarmStart.Column column : solution.getColumns()) {
@@ -38,10 +40,10 @@ final class BranchingRule {
         double bestScore = -1;
         for (Map.Entry<TypePair, Double> entry : sharedHosts.entrySet()) {
             double fraction = entry.getValue() % 1;
-            boolean isFractional = fraction > MIN_FRACTION && fraction < 1 - MIN_FRACTION;
+            double balance = Math.min(fraction / BEST_FRACTION, (1 - fraction) / (1 - BEST_FRACTION));
             double price =
                     prices[entry.getKey().first()] + prices[entry.getKey().second()];
-            double score = isFractional ? 4 + price : Math.min(1, entry.getValue()) * (1 + price);
+            double score = balance > MIN_BALANCE ? 4 + balance : Math.min(1, entry.getValue()) * (1 + price);
             if (score > bestScore) {
                 bestScore = score;
                 bestPair = entry.getKey();

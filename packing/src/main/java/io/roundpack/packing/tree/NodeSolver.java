@@ -10,11 +10,20 @@ import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** Solves the LP of one node far enough to tell whether its prices prove the cutoff. */
 final class NodeSolver {
     private static final int MAX_ATTEMPT_COUNT = 30;
+
+    private static final int MAX_SIMPLEX_ROW_COUNT = 400;
+    private static final int SIMPLEX_MOVE_COUNT = 2;
+    private static final double[] PROXIMAL_STEP_SIZES = {0.02, 0.01, 0.005, 0.002};
+    private static final int PROXIMAL_MOVE_COUNT = 5;
+    private static final int KEPT_COLUMNS_PER_TYPE = 4;
+    /** Integer prices cannot resolve an LP value that is closer above an integer. */
+    private static final double MIN_EXCESS = 1e-5;
 
     sealed interface Outcome {}
 
@@ -29,25 +38,49 @@ final class NodeSolver {
 
     private NodeSolver() {}
 
-    static Outcome solve(PackingNode problem, WarmStart start, int cutoff, SeededRandom random, WorkBudget budget) {
+    static Outcome solve(
+            PackingNode problem,
+            WarmStart start,
+            int cutoff,
+            SeededRandom random,
+            WorkBudget lpBudget,
+            WorkBudget proofBudget) {
         ColumnGeneration lp = new ColumnGeneration(problem, start, random);
+        boolean usesSimplex =
+                Arrays.stream(problem.copyCounts()).filter(count -> count > 0).count() <= MAX_SIMPLEX_ROW_COUNT;
+        double minObjective = cutoff - 1 + MIN_EXCESS;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            for (int iteration = 0; iteration < 4; iteration++) {
-                lp.iterate(start.getColumns().isEmpty() ? 0.05 : 0.003, 5, budget);
+            if (usesSimplex) {
+                solveBySimplex(lp, minObjective, lpBudget);
+            } else {
+                Arrays.stream(PROXIMAL_STEP_SIZES)
+                        .forEach(stepSize -> lp.iterate(stepSize, PROXIMAL_MOVE_COUNT, lpBudget));
             }
-            if (lp.getObjective() <= cutoff - 1 + 1e-5 || budget.isExhausted()) {
+            if (lp.getObjective() <= minObjective || lpBudget.isExhausted()) {
                 break;
             }
             Optional<BoundCertificate> certificate = PriceCertificates.create(problem, lp.copyPrices(), cutoff);
             if (certificate.isPresent()) {
                 PricingTree tree = new PricingTree(problem, certificate.get());
-                if (tree.search(Subtree.ROOT, budget, lp::addColumn) instanceof BoundTreeResult.Searched searched) {
+                if (tree.search(Subtree.ROOT, proofBudget, lp::addColumn)
+                        instanceof BoundTreeResult.Searched searched) {
                     return searched.open().isEmpty()
                             ? new Proven(certificate.get())
                             : new Claimed(certificate.get(), tree.getRootChildren());
                 }
             }
         }
-        return new Unproven(lp.createSnapshot(4));
+        return new Unproven(lp.createSnapshot(KEPT_COLUMNS_PER_TYPE));
+    }
+
+    /** Generates columns until heuristic pricing finds none or the objective has fallen to {@code minObjective}. */
+    private static void solveBySimplex(ColumnGeneration lp, double minObjective, WorkBudget budget) {
+        lp.solveMasterExactly(budget);
+        boolean hasNewColumn = true;
+        while (hasNewColumn && lp.getObjective() > minObjective && !budget.isExhausted()) {
+            lp.generateColumns(SIMPLEX_MOVE_COUNT, budget);
+            hasNewColumn = lp.getMaxWorth() > 1 + 1e-7;
+            lp.solveMasterExactly(budget);
+        }
     }
 }

@@ -29,13 +29,13 @@ public final class PackingTreeSearch {
     /** A node branches once this many of its pricing trees have been abandoned. */
     private static final int MAX_VISIT_COUNT = 2;
 
-    /** The work that a node may use whatever the budget, so that small budgets do not disable pruning. */
+    /** The work that the LP of a node may use whatever the budget, so that small budgets do not disable pruning. */
     private static final long MIN_NODE_WORK = 20_000_000;
 
     /** Bounds the memory of {@link #ancestors}, as the sum of their type counts. */
     private static final int MAX_CACHED_TYPE_COUNT = 200_000;
 
-    private static final int COLUMN_ADAPTATION_WORK = 150;
+    private static final int COLUMN_ADAPTATION_WORK = 500;
 
     private record SolvedNode(TreeNode node, WarmStart solution) {}
 
@@ -134,12 +134,19 @@ public final class PackingTreeSearch {
                 closeLeaf(node);
                 return;
             }
-            WorkBudget nodeBudget = new WorkBudget(Math.max(MIN_NODE_WORK, budget.getRemaining()));
-            nodeBudget.charge((long) COLUMN_ADAPTATION_WORK
+            long nodeWork = Math.max(budget.getRemaining(), Math.min(MIN_NODE_WORK, budget.getUsed()));
+            WorkBudget lpBudget = new WorkBudget(Math.max(MIN_NODE_WORK, nodeWork / 2));
+            WorkBudget proofBudget = new WorkBudget(nodeWork / 2);
+            lpBudget.charge((long) COLUMN_ADAPTATION_WORK
                     * ancestor.solution().getColumns().size());
             NodeSolver.Outcome outcome = NodeSolver.solve(
-                    problem, node.adaptStart(ancestor.solution()), incumbent.getHostCount(), random, nodeBudget);
-            budget.charge(nodeBudget.getUsed());
+                    problem,
+                    node.adaptStart(ancestor.solution()),
+                    incumbent.getHostCount(),
+                    random,
+                    lpBudget,
+                    proofBudget);
+            budget.charge(lpBudget.getUsed() + proofBudget.getUsed());
             if (outcome instanceof NodeSolver.Proven proven) {
                 closeNode(node, proven.certificate());
             } else if (outcome instanceof NodeSolver.Claimed claimed && mayOpenBoundTree(open)) {

@@ -1,0 +1,164 @@
+package io.roundpack.packing.lp;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Solves the covering LP to a vertex by the primal simplex method with a dense basis inverse. A pivot is quadratic in
+ * the row count, so it suits nodes of a few hundred types. The pool may grow between solves but must not shrink.
+ */
+final class SimplexMaster {
+    private static final double TOLERANCE = 1e-9;
+    private static final double MIN_PIVOT = 1e-7;
+    /** Random right-hand sides prevent degenerate pivots. They do not change which prices are feasible. */
+    private static final double PERTURBATION = 1e-6;
+
+    private static final int MAX_PIVOTS_PER_ROW = 50;
+
+    private final ColumnPool pool;
+    private final double[] prices;
+    private final int[] rowTypes;
+    private final int[] rowByType;
+    private final double[][] inverse;
+    /** A column of the pool, or the complement of a row for that row's surplus. */
+    private final int[] basis;
+
+    private final double[] basicValues;
+    private final double[] direction;
+    private int cursor;
+    private long work;
+
+    /** Starts from the basis of single-copy hosts and pivots toward the current values of {@code pool}. */
+    SimplexMaster(PackingNode node, ColumnPool pool, double[] prices, SeededRandom random) {
+        this.pool = pool;
+        this.prices = prices;
+        rowTypes = IntStream.range(0, prices.length)
+                .filter(type -> node.getCount(type) > 0)
+                .toArray();
+        rowByType = new int[prices.length];
+        inverse = new double[rowTypes.length][rowTypes.length];
+        basis = new int[rowTypes.length];
+        basicValues = new double[rowTypes.length];
+        direction = new double[rowTypes.length];
+        Arrays.fill(prices, 0);
+        for (int row = 0; row < rowTypes.length; row++) {
+            Pattern single = Pattern.of(rowTypes[row]);
+            pool.add(single, 0);
+            rowByType[rowTypes[row]] = row;
+            inverse[row][row] = 1;
+            basis[row] = pool.getIndex(single);
+            basicValues[row] = node.getCount(rowTypes[row]) - PERTURBATION * random.nextDouble();
+            prices[rowTypes[row]] = 1;
+        }
+        int[] support = IntStream.range(0, pool.size())
+                .filter(column -> pool.values[column] > 0)
+                .toArray();
+        for (int pivotCount = 0; pivotCount < 2 * support.length; pivotCount++) {
+            int entering = support[0];
+            double bestGain = 0;
+            for (int column : support) {
+                double gain = computeGain(column);
+                if (gain > bestGain) {
+                    bestGain = gain;
+                    entering = column;
+                }
+            }
+            if (bestGain <= TOLERANCE || !pivot(entering, bestGain)) {
+                break;
+            }
+        }
+    }
+
+    /** Updates the prices and the values of the pool in place. */
+    void solve(WorkBudget budget) {
+        int pivotCount = 0;
+        while (pivotCount < MAX_PIVOTS_PER_ROW * rowTypes.length && improveBasis()) {
+            pivotCount++;
+        }
+        Arrays.fill(pool.values, 0);
+        for (int row = 0; row < basis.length; row++) {
+            if (basis[row] >= 0) {
+                pool.values[basis[row]] = Math.max(0, basicValues[row]);
+            }
+        }
+        budget.charge(work);
+        work = 0;
+    }
+
+    /** Pivots on the best variable of the next block that has an improving one. Returns false at the optimum. */
+    private boolean improveBasis() {
+        int variableCount = rowTypes.length + pool.size();
+        int entering = 0;
+        double bestGain = TOLERANCE;
+        for (int scanned = 0;
+                scanned < variableCount && (scanned < 8 * rowTypes.length || bestGain == TOLERANCE);
+                scanned++) {
+            cursor = cursor + 1 < pool.size() ? cursor + 1 : -rowTypes.length;
+            double gain = computeGain(cursor);
+            if (gain > bestGain) {
+                bestGain = gain;
+                entering = cursor;
+            }
+        }
+        return bestGain > TOLERANCE && pivot(entering, bestGain);
+    }
+
+    /** Returns the negated reduced cost. */
+    private double computeGain(int variable) {
+        work += 5;
+        return variable < 0 ? -prices[rowTypes[~variable]] : pool.computeWorth(variable, prices) - 1;
+    }
+
+    private boolean pivot(int entering, double gain) {
+        int leavingRow = -1;
+        double minRatio = Double.POSITIVE_INFINITY;
+        for (int row = 0; row < basis.length; row++) {
+            direction[row] = multiplyColumn(inverse[row], entering);
+            if (direction[row] > MIN_PIVOT && basicValues[row] < minRatio * direction[row]) {
+                minRatio = basicValues[row] / direction[row];
+                leavingRow = row;
+            }
+        }
+        if (leavingRow < 0) {
+            return false;
+        }
+        double[] pivotRow = inverse[leavingRow];
+        double scale = 1 / direction[leavingRow];
+        for (int index = 0; index < pivotRow.length; index++) {
+            pivotRow[index] *= scale;
+            prices[rowTypes[index]] -= gain * pivotRow[index];
+        }
+        for (int row = 0; row < basis.length; row++) {
+            if (row != leavingRow && Math.abs(direction[row]) > 1e-13) {
+                subtractMultiple(inverse[row], pivotRow, direction[row]);
+                basicValues[row] = Math.max(0, basicValues[row] - minRatio * direction[row]);
+                work += 20 + pivotRow.length / 4;
+            }
+        }
+        basis[leavingRow] = entering;
+        basicValues[leavingRow] = minRatio;
+        work += 10L * basis.length;
+        return true;
+    }
+
+    private double multiplyColumn(double[] inverseRow, int variable) {
+        if (variable < 0) {
+            return -inverseRow[~variable];
+        }
+        double sum = 0;
+        for (int entry = pool.offsets[variable]; entry < pool.offsets[variable + 1]; entry++) {
+            sum += inverseRow[rowByType[pool.entries[entry]]];
+        }
+        return sum;
+    }
+
+    private static void subtractMultiple(double[] target, double[] source, double factor) {
+        for (int index = 0; index < target.length; index++) {
+            target[index] -= factor * source[index];
+        }
+    }
+}
