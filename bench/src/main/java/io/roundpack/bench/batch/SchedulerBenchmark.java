@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Prints one comparison: {@code stragglers}, {@code payloads} or {@code sharing}. All times are virtual. */
+/** Prints the comparison that its argument names. All times are virtual. */
 public final class SchedulerBenchmark {
     private static final SchedulerOptions DEFAULT = SchedulerOptions.DEFAULT;
     private static final Duration NO_LIMIT = Duration.ofDays(1);
@@ -34,18 +34,20 @@ public final class SchedulerBenchmark {
 
     public static void main(String[] arguments) {
         switch (String.join(" ", arguments)) {
-            case "stragglers" -> {
-                compareStragglerPolicies(new SyntheticWorkload(WORKER_COUNT, 16, EIGHT_TASKS_PER_SLOT, 0, 0));
-                compareStragglerPolicies(new SyntheticWorkload(WORKER_COUNT, 2, EIGHT_TASKS_PER_SLOT, 0, 4_000));
-                compareStragglerPolicies(new SyntheticWorkload(WORKER_COUNT, 4, ONE_TASK_PER_SLOT, 0, 20_000));
-            }
+            case "long-rounds" -> compareStragglerPolicies(16, EIGHT_TASKS_PER_SLOT, 0);
+            case "short-rounds" -> compareStragglerPolicies(2, EIGHT_TASKS_PER_SLOT, 4_000);
+            case "one-task" -> compareStragglerPolicies(4, ONE_TASK_PER_SLOT, 20_000);
+            case "two-tasks" -> compareStragglerPolicies(8, List.of(0.5, 0.5), 20_000);
             case "payloads" -> List.of(200, 1000, 5000).forEach(SchedulerBenchmark::comparePayloadPolicies);
             case "sharing" -> List.of(true, false).forEach(SchedulerBenchmark::measureSharing);
-            default -> throw new IllegalArgumentException("Expected one argument: stragglers, payloads or sharing.");
+            default ->
+                throw new IllegalArgumentException(
+                        "Expected one argument: long-rounds, short-rounds, one-task, two-tasks, payloads or sharing.");
         }
     }
 
-    private static void compareStragglerPolicies(SyntheticWorkload workload) {
+    private static void compareStragglerPolicies(double slotSeconds, List<Double> taskShares, int summaryBytes) {
+        SyntheticWorkload workload = new SyntheticWorkload(WORKER_COUNT, slotSeconds, taskShares, 0, summaryBytes);
         System.out.println(workload);
         double cleanSeconds = measureRounds("no faults", workload, DEFAULT, FaultModel.NONE, NO_LIMIT);
         measureRounds("default", workload, DEFAULT, STRAGGLERS, NO_LIMIT);

@@ -33,6 +33,7 @@ final class JobAttempts {
     private final Set<WorkerState> openedWorkers = new LinkedHashSet<>();
     private final List<Attempt> history = new ArrayList<>();
     private int speculativeCount;
+    private int peakActiveCount;
 
     JobAttempts(SchedulerContext context, Job job) {
         this.context = context;
@@ -49,9 +50,14 @@ final class JobAttempts {
         return speculativeCount;
     }
 
+    int getPeakActiveCount() {
+        return peakActiveCount;
+    }
+
     void startAttempt(AttemptState attempt, int maxInlineSummaryBytes) {
         WorkerState worker = attempt.worker;
         active.add(attempt);
+        peakActiveCount = Math.max(peakActiveCount, active.size());
         attempt.task.activeAttempts.add(attempt);
         speculativeCount += attempt.speculative ? 1 : 0;
         worker.attempts.put(attempt.id, attempt);

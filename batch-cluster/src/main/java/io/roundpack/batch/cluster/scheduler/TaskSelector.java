@@ -14,12 +14,18 @@ final class TaskSelector {
     /** A duplicate must be predicted to win by this factor, plus {@link #MIN_SPECULATION_GAIN_NANOS}. */
     private static final double MIN_SPECULATION_SPEEDUP = 1.2;
 
+    /**
+     * Replaces that factor for the last few tasks of a job. Slots are idle then, and a duplicate that is predicted to
+     * lose still covers a worker that dies or is slower than estimated.
+     */
+    private static final double MIN_BACKUP_SPEEDUP = 0.25;
+
     private static final double MIN_SPECULATION_GAIN_NANOS = 1e8;
     /** An overdue attempt is predicted to need this multiple of its delay so far. */
     private static final double OVERDUE_FACTOR = 2;
 
     private static final int MAX_ACTIVE_ATTEMPTS_PER_TASK = 3;
-    /** Bounds the cost of wrong predictions while other tasks wait for slots. */
+    /** Bounds the cost of backups, and of wrong predictions while other tasks wait for slots. */
     private static final double MAX_SPECULATIVE_FRACTION = 0.1;
     /** Fixed costs dominate a shorter attempt, so it says little about the worker's speed. */
     private static final long MIN_SAMPLE_NANOS = 20_000_000;
@@ -106,10 +112,21 @@ final class TaskSelector {
         if (task.activeAttempts.isEmpty() || task.activeAttempts.size() >= MAX_ACTIVE_ATTEMPTS_PER_TASK) {
             return false;
         }
-        double duplicateNanos = MIN_SPECULATION_SPEEDUP * predictRunNanos(task, slowdown) + MIN_SPECULATION_GAIN_NANOS;
+        double minSpeedup = needsBackup(task) ? MIN_BACKUP_SPEEDUP : MIN_SPECULATION_SPEEDUP;
+        double duplicateNanos = minSpeedup * predictRunNanos(task, slowdown) + MIN_SPECULATION_GAIN_NANOS;
         // A running combination is not runnable while one of its inputs is being recomputed.
         return predictRemainingNanos(task, nowNanos) > Math.max(duplicateNanos, predictQueueDrainNanos())
                 && task.isRunnable();
+    }
+
+    private boolean needsBackup(TaskState task) {
+        int originalAttemptCount = attempts.active.size() - attempts.getSpeculativeCount();
+        return queue.size() == 0
+                && originalAttemptCount <= MAX_SPECULATIVE_FRACTION * attempts.getPeakActiveCount()
+                && task.activeAttempts.stream()
+                                .filter(attempt -> attempt.worker.hasSpeedSample() && !attempt.worker.isSlow())
+                                .count()
+                        < 2;
     }
 
     private double predictRemainingNanos(TaskState task, long nowNanos) {
@@ -134,7 +151,7 @@ final class TaskSelector {
         return queue.getTotalExpectedNanos() * group.getMedianSlowdown() / slotShare;
     }
 
-    /** Learns the speed of the attempt's worker. A stopped attempt gives only a lower bound on the slowdown. */
+    /** Learns the speed of the attempt's worker. An unfinished attempt counts only if it was overdue. */
     void recordRunTime(AttemptState attempt, AttemptReport report) {
         long runNanos = report.getRunNanos();
         long referenceNanos = report.hasOutput() ? report.getOutput().getReferenceNanos() : attempt.task.expectedNanos;
@@ -145,9 +162,10 @@ final class TaskSelector {
         if (report.hasOutput()) {
             totalRunNanos += (double) runNanos;
             totalPredictedNanos += predictedNanos;
-        }
-        if (report.hasOutput() || runNanos > predictedNanos) {
             attempt.worker.addSpeedSample(runNanos, referenceNanos);
+        } else if (runNanos > predictedNanos) {
+            attempt.worker.addSpeedSample(
+                    runNanos + (long) (OVERDUE_FACTOR * ((double) runNanos - predictedNanos)), referenceNanos);
         }
     }
 }
