@@ -86,9 +86,21 @@ final class HostedDriver {
     }
 
     private CloseReason driveRun(RunInfo run) throws IOException {
-        if (run.remainingTime().isNegative() && !lastError.isEmpty()) {
-            return CloseReason.forFailure(lastError);
+        try {
+            return runDriver(run);
+        } catch (IOException e) {
+            if (!run.remainingTime().isNegative() || lastError.isEmpty()) {
+                throw e;
+            }
+            // A restart failed too, and it began after the deadline.
+            return CloseReason.forFailure(String.valueOf(e.getMessage()));
+        } catch (RuntimeException | InterruptedException e) {
+            LOGGER.error("The driver failed", e);
+            return CloseReason.forFailure(e.toString());
         }
+    }
+
+    private CloseReason runDriver(RunInfo run) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         RunStore store = context.catalog().openStore(runId, context.crashPoints());
         RunSpec spec = RunQueries.readDefinition(run, store).getSpec();
@@ -101,16 +113,11 @@ final class HostedDriver {
         }
         LOGGER.atInfo().addKeyValue("committed_rounds", run.commitCount()).log("Starting the driver");
         context.metrics().recordDriverStart();
-        try {
-            RunLimits limits = new RunLimits(
-                    run.remainingTime().minusNanos(System.nanoTime() - startNanos),
-                    RunMetadata.parseFrom(run.metadata()).getMaxRound());
-            RunOutcome outcome = newDriver.startRun(RunOptions.fromSpec(spec), limits, this::recordCommit);
-            return new CloseReason(outcome.stopReason().name(), outcome.lastTaskError());
-        } catch (RuntimeException | InterruptedException e) {
-            LOGGER.error("The driver failed", e);
-            return CloseReason.forFailure(e.toString());
-        }
+        RunLimits limits = new RunLimits(
+                run.remainingTime().minusNanos(System.nanoTime() - startNanos),
+                RunMetadata.parseFrom(run.metadata()).getMaxRound());
+        RunOutcome outcome = newDriver.startRun(RunOptions.fromSpec(spec), limits, this::recordCommit);
+        return new CloseReason(outcome.stopReason().name(), outcome.lastTaskError());
     }
 
     private synchronized void closeRun(CloseReason reason) throws IOException {
