@@ -184,7 +184,7 @@ final class Assignment {
     }
 
     /** Unassigns the items of {@code host} and gives its index to the last host. */
-    private void removeHost(int host) {
+    void removeHost(int host) {
         for (int item : itemsByHost[host].toArray()) {
             moveItem(item, NO_HOST);
         }

@@ -9,40 +9,51 @@ import jdk.incubator.vector.VectorSpecies;
  * Finds the entries that are at least as large as a query in every column. Values are quantized to levels, and each
  * (column, level) has a bitset of the entries at that level or above, so a query is the intersection of one bitset per
  * column. Quantization is monotonic: it adds false candidates but never hides a match.
+ *
+ * <p>Entries are stored in tiles of 512, and a batch of queries runs against one tile at a time, which keeps the tile in
+ * the L1 cache.
  */
 public final class DominanceIndex {
+    public static final int ENTRIES_PER_TILE = 512;
+
+    private static final int WORDS_PER_BITSET = ENTRIES_PER_TILE / Long.SIZE;
     /** The number of bitsets that the vector loop intersects. Further columns filter its non-zero words. */
-    public static final int KERNEL_COLUMN_COUNT = 6;
+    private static final int KERNEL_COLUMN_COUNT = 6;
 
-    private static final int LEVEL_COUNT = 128;
+    private static final int LEVEL_COUNT = 64;
     private static final int BUCKET_COUNT = 4096;
-    /** Vector API code is far slower than scalar code until it is compiled, which a short search never repays. */
-    private static final long SCALAR_WORD_COUNT = 20_000_000;
-
-    /** Counts up to {@link #SCALAR_WORD_COUNT} per JVM. Races are harmless, since both loops give equal results. */
-    private static long scannedWordCount;
+    /** Capped at one bitset. */
+    private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED.length() <= WORDS_PER_BITSET
+            ? LongVector.SPECIES_PREFERRED
+            : LongVector.SPECIES_512;
 
     private final int columnCount;
-    private final int wordsPerBitset;
-    private final long[] words;
+    /** By tile, then {@code (column * LEVEL_COUNT + level) * WORDS_PER_BITSET + word}. */
+    private final long[][] tiles;
+
     private final int maximumMagnitude;
     private final int bucketShift;
     /** Indexed by {@code column * BUCKET_COUNT + bucket}. */
     private final byte[] levels;
 
     private final long[] bitsByLevel = new long[LEVEL_COUNT];
+    private final int offsetsPerQuery;
+    /** Where each query's bitsets start within a tile. With too few columns, the first bitset is repeated. */
     private final int[] bitsetOffsets;
 
     /** Creates an empty index. Values are clamped to the range of plus or minus {@code maximumMagnitude}, a power of 2. */
-    public DominanceIndex(int columnCount, int entryCount, int maximumMagnitude) {
+    public DominanceIndex(int columnCount, int entryCount, int queryCount, int maximumMagnitude) {
         this.columnCount = columnCount;
         this.maximumMagnitude = maximumMagnitude;
         bucketShift = Integer.numberOfTrailingZeros(2 * maximumMagnitude / BUCKET_COUNT);
-        // An odd number of cache lines spreads the bitsets over all cache sets.
-        wordsPerBitset = ((entryCount + 511) / 512 | 1) * 8;
-        words = new long[columnCount * LEVEL_COUNT * wordsPerBitset];
+        tiles = new long[countTiles(entryCount)][columnCount * LEVEL_COUNT * WORDS_PER_BITSET];
         levels = new byte[columnCount * BUCKET_COUNT];
-        bitsetOffsets = new int[Math.max(columnCount, KERNEL_COLUMN_COUNT)];
+        offsetsPerQuery = Math.max(columnCount, KERNEL_COLUMN_COUNT);
+        bitsetOffsets = new int[queryCount * offsetsPerQuery];
+    }
+
+    public static int countTiles(int entryCount) {
+        return (entryCount + ENTRIES_PER_TILE - 1) / ENTRIES_PER_TILE;
     }
 
     /**
@@ -77,76 +88,88 @@ public final class DominanceIndex {
                 for (int entry = from; entry < Math.min(to, firstEntry + entryCount); entry++) {
                     bitsByLevel[getLevel(column, values[entry * columnCount + column])] |= 1L << entry;
                 }
-                flushBits(column * LEVEL_COUNT * wordsPerBitset + (from >> 6), keptBits);
+                flushBits(
+                        tiles[from / ENTRIES_PER_TILE],
+                        column * LEVEL_COUNT * WORDS_PER_BITSET + from % ENTRIES_PER_TILE / Long.SIZE,
+                        keptBits);
             }
             from = to;
         }
     }
 
-    private void flushBits(int lowestLevelIndex, long keptBits) {
+    private void flushBits(long[] words, int lowestLevelIndex, long keptBits) {
         long bits = 0;
         for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
             bits |= bitsByLevel[level];
             bitsByLevel[level] = 0;
-            int index = lowestLevelIndex + level * wordsPerBitset;
+            int index = lowestLevelIndex + level * WORDS_PER_BITSET;
             words[index] = (words[index] & keptBits) | bits;
         }
     }
 
-    /**
-     * Writes to {@code candidates}, in ascending order, the entries in words {@code fromWord} (inclusive) to {@code
-     * toWord} (exclusive) that may dominate the query at {@code queryOffset} in {@code queries}. A word has 64 entries.
-     *
-     * @return the number of candidates
-     */
-    public int findCandidates(int[] queries, int queryOffset, int fromWord, int toWord, int[] candidates) {
-        int[] offsets = bitsetOffsets;
+    /** Stores a query from {@code values}, indexed by {@code query * columnCount + column}. */
+    public void setQuery(int query, int[] values) {
         // A constant count lets the compiler unroll the loop.
         if (columnCount == KERNEL_COLUMN_COUNT) {
-            selectBitsets(queries, queryOffset, KERNEL_COLUMN_COUNT);
+            setQueryValues(query, values, KERNEL_COLUMN_COUNT);
         } else {
-            selectBitsets(queries, queryOffset, columnCount);
-            Arrays.fill(offsets, columnCount, offsets.length, offsets[0]);
+            setQueryValues(query, values, columnCount);
+            int first = query * offsetsPerQuery;
+            Arrays.fill(bitsetOffsets, first + columnCount, first + offsetsPerQuery, bitsetOffsets[first]);
         }
-        boolean vectorized = scannedWordCount >= SCALAR_WORD_COUNT;
-        if (!vectorized) {
-            scannedWordCount += toWord - fromWord;
-        }
-        int candidateCount = 0;
-        for (int word = fromWord; word < toWord; ) {
-            int endWord = toWord;
-            if (vectorized) {
-                word = VectorLoop.skipEmptyWords(words, offsets, word, toWord);
-                endWord = Math.min(toWord, word + VectorLoop.SPECIES.length());
-            }
-            candidateCount = collectCandidates(word, endWord, candidates, candidateCount);
-            word = endWord;
-        }
-        return candidateCount;
     }
 
-    private void selectBitsets(int[] queries, int queryOffset, int count) {
+    private void setQueryValues(int query, int[] values, int count) {
         for (int column = 0; column < count; column++) {
-            int level = getLevel(column, queries[queryOffset + column]);
-            bitsetOffsets[column] = (column * LEVEL_COUNT + level) * wordsPerBitset;
+            setQueryValue(query, column, values[query * count + column]);
         }
     }
 
-    private int collectCandidates(int fromWord, int toWord, int[] candidates, int initialCount) {
+    public void setQueryValue(int query, int column, int value) {
+        bitsetOffsets[query * offsetsPerQuery + column] =
+                (column * LEVEL_COUNT + getLevel(column, value)) * WORDS_PER_BITSET;
+    }
+
+    /** Returns the first query from {@code fromQuery} on that may have candidates in {@code tile}, or {@code toQuery}. */
+    public int findNextQuery(int tile, int fromQuery, int toQuery) {
+        long[] words = tiles[tile];
         int[] offsets = bitsetOffsets;
-        int candidateCount = initialCount;
-        for (int word = fromWord; word < toWord; word++) {
-            long bits = words[offsets[0] + word]
-                    & words[offsets[1] + word]
-                    & words[offsets[2] + word]
-                    & words[offsets[3] + word]
-                    & words[offsets[4] + word]
-                    & words[offsets[5] + word];
-            for (int column = KERNEL_COLUMN_COUNT; bits != 0 && column < offsets.length; column++) {
-                bits &= words[offsets[column] + word];
+        for (int query = fromQuery; query < toQuery; query++) {
+            int first = query * offsetsPerQuery;
+            for (int word = 0; word < WORDS_PER_BITSET; word += SPECIES.length()) {
+                LongVector bits = LongVector.fromArray(SPECIES, words, offsets[first] + word)
+                        .and(LongVector.fromArray(SPECIES, words, offsets[first + 1] + word))
+                        .and(LongVector.fromArray(SPECIES, words, offsets[first + 2] + word))
+                        .and(LongVector.fromArray(SPECIES, words, offsets[first + 3] + word))
+                        .and(LongVector.fromArray(SPECIES, words, offsets[first + 4] + word))
+                        .and(LongVector.fromArray(SPECIES, words, offsets[first + 5] + word));
+                if (bits.compare(VectorOperators.NE, 0).anyTrue()) {
+                    return query;
+                }
+            }
+        }
+        return toQuery;
+    }
+
+    /** Writes the entries of {@code tile} that may dominate {@code query} to {@code candidates}, and returns their number. */
+    public int collectCandidates(int tile, int query, int[] candidates) {
+        long[] words = tiles[tile];
+        int[] offsets = bitsetOffsets;
+        int first = query * offsetsPerQuery;
+        int candidateCount = 0;
+        for (int word = 0; word < WORDS_PER_BITSET; word++) {
+            long bits = words[offsets[first] + word]
+                    & words[offsets[first + 1] + word]
+                    & words[offsets[first + 2] + word]
+                    & words[offsets[first + 3] + word]
+                    & words[offsets[first + 4] + word]
+                    & words[offsets[first + 5] + word];
+            for (int column = KERNEL_COLUMN_COUNT; column < columnCount && bits != 0; column++) {
+                bits &= words[offsets[first + column] + word];
             }
             for (; bits != 0; bits &= bits - 1) {
-                candidates[candidateCount++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                candidates[candidateCount++] =
+                        tile * ENTRIES_PER_TILE + word * Long.SIZE + Long.numberOfTrailingZeros(bits);
             }
         }
         return candidateCount;
@@ -158,27 +181,5 @@ public final class DominanceIndex {
 
     private int getBucket(int value) {
         return (Math.max(-maximumMagnitude, Math.min(value, maximumMagnitude - 1)) + maximumMagnitude) >> bucketShift;
-    }
-
-    /** A class of its own, so that a short search does not even load the Vector API. */
-    private static final class VectorLoop {
-        static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
-
-        /** Returns the first word of the first vector with a non-empty intersection, or of the incomplete last one. */
-        static int skipEmptyWords(long[] words, int[] offsets, int fromWord, int toWord) {
-            int word = fromWord;
-            for (int lastWord = toWord - SPECIES.length(); word <= lastWord; word += SPECIES.length()) {
-                LongVector bits = LongVector.fromArray(SPECIES, words, offsets[0] + word)
-                        .and(LongVector.fromArray(SPECIES, words, offsets[1] + word))
-                        .and(LongVector.fromArray(SPECIES, words, offsets[2] + word))
-                        .and(LongVector.fromArray(SPECIES, words, offsets[3] + word))
-                        .and(LongVector.fromArray(SPECIES, words, offsets[4] + word))
-                        .and(LongVector.fromArray(SPECIES, words, offsets[5] + word));
-                if (bits.compare(VectorOperators.NE, 0).anyTrue()) {
-                    break;
-                }
-            }
-            return word;
-        }
     }
 }

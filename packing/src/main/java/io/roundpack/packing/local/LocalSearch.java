@@ -70,11 +70,12 @@ public final class LocalSearch {
             long passWork = budget.getRemaining() < PASS_GROWTH * work ? budget.getRemaining() : (long) work;
             WorkBudget passBudget = budget.createSlice(passWork);
             PoolSearch poolSearch = new PoolSearch(
-                    new Assignment(items, loads, upperBound), new double[0],
+                    items,
                     lowerBound,
+                    upperBound,
                     random,
                     passBudget.createSlice(1 + (long) ((1 - OVERLOAD_SHARE) * passWork)));
-            List<Pattern> partial = poolSearch.run();
+            List<Pattern> partial = poolSearch.runPass();
             runOverloadSearch(partial, Math.max(lowerBound, Math.min(upperBound - 1, partial.size() + 1)), passBudget);
         }
         return upperBound < initialUpperBound ? Optional.of(loads) : Optional.empty();

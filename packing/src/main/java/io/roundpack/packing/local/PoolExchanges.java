@@ -10,9 +10,10 @@ import io.roundpack.search.WorkBudget;
  */
 final class PoolExchanges {
     private static final int MAXIMUM_SUBSET_SIZE = 8;
-    /** A step scans at most this many words of each bitset, so that they stay in a 1 MiB L2 cache. */
-    private static final double WINDOW_WORD_COUNT = 192;
+    /** A step scans at most this many tiles, so that its cost does not grow with the instance. */
+    private static final double TILE_LIMIT = 32;
 
+    private static final int STEPS_PER_NEW_HOST = 8;
     private static final double FIRST_QUERY_COUNT = 200;
     private static final double QUERY_SIZE = 4;
 
@@ -31,11 +32,11 @@ final class PoolExchanges {
     private final int[] entryCounts;
     private final SubsetList queries;
     private final DominanceIndex index;
-    private final int[] candidates;
+    private final int[] candidates = new int[DominanceIndex.ENTRIES_PER_TILE];
     private final IntList partners = new IntList();
     private final IntList incoming = new IntList();
     private final IntList outgoing = new IntList();
-    private int stepCount;
+    private long stepsSinceAddition;
     private int bestGain;
     private int bestEntry;
     private int bestQuery;
@@ -54,11 +55,11 @@ final class PoolExchanges {
             System.arraycopy(items.demands, item * priceColumn, itemValues, item * columnCount, priceColumn);
         }
         entryCounts = new int[assignment.getHostLimit()];
-        candidates = new int[entryCounts.length * slotsPerHost];
+        int entryCount = entryCounts.length * slotsPerHost;
         int sumLimit = ScaledItems.CAPACITY + ScaledItems.MAXIMUM_ROUNDING_ERROR;
-        entries = new SubsetList(itemValues, columnCount, candidates.length, MAXIMUM_SUBSET_SIZE, 2 * sumLimit);
+        entries = new SubsetList(itemValues, columnCount, entryCount, MAXIMUM_SUBSET_SIZE, 2 * sumLimit);
         queries = new SubsetList(itemValues, columnCount, queryLimit, (int) QUERY_SIZE - 1, sumLimit);
-        index = new DominanceIndex(columnCount, candidates.length, ScaledItems.CAPACITY);
+        index = new DominanceIndex(columnCount, entryCount, queryLimit, ScaledItems.CAPACITY);
     }
 
     /** Sets the price of {@code item}. For an assigned item it takes effect when its host is indexed again. */
@@ -85,10 +86,21 @@ final class PoolExchanges {
         }
     }
 
-    /** Brings the index up to date after {@code host} was changed, added or removed. */
-    void indexHost(int host) {
+    /** Empties the host with the lowest sum of {@code prices} into the pool. */
+    void removeCheapestHost(double[] prices) {
+        indexHost(assignment.removeCheapestHost(prices));
+        indexHost(assignment.getHostCount());
+    }
+
+    private void indexHost(int host) {
         enumerateEntries(host);
         publishEntries(host);
+    }
+
+    /** Adds an empty host, on which the next steps concentrate. */
+    void addHost() {
+        indexHost(assignment.addHost());
+        stepsSinceAddition = 0;
     }
 
     private void enumerateEntries(int host) {
@@ -110,17 +122,15 @@ final class PoolExchanges {
 
     private void publishEntries(int host) {
         index.setEntries(entries.sums, host * slotsPerHost, entryCounts[host], slotsPerHost);
-        budget.charge(columnCount * (3L * entryCounts[host] + 110L * ((slotsPerHost + 63) / 64)));
+        budget.charge(columnCount * (5L * entryCounts[host] + 110L * ((slotsPerHost + 63) / 64)));
     }
 
     /** Applies the most profitable exchange found that assigns {@code item}, and returns whether there was one. */
     boolean tryAssign(int item) {
         selectPartners(item);
-        int wordCount = (assignment.getHostCount() * slotsPerHost + 511) / 512 * 8;
-        int windowCount = wordCount / ((int) WINDOW_WORD_COUNT + 1) + 1;
-        int window = (stepCount++ >>> 5) % windowCount;
-        int fromWord = wordCount / 8 * window / windowCount * 8;
-        int toWord = wordCount / 8 * (window + 1) / windowCount * 8;
+        int tileCount = DominanceIndex.countTiles(assignment.getHostCount() * slotsPerHost);
+        int firstTile = stepsSinceAddition++ < STEPS_PER_NEW_HOST ? tileCount - 1 : random.nextInt(tileCount);
+        int scannedTileCount = Math.min(tileCount, (int) TILE_LIMIT);
         System.arraycopy(itemValues, item * columnCount, queries.sums, 0, columnCount);
         bestGain = 0;
         queries.startEnumeration(0);
@@ -128,9 +138,13 @@ final class PoolExchanges {
         int query = 0;
         for (int limit = (int) FIRST_QUERY_COUNT; bestGain == 0; limit *= 2) {
             int queryCount = queries.enumerateSubsets(partners, Math.min(limit, queryLimit));
-            for (; query < queryCount; query++) {
-                evaluateQuery(query, fromWord, toWord, item);
+            for (int next = query; next < queryCount; next++) {
+                index.setQuery(next, queries.sums);
             }
+            for (int offset = 0; offset < scannedTileCount; offset++) {
+                scanTile((firstTile + offset) % tileCount, query, queryCount, item);
+            }
+            query = queryCount;
             if (queryCount < limit) {
                 break;
             }
@@ -138,7 +152,7 @@ final class PoolExchanges {
         budget.charge(100
                 + 3L * partners.size()
                 + columnCount * (queries.getAdditionCount() - initialAdditionCount)
-                + query * (3L * columnCount + (toWord - fromWord) * 2 / 3));
+                + query * (4L * columnCount + 6L * scannedTileCount));
         if (bestGain > 0) {
             int host = bestEntry / slotsPerHost;
             collectExchange(bestQuery, item, bestEntry);
@@ -159,14 +173,20 @@ final class PoolExchanges {
         }
     }
 
-    private void evaluateQuery(int query, int fromWord, int toWord, int item) {
+    private void scanTile(int tile, int fromQuery, int toQuery, int item) {
+        for (int query = index.findNextQuery(tile, fromQuery, toQuery);
+                query < toQuery;
+                query = index.findNextQuery(tile, query + 1, toQuery)) {
+            evaluateCandidates(tile, query, item);
+        }
+    }
+
+    private void evaluateCandidates(int tile, int query, int item) {
         int offset = query * columnCount;
         int negatedPrice = queries.sums[offset + priceColumn];
-        queries.sums[offset + priceColumn] = negatedPrice + bestGain + 1;
-        int candidateCount = index.findCandidates(queries.sums, offset, fromWord, toWord, candidates);
-        if (candidateCount > 0) {
-            budget.charge(30 + 6L * candidateCount);
-        }
+        index.setQueryValue(query, priceColumn, negatedPrice + bestGain + 1);
+        int candidateCount = index.collectCandidates(tile, query, candidates);
+        budget.charge(40 + 6L * candidateCount);
         for (int position = 0; position < candidateCount; position++) {
             int entry = candidates[position];
             int gain = entries.sums[entry * columnCount + priceColumn] - negatedPrice;

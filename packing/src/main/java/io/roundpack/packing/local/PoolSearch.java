@@ -6,25 +6,35 @@ import io.roundpack.search.WorkBudget;
 import java.util.List;
 
 /**
- * One pass of a search that keeps every host feasible and the other items in a pool. It empties some hosts into the
- * pool, then adds hosts back one by one while exchanges with the pool make all hosts fuller. A large pool offers many
- * subsets and hence tight fits, which the later, smaller pools disturb as little as possible.
+ * One pass of a search that keeps every host feasible and the other items in a pool. It starts with far too few hosts
+ * and adds them one by one, while exchanges with the pool make all hosts fuller. A large pool has many subsets and
+ * hence tight fits. Price increases act as a temperature, which falls with the pool's size so that those fits last.
+ * The constants were tuned together (journal/local-search.md).
  */
 final class PoolSearch {
+    /** For 1,000 items. */
     private static final double POOL_SIZE = 280;
-    private static final double POOL_GROWTH = 0.5;
+
+    private static final double POOL_SIZE_EXPONENT = 0.5;
     private static final double SCHEDULE_EXPONENT = 1.3;
-    private static final double INCREMENT = 0.0016;
-    private static final double INCREMENT_EFFORT_EXPONENT = 0.8;
-    private static final double INCREMENT_POOL_EXPONENT = 2;
+    /** In hosts, for a full pool, 5 items per host and an effort of 1. */
+    private static final double PRICE_INCREMENT = 0.0008;
+
+    private static final double INCREMENT_EFFORT_EXPONENT = 0.5;
     private static final double INCREMENT_POOL_OFFSET = 5;
-    private static final double INCREMENT_DENSITY_EXPONENT = 0.5;
-    private static final double BOOST = 0;
-    private static final double BOOST_LENGTH = 0.1;
-    private static final double QUERY_LIMIT = 500;
+    /** Per step, at an effort of 1. */
+    private static final double QUERY_LIMIT = 450;
+
+    private static final double QUERY_EFFORT_EXPONENT = 0.3;
     private static final double SLOTS_PER_ITEM = 11;
+    private static final int MAXIMUM_SLOTS_PER_HOST = 256;
+    /** The work between two rebuilds of the index, as a multiple of the work of a rebuild. */
     private static final double REINDEX_RATIO = 15;
-    private static final double SLACK_MARGIN = 0.03;
+    /** Above the volume that one host takes from the pool, so that hosts are not added and removed in turn. */
+    private static final double VOLUME_HYSTERESIS = 2.5;
+
+    private static final int MAXIMUM_BATCH_STEP_COUNT = 50;
+    private static final int MAXIMUM_SAMPLED_HOST_COUNT = 512;
 
     private final Assignment assignment;
     private final ScaledItems items;
@@ -39,107 +49,161 @@ final class PoolSearch {
     private final double totalWork;
     private final double initialPoolVolume;
     private final double initialPoolSize;
-    private final double increment;
+    private final double initialIncrement;
     private List<Pattern> bestLoads = List.of();
-    double bestHostCount = 1e9;
+    /** The lowest sum of hosts and pool volume so far, among the states whose pool fits into one host. */
+    private double bestHostCount = Double.POSITIVE_INFINITY;
 
-    PoolSearch(Assignment assignment, double[] lpPrices, int lowerBound, SeededRandom random, WorkBudget budget) {
-        this.assignment = assignment;
+    private long lastPriceUpdateWork;
+
+    /** Plans a pass over the whole of {@code budget}, which must be unused, with at most {@code hostLimit} hosts. */
+    PoolSearch(ScaledItems items, int lowerBound, int hostLimit, SeededRandom random, WorkBudget budget) {
+        this.items = items;
         this.lowerBound = lowerBound;
         this.random = random;
         this.budget = budget;
-        items = assignment.items;
+        assignment = new Assignment(items, List.of(), hostLimit);
         pool = assignment.getItems(Assignment.NO_HOST);
-        prices = new ItemPrices(items, lpPrices);
+        prices = new ItemPrices(items, lowerBound);
         poolVolumes = new double[items.dimensionCount];
         indexedPrices = new double[items.itemCount];
-        totalWork = budget.getRemaining();
-        double effort = totalWork / (1e6 * items.itemCount);
+        totalWork = Math.max(1, budget.getRemaining());
+        // In milliseconds per item.
+        double effort = Math.max(0.01, totalWork / (1e6 * items.itemCount));
         double itemsPerHost = items.itemCount / Math.max(1, items.maximumVolume);
-        initialPoolSize =
-                Math.min(items.itemCount / 2.0, POOL_SIZE * StrictMath.pow(items.itemCount / 1000.0, POOL_GROWTH));
+        initialPoolSize = Math.min(
+                items.itemCount / 2.0, POOL_SIZE * StrictMath.pow(items.itemCount / 1000.0, POOL_SIZE_EXPONENT));
         initialPoolVolume = initialPoolSize / itemsPerHost;
-        increment = INCREMENT
-                * StrictMath.pow(effort, -INCREMENT_EFFORT_EXPONENT + 0.3)
-                * StrictMath.pow(5 / itemsPerHost, INCREMENT_DENSITY_EXPONENT);
-        int slotsPerHost = 8;
-        while (slotsPerHost
-                < Math.min(256, Math.min(SLOTS_PER_ITEM * itemsPerHost, 0.9 * StrictMath.pow(2, itemsPerHost)))) {
-            slotsPerHost *= 2;
-        }
-        exchanges = new PoolExchanges(
-                assignment, slotsPerHost, 1 + (int) (QUERY_LIMIT * StrictMath.pow(effort, 0.3)), random, budget);
+        initialIncrement =
+                PRICE_INCREMENT * StrictMath.pow(effort, -INCREMENT_EFFORT_EXPONENT) * Math.sqrt(5 / itemsPerHost);
+        int queryLimit = (int) (QUERY_LIMIT * StrictMath.pow(Math.min(100, effort), QUERY_EFFORT_EXPONENT));
+        exchanges = new PoolExchanges(assignment, chooseSlotCount(itemsPerHost), queryLimit, random, budget);
     }
 
-    List<Pattern> run() {
-        updatePrices();
-        while (assignment.getHostCount() > 0 && measurePool() < initialPoolVolume) {
-            assignment.removeCheapestHost(indexedPrices);
+    private static int chooseSlotCount(double itemsPerHost) {
+        double subsetCount = Math.min(SLOTS_PER_ITEM * itemsPerHost, 0.9 * StrictMath.pow(2, itemsPerHost));
+        int slotCount = 8;
+        while (slotCount < Math.min(MAXIMUM_SLOTS_PER_HOST, subsetCount)) {
+            slotCount *= 2;
         }
-        long reindexTime = 0;
-        double lastProgress = 0;
+        return slotCount;
+    }
+
+    /**
+     * Returns the loads of the best state. They omit the items of its pool, which usually fit into one more host. With
+     * lossy scaling, a load may exceed a capacity by a rounding error.
+     */
+    List<Pattern> runPass() {
+        spreadItems((int) Math.max(0, (3.0 * lowerBound + assignment.getHostLimit()) / 4 - initialPoolVolume));
+        long nextReindexWork = 0;
         while (!budget.isExhausted() && bestHostCount > lowerBound) {
-            double progress = budget.getUsed() / totalWork;
-            if (budget.getUsed() >= reindexTime) {
-                long start = budget.getUsed();
-                prices.decaySurcharges(progress - lastProgress);
-                lastProgress = progress;
+            long usedWork = budget.getUsed();
+            if (usedWork >= nextReindexWork) {
                 updatePrices();
                 exchanges.indexAllHosts();
-                reindexTime = start + (long) (REINDEX_RATIO * (budget.getUsed() - start));
+                nextReindexWork = usedWork + (long) (REINDEX_RATIO * (budget.getUsed() - usedWork));
             }
-            double volumeLimit = 1 + initialPoolVolume * StrictMath.pow(1 - progress, SCHEDULE_EXPONENT);
-            double smallestVolume = runSteps(Math.min(50, 2 * pool.size()), progress);
+            double volumeLimit = 1 + initialPoolVolume * StrictMath.pow(1 - usedWork / totalWork, SCHEDULE_EXPONENT);
+            double smallestVolume = runBatch();
             if (smallestVolume > volumeLimit && assignment.getHostCount() < assignment.getHostLimit()) {
-                exchanges.indexHost(assignment.addHost());
-            } else if (assignment.getHostCount() > 0 && (pool.isEmpty() || smallestVolume < volumeLimit - 2.5)) {
-                exchanges.indexHost(assignment.removeCheapestHost(indexedPrices));
-                exchanges.indexHost(assignment.getHostCount());
+                exchanges.addHost();
+            } else if (assignment.getHostCount() > 0
+                    && (pool.isEmpty() || smallestVolume < volumeLimit - VOLUME_HYSTERESIS)) {
+                exchanges.removeCheapestHost(indexedPrices);
             }
         }
-        if (bestLoads.isEmpty()) {
-            bestHostCount = assignment.getHostCount() + 1.3 * measurePool();
-            bestLoads = assignment.toPatterns();
-        }
-        return bestLoads;
+        return bestLoads.isEmpty() ? assignment.toPatterns() : bestLoads;
     }
 
-    private double runSteps(int stepCount, double progress) {
-        double stepIncrement = increment
-                * (1 + BOOST * StrictMath.exp(-progress / BOOST_LENGTH))
-                * StrictMath.pow((pool.size() + INCREMENT_POOL_OFFSET) / initialPoolSize, INCREMENT_POOL_EXPONENT);
-        double smallestVolume = measurePool();
+    /** Gives each item, largest first, to the host with the most room in its dimensions. Small items stay in the pool. */
+    private void spreadItems(int hostCount) {
+        while (assignment.getHostCount() > hostCount) {
+            assignment.removeHost(assignment.getHostCount() - 1);
+        }
+        int sampledHostCount = Math.min(hostCount, MAXIMUM_SAMPLED_HOST_COUNT);
+        for (int item = 0, host = 0; item < items.itemCount; item++) {
+            int bestHost = Assignment.NO_HOST;
+            double bestRoom = -1;
+            for (int sample = 0; sample < sampledHostCount; sample++) {
+                host = host + 1 < hostCount ? host + 1 : 0;
+                double room = computeRoom(host, item);
+                if (room > bestRoom && items.countConflicts(item, assignment.getItems(host)) == 0) {
+                    bestRoom = room;
+                    bestHost = host;
+                }
+            }
+            if (bestHost != Assignment.NO_HOST) {
+                assignment.moveItem(item, bestHost);
+                assignment.updateExcesses(bestHost);
+            }
+        }
+        budget.charge(2L * items.itemCount * sampledHostCount * items.dimensionCount);
+    }
+
+    /** Returns the dot product of the item's demands and the host's free capacities, or -1 if the item does not fit. */
+    private double computeRoom(int host, int item) {
+        int[] excesses = assignment.getExcesses(host);
+        double room = 0;
+        for (int dimension = 0; dimension < excesses.length; dimension++) {
+            int demand = items.demands[item * excesses.length + dimension];
+            if (excesses[dimension] + demand > 0) {
+                return -1;
+            }
+            room -= (double) demand * excesses[dimension];
+        }
+        return room;
+    }
+
+    /** Runs a few steps and returns the smallest pool volume that occurred. */
+    private double runBatch() {
+        double relativePoolSize = (pool.size() + INCREMENT_POOL_OFFSET) / initialPoolSize;
+        double increment = initialIncrement * relativePoolSize * relativePoolSize;
+        double smallestVolume = recordState();
+        int stepCount = Math.min(MAXIMUM_BATCH_STEP_COUNT, 2 * pool.size());
+        // A batch adds at most one host, so even a short pass needs several batches for each.
         double endWork = budget.getUsed() + totalWork / (10 * initialPoolVolume + 50);
         for (int step = 0; step < stepCount && !pool.isEmpty() && budget.getUsed() < endWork; step++) {
-            int item = pool.get(random.nextInt(pool.size()));
-            if (!exchanges.tryAssign(item)) {
-                prices.raisePrice(item, stepIncrement * (0.5 + random.nextDouble()));
+            int item = selectItem();
+            if (exchanges.tryAssign(item)) {
+                smallestVolume = Math.min(smallestVolume, recordState());
+            } else {
+                prices.raisePrice(item, increment * (0.5 + random.nextDouble()));
                 exchanges.setPrice(item, prices.getPrice(item));
-                continue;
-            }
-            double volume = measurePool();
-            smallestVolume = Math.min(smallestVolume, volume);
-            if (volume <= 1 && assignment.getHostCount() + volume < bestHostCount) {
-                bestHostCount = assignment.getHostCount() + volume;
-                bestLoads = assignment.toPatterns();
-                budget.charge(20L * items.itemCount);
             }
         }
         return smallestVolume;
     }
 
-    private void updatePrices() {
+    private int selectItem() {
+        int first = pool.getRandom(random);
+        int second = pool.getRandom(random);
+        return items.squaredNorms[first] > items.squaredNorms[second] ? first : second;
+    }
+
+    /** Keeps the current state if it is the best so far, and returns the pool's volume. */
+    private double recordState() {
         double volume = measurePool();
+        if (volume <= 1 && assignment.getHostCount() + volume < bestHostCount) {
+            bestHostCount = assignment.getHostCount() + volume;
+            bestLoads = assignment.toPatterns();
+            budget.charge(20L * items.itemCount);
+        }
+        return volume;
+    }
+
+    private void updatePrices() {
+        measurePool();
         prices.updateBasePrices(
-                Math.min(lowerBound, assignment.getHostCount() + volume + SLACK_MARGIN), poolVolumes, volume);
+                assignment.getHostCount(), poolVolumes, (budget.getUsed() - lastPriceUpdateWork) / totalWork);
+        lastPriceUpdateWork = budget.getUsed();
         for (int item = 0; item < items.itemCount; item++) {
             indexedPrices[item] = prices.getPrice(item);
             exchanges.setPrice(item, indexedPrices[item]);
         }
-        budget.charge(2L * items.itemCount * items.dimensionCount);
+        budget.charge(3L * items.itemCount * items.dimensionCount);
     }
 
-    /** Updates {@code poolVolumes} and returns their maximum. */
+    /** Updates {@code poolVolumes}, which are in hosts, and returns their maximum. */
     private double measurePool() {
         double maximum = 0;
         for (int dimension = 0; dimension < poolVolumes.length; dimension++) {
@@ -150,7 +214,7 @@ final class PoolSearch {
             poolVolumes[dimension] = (double) total / items.capacities[dimension];
             maximum = Math.max(maximum, poolVolumes[dimension]);
         }
-        budget.charge(10 + pool.size() * poolVolumes.length / 2);
+        budget.charge(20 + (long) pool.size() * poolVolumes.length);
         return maximum;
     }
 }
