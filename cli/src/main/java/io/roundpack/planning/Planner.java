@@ -41,25 +41,31 @@ public final class Planner {
         return record.build();
     }
 
-    /** Returns the least time with which {@link #createPlan} uses its whole, deterministic work budget. */
+    /** Returns the time to keep from the search for {@link #createPlan}. Balancing alone uses only leftover time. */
     public static Duration computeTimeReserve(Workload workload) {
-        Duration work = Comparators.min(
-                MAX_WORK, WORK_PER_ITEM.multipliedBy(workload.getInstance().getItemCount()));
-        return workload.hasCurrentHosts() ? work.multipliedBy(SLOWDOWN_ALLOWANCE) : Duration.ZERO;
+        return workload.hasCurrentHosts() ? computeWork(workload).multipliedBy(SLOWDOWN_ALLOWANCE) : Duration.ZERO;
     }
 
-    /** Returns a plan with few migrations on no more hosts than {@code hostByItem} uses, within {@code remainingTime}. */
+    private static Duration computeWork(Workload workload) {
+        return Comparators.min(
+                MAX_WORK, WORK_PER_ITEM.multipliedBy(workload.getInstance().getItemCount()));
+    }
+
+    /**
+     * Returns a plan with few migrations on no more hosts than {@code hostByItem} uses, within {@code remainingTime}.
+     * Without current hosts, the search only balances the free capacity, which saves migrations in the next run.
+     */
     public static Plan createPlan(Workload workload, int[] hostByItem, Duration remainingTime) {
-        if (!workload.hasCurrentHosts()) {
-            return Plan.fromItemHosts(workload, hostByItem);
-        }
+
         long endNanos = System.nanoTime() + remainingTime.toNanos();
-        long workUnits =
-                Comparators.min(remainingTime, computeTimeReserve(workload)).toNanos() / SLOWDOWN_ALLOWANCE;
+        long workUnits = Comparators.min(remainingTime.dividedBy(SLOWDOWN_ALLOWANCE), computeWork(workload))
+                .toNanos();
         ExecutorService executor = Executors.newSingleThreadExecutor();
         Future<Plan> searchedPlan = executor.submit(() -> minimizeMigrations(workload, hostByItem, workUnits));
         executor.shutdown();
-        Plan renamedPlan = minimizeMigrations(workload, hostByItem, 0);
+        Plan renamedPlan = workload.hasCurrentHosts()
+                ? minimizeMigrations(workload, hostByItem, 0)
+                : Plan.fromItemHosts(workload, hostByItem);
         try {
             return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(
                     searchedPlan, endNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
