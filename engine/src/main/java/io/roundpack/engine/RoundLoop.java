@@ -74,6 +74,7 @@ final class RoundLoop {
         while (true) {
             Optional<StopReason> stopReason = findStopReason(state, maxRound);
             if (stopReason.isPresent()) {
+                log.checkUpToDate();
                 return new RunOutcome(
                         stopReason.get(),
                         state.search().incumbent(),

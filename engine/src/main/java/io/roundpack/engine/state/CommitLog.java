@@ -25,6 +25,7 @@ import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
 import io.roundpack.store.Commit;
 import io.roundpack.store.RunStore;
+import io.roundpack.store.WriteRejectedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,6 +110,16 @@ public final class CommitLog {
 
     public Manifest getLastManifest() {
         return lastManifest;
+    }
+
+    /** Fails if a later driver has committed, which a driver that was paused past its deadline cannot know otherwise. */
+    public void checkUpToDate() throws IOException {
+        if (store.countCommits() != lastManifest.getRound() + 1) {
+            throw new WriteRejectedException(
+                    WriteRejectedException.Reason.STALE_EPOCH,
+                    "A later driver has committed rounds after round " + lastManifest.getRound() + " of epoch " + epoch
+                            + ".");
+        }
     }
 
     /** Makes the manifest and everything that it names durable, and then appends it atomically. */
