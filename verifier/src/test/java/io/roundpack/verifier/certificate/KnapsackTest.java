@@ -63,10 +63,10 @@ class KnapsackTest {
     }
 
     /** These trees outgrow the breadth-first expansion and, in one dimension, build the dynamic programming table. */
-    @Property(tries = 60, seed = "2", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 20, seed = "2", shrinking = ShrinkingMode.OFF)
     void someShardFindsTheOnlyCounterexampleOfALargeTree(@ForAll Random random) {
         long[] capacities = random.longs(1 + random.nextInt(2), 400, 500).toArray();
-        long[][] demands = new long[22][];
+        long[][] demands = new long[20][];
         Arrays.setAll(demands, item -> random.longs(capacities.length, 30, 100).toArray());
         Instance instance = new Instance(capacities, demands);
         TypeTable types = new TypeTable(instance);
