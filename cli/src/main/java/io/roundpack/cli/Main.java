@@ -109,7 +109,11 @@ public final class Main {
         CommandLine command = exception.getCommandLine();
         command.getErr().println("error: " + exception.getMessage());
         UnmatchedArgumentException.printSuggestions(exception, command.getErr());
-        command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        if (command.getSubcommands().isEmpty() || exception instanceof UnmatchedArgumentException) {
+            command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        } else {
+            command.usage(command.getErr());
+        }
         return ExitCode.USAGE;
     }
 

@@ -16,6 +16,7 @@ public final class Logging {
 
     /** Sends all later log records to {@code output}. ROUNDPACK_LOG_LEVEL sets the level of Roundpack's loggers. */
     public static void redirectLog(OutputStream output) {
+        LogbackDefaults.skipConfigurationFiles();
         LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
         OutputStreamAppender<ILoggingEvent> appender = new OutputStreamAppender<>();
         appender.setContext(context);

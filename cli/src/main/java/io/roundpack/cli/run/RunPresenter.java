@@ -5,7 +5,6 @@ import io.roundpack.api.Run;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.Signals;
 import io.roundpack.engine.RoundReport;
-import io.roundpack.model.BadInputException;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
@@ -21,7 +20,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The progress lines, the summary and the exit status of the commands that write a result. */
 final class RunPresenter {
@@ -29,6 +31,9 @@ final class RunPresenter {
             names = {"-q", "--quiet"},
             description = "Print only warnings and errors.")
     private boolean quiet;
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
 
     private int maxGap = Integer.MAX_VALUE;
 
@@ -38,7 +43,7 @@ final class RunPresenter {
             description = "Exit with status 1 if the hosts exceed the lower bound by more than N.")
     void setMaxGap(int newMaxGap) {
         if (newMaxGap < 0) {
-            throw new BadInputException("--max-gap (" + newMaxGap + ") must not be negative.");
+            throw new ParameterException(command.commandLine(), "--max-gap (" + newMaxGap + ") must not be negative.");
         }
         maxGap = newMaxGap;
     }
