@@ -19,10 +19,13 @@ import java.util.stream.IntStream;
 
 /** The restricted pattern LP with subset-row cuts, solved precisely. Its rows are the types, then the cuts. */
 public final class CutMaster {
+    private static final int MAX_CUT_COUNT = 600;
+    private static final double MAX_PRICE = 16;
+    private static final double MIN_VALUE = 1e-4;
     private static final int KEPT_COLUMNS_PER_TYPE = 12;
     private static final int MIN_KEPT_COLUMN_COUNT = 2000;
     /** Far longer than a step of the proximal master, which stalls where the objective is nearly flat. */
-    private static final double STEP_SIZE = 3;
+    private static final double STEP_SIZE = 10;
 
     private static final double GAP_TOLERANCE = 2e-5;
     private static final int MIN_PENALTY = 16;
@@ -79,8 +82,6 @@ public final class CutMaster {
         return hasNewCut;
     }
 
-    private static final int MAX_CUT_COUNT = 600;
-
     /** Solves the LP and drops slack cuts and poor columns. Returns false, with no change, if the budget ran out. */
     boolean solve(WorkBudget budget) {
         int typeCount = prices.length;
@@ -134,9 +135,6 @@ public final class CutMaster {
                         patterns.get(column), solver.values[column] > MIN_VALUE ? solver.values[column] : 0));
         return true;
     }
-
-    private static final double MAX_PRICE = 16;
-    private static final double MIN_VALUE = 1e-4;
 
     private static SparseColumn toColumn(Pattern pattern, List<List<Integer>> cutRowsByType) {
         Map<Integer, Integer> doubledCoefficients = new TreeMap<>();

@@ -15,6 +15,7 @@ import java.util.Map;
  * minimizes that value, adding or removing one type per move.
  */
 final class CutSeparator {
+    private static final double SIZE_PENALTY = 0.005;
     private static final int MOVE_COUNT = 24;
     private static final int TABU_TENURE = 6;
     private static final double MAX_ODD_VALUE = 0.95;
@@ -58,7 +59,7 @@ final class CutSeparator {
             }
         }
         for (int type = 0; type < changes.length; type++) {
-            eligibleTypes.set(type, coverage[type] < node.getCount(type) + 0.05);
+            eligibleTypes.set(type, Math.abs(coverage[type] - node.getCount(type)) < 1 - MAX_ODD_VALUE);
         }
     }
 
@@ -105,8 +106,6 @@ final class CutSeparator {
             toggleType(member);
         }
     }
-
-    private static final double SIZE_PENALTY = 0.005;
 
     private int selectMove(BitSet movableTypes, WorkBudget budget) {
         int best = -1;

@@ -11,6 +11,8 @@ import java.util.List;
  * free.
  */
 final class InteriorPointSolver {
+    private static final double MIN_INITIAL_REDUCED_COST = 0.003;
+    private static final double MAX_INITIAL_VALUE = 0.3;
     private static final int MAX_ITERATION_COUNT = 60;
     private static final double STEP_FRACTION = 0.995;
 
@@ -44,8 +46,8 @@ final class InteriorPointSolver {
         reducedCosts = new double[values.length];
         for (int column = 0; column < values.length; column++) {
             reducedCosts[column] =
-                    Math.abs(columns.get(column).cost - columns.get(column).multiply(duals)) + START_OFFSET;
-            values[column] = START_VALUE * START_OFFSET / reducedCosts[column];
+                    Math.abs(columns.get(column).cost - columns.get(column).multiply(duals)) + MIN_INITIAL_REDUCED_COST;
+            values[column] = MAX_INITIAL_VALUE * MIN_INITIAL_REDUCED_COST / reducedCosts[column];
         }
         valueChanges = new double[values.length];
         reducedCostChanges = new double[values.length];
@@ -55,12 +57,12 @@ final class InteriorPointSolver {
         normalMatrix = new CholeskySolver(duals.length);
     }
 
-    private static final double START_OFFSET = 0.003;
-    private static final double START_VALUE = 0.3;
-
     /** Iterates until the duality gap is below {@code tolerance}, and returns false if {@code budget} ran out first. */
     boolean solve(double tolerance, WorkBudget budget) {
-        for (int iteration = 0; iteration < MAX_ITERATION_COUNT && computeGap(0) > tolerance; iteration++) {
+        double residualShare = 1;
+        for (int iteration = 0;
+                iteration < MAX_ITERATION_COUNT && Math.max(residualShare, computeGap(0)) > tolerance;
+                iteration++) {
             if (budget.isExhausted()) {
                 return false;
             }
@@ -71,6 +73,7 @@ final class InteriorPointSolver {
             double ratio = computeGap(findStepLength()) / gap;
             computeDirection(ratio * ratio * ratio * gap / values.length, budget);
             double stepLength = findStepLength();
+            residualShare *= 1 - stepLength;
             addMultiple(values, valueChanges, stepLength);
             addMultiple(duals, dualChanges, stepLength);
             addMultiple(reducedCosts, reducedCostChanges, stepLength);

@@ -24,6 +24,7 @@ public final class RootProver {
      */
     public record Goal(int minBound, int maxBound, double maxWork) {}
 
+    private static final int HEURISTIC_PASS_COUNT = 4;
     private static final double INITIAL_STEP_SIZE = 0.03;
     private static final long INITIAL_LP_WORK_PER_TYPE = 400_000;
     private static final double FINAL_STEP_SIZE = 0.0002;
@@ -80,10 +81,11 @@ public final class RootProver {
     /** Adds columns and cuts to {@code master} until it proves the lowest useful bound, or neither helps any more. */
     public void runCutLp(CutMaster master, WorkBudget budget) {
         Consumer<Pattern> columns = violatedLoads.andThen(master::addColumn);
+        long previousTotal = 0;
         while (master.solve(budget)) {
             WarmStart solution = master.getSolution();
             ColumnGeneration heuristic = new ColumnGeneration(root, solution.limitColumns(0), random);
-            for (int pass = 0; pass < PASSES; pass++) {
+            for (int pass = 0; pass < HEURISTIC_PASS_COUNT; pass++) {
                 heuristic.generateColumns(MOVE_COUNT, budget);
             }
             heuristic.createSnapshot(4).getColumns().forEach(column -> master.addColumn(column.pattern()));
@@ -101,13 +103,14 @@ public final class RootProver {
             CertificateDraft draft = new CertificateDraft(prices, random);
             draft.selectMultipliers(PRICING_THRESHOLD, slice);
             draft.repairPrices(PRICING_THRESHOLD, slice.createSlice(200_000L * root.getTypeCount()), columns);
-            if (!master.addCuts(budget) && prices.computeTotal() == total) {
+            boolean hasSettled =
+                    prices.computeTotal() == total && Math.abs(total - previousTotal) < HOST_WORTH / 10_000;
+            if (!master.addCuts(budget) && hasSettled) {
                 return;
             }
+            previousTotal = total;
         }
     }
-
-    private static final int PASSES = 4;
 
     /** Proposes the highest bound that is cheap enough, and returns whether {@code prices} promise no higher one. */
     private boolean propose(PriceVector prices, WarmStart solution, WorkBudget budget, Consumer<Pattern> columns) {

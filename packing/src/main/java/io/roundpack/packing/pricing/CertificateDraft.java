@@ -13,7 +13,14 @@ import java.util.stream.IntStream;
 /** A price certificate under construction: it learns multipliers and lowers prices to make its tree small and true. */
 public final class CertificateDraft {
     private static final int STRATUM_SIZE = 300;
+    /** With five dimensions, this fills 64 lanes. */
     private static final int MAX_MULTIPLIER_COUNT = 59;
+
+    private static final int MAX_BATCH_SIZE = 9;
+    /** A tree this small costs less than another batch of multipliers saves. */
+    private static final double NEGLIGIBLE_WORK = 5e7;
+
+    private static final double DISCOUNT_STEP = 0.06;
 
     private final PriceVector prices;
     private final long[] discounts;
@@ -51,10 +58,6 @@ public final class CertificateDraft {
         }
         return work;
     }
-
-    private static final int MAX_BATCH_SIZE = 7;
-    private static final double NEGLIGIBLE_WORK = 2e7;
-    private static final double DISCOUNT_STEP = 0.06;
 
     private void addMultipliers(
             int count,

@@ -26,7 +26,7 @@ final class ChildIndex {
     final int[] capacities;
     /** All bits set in multiplier lanes, 0 in the others. */
     final int[] worthMasks;
-    /** Indexed by position * laneStride + lane, like {@link #requirements}. */
+    /** Indexed by position * laneStride + lane, like {@link #requirements}. A last row of zeros serves the root. */
     final int[] weights;
 
     final int[] requirements;
@@ -39,6 +39,7 @@ final class ChildIndex {
     /** The offset in {@link #bitsets} of the positions compatible with each position, or -1 if all are. */
     final int[] compatibleOffsets;
 
+    final boolean hasConflicts;
     final long[] bitsets;
     private final Knapsack knapsack;
 
@@ -52,7 +53,7 @@ final class ChildIndex {
         levelCount = Math.min(MAX_LEVEL_COUNT, 2 + size / 2);
         capacities = new int[laneStride];
         worthMasks = new int[laneStride];
-        weights = new int[size * laneStride];
+        weights = new int[(size + 1) * laneStride];
         requirements = new int[size * laneStride];
         levelOrigins = new int[laneStride];
         levelShifts = new int[laneStride];
@@ -63,6 +64,7 @@ final class ChildIndex {
             boolean hasConflict = knapsack.node.hasAnyConflict(knapsack.types[position]);
             compatibleOffsets[position] = hasConflict ? wordStride * rowCount++ : -1;
         }
+        hasConflicts = rowCount > laneCount * levelCount;
         bitsets = new long[Math.multiplyExact(rowCount, wordStride)];
         for (int lane = 0; lane < dimensionCount; lane++) {
             fillLane(lane, knapsack.capacities[lane], knapsack.demands[lane], knapsack.demands[lane]);

@@ -4,6 +4,7 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -18,6 +19,12 @@ final class LoadStack {
             IntVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
 
+    /** Vector k has all bits from k on set. */
+    private static final long[] SUFFIX_MASKS = IntStream.range(0, LONGS.vectorBitSize() * LONGS.length())
+            .map(index -> index / LONGS.length() - index % LONGS.length() * Long.SIZE)
+            .mapToLong(clearedCount -> clearedCount >= Long.SIZE ? 0 : -1L << Math.max(0, clearedCount))
+            .toArray();
+
     private final Knapsack knapsack;
     private final ChildIndex index;
     private final @Nullable CompletionTable completions;
@@ -31,7 +38,9 @@ final class LoadStack {
     private int[] copyCounts = new int[0];
     // Entry or row k of the following arrays describes the prefix of length k.
     private long[] worths = new long[0];
-    private int[] residuals;
+    /** The deficit that {@link #slacks} accounts for. It is too low, and so still valid, after the threshold rises. */
+    private int[] deficits = new int[0];
+
     private int[] slacks = new int[0];
     private long[] children = new long[0];
     /** The first word of {@link #children} that may hold an unvisited child. */
@@ -48,7 +57,6 @@ final class LoadStack {
         completions = knapsack.capacities.length == 1 ? new CompletionTable(knapsack) : null;
         laneStride = index.laneStride;
         wordStride = index.wordStride;
-        residuals = index.capacities;
         resize(16);
         unchargedWork = index.getSetupWork() + (completions == null ? 0 : completions.getSetupWork());
     }
@@ -57,6 +65,8 @@ final class LoadStack {
     void reset(long newThreshold) {
         threshold = newThreshold;
         depth = 0;
+        System.arraycopy(index.capacities, 0, slacks, 0, laneStride);
+        updateSlacks(0, knapsack.size() * laneStride, 0);
         findChildren(0);
     }
 
@@ -170,7 +180,7 @@ final class LoadStack {
         long worth = Math.addExact(worths[depth], knapsack.prices[position]);
         if (completions != null
                 && !completions.canExceed(
-                        firstChild, residuals[depth * laneStride] - knapsack.demands[0][position], threshold - worth)) {
+                        firstChild, slacks[depth * laneStride] - knapsack.demands[0][position], threshold - worth)) {
             return false;
         }
         path[depth] = position;
@@ -183,7 +193,7 @@ final class LoadStack {
         if (depth + 1 == worths.length) {
             resize(2 * worths.length);
         }
-        subtractWeights(position);
+        updateSlacks((depth - 1) * laneStride, position * laneStride, deficits[depth - 1]);
         findChildren(firstChild);
         return true;
     }
@@ -223,18 +233,10 @@ final class LoadStack {
         return !differences.lt(0).anyTrue();
     }
 
-    private void subtractWeights(int position) {
-        for (int lane = 0; lane < laneStride; lane += INTS.length()) {
-            IntVector.fromArray(INTS, residuals, (depth - 1) * laneStride + lane)
-                    .sub(IntVector.fromArray(INTS, index.weights, position * laneStride + lane))
-                    .intoArray(residuals, depth * laneStride + lane);
-        }
-    }
-
     /** Each shifted demand is less than one unit too low, so a residual of one unit per entry proves a fit. */
     private boolean isNearCapacity(int position) {
         for (int dimension = 0; dimension < knapsack.capacities.length; dimension++) {
-            if (residuals[depth * laneStride + dimension] - knapsack.demands[dimension][position] <= depth) {
+            if (slacks[depth * laneStride + dimension] - knapsack.demands[dimension][position] <= depth) {
                 return true;
             }
         }
@@ -242,31 +244,31 @@ final class LoadStack {
     }
 
     /** Returns a lower limit on the worth that the current load must gain to exceed the threshold. */
-    private int getDeficit() {
+    private int computeDeficit() {
         return (int) Math.max(0, Math.min(Knapsack.MAX_LANE_VALUE - 1, threshold - worths[depth]) + 1);
     }
 
     private void findChildren(int firstChild) {
-        selectLaneRows();
         int rowCount = index.laneCount;
-        for (int pathIndex = 0; pathIndex < depth; pathIndex++) {
+        for (int pathIndex = 0; index.hasConflicts && pathIndex < depth; pathIndex++) {
             int offset = index.compatibleOffsets[path[pathIndex]];
             if (offset >= 0) {
                 rowOffsets[rowCount++] = offset;
             }
         }
         int firstWord = firstChild >> 6;
-        intersectRows(rowCount, firstWord);
-        cursors[depth] = firstWord;
-        skipChildrenBelow(firstChild);
+        cursors[depth] = intersectRows(rowCount, firstChild);
         unchargedWork += 30 + laneStride / 2 + (long) rowCount * (wordStride - firstWord + 4) / 10;
     }
 
-    private void selectLaneRows() {
-        IntVector deficit = IntVector.broadcast(INTS, getDeficit());
-        for (int lane = 0; lane < index.laneCount; lane += INTS.length()) {
-            IntVector slack = IntVector.fromArray(INTS, residuals, depth * laneStride + lane)
-                    .sub(deficit.and(IntVector.fromArray(INTS, index.worthMasks, lane)));
+    /** Derives the current slacks from those at {@code parentRow}, and selects the bitset of each lane. */
+    private void updateSlacks(int parentRow, int weightRow, int parentDeficit) {
+        deficits[depth] = computeDeficit();
+        IntVector gain = IntVector.broadcast(INTS, parentDeficit - deficits[depth]);
+        for (int lane = 0; lane < laneStride; lane += INTS.length()) {
+            IntVector slack = IntVector.fromArray(INTS, slacks, parentRow + lane)
+                    .sub(IntVector.fromArray(INTS, index.weights, weightRow + lane))
+                    .add(gain.and(IntVector.fromArray(INTS, index.worthMasks, lane)));
             slack.intoArray(slacks, depth * laneStride + lane);
             slack.sub(IntVector.fromArray(INTS, index.levelOrigins, lane))
                     .max(0)
@@ -278,30 +280,37 @@ final class LoadStack {
         }
     }
 
-    private void intersectRows(int rowCount, int firstWord) {
+    /** Stores the intersection of the selected bitsets as the children, and returns a word up to which it is empty. */
+    private int intersectRows(int rowCount, int firstChild) {
+        int cursor = wordStride;
         long[] bitsets = index.bitsets;
-        for (int word = firstWord & -LONGS.length(); word < wordStride; word += LONGS.length()) {
-            LongVector bits = LongVector.fromArray(LONGS, bitsets, rowOffsets[0] + word);
-            int row = rowCount - 1;
-            for (; row >= 8; row -= 8) {
-                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row] + word)
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 1] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 2] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 3] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 4] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 5] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 6] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row + 7] + word)));
+        for (int word = (firstChild >> 6) & -LONGS.length(); word < wordStride; word += LONGS.length()) {
+            LongVector bits =
+                    LongVector.fromArray(LONGS, SUFFIX_MASKS, Math.max(0, firstChild - (word << 6)) * LONGS.length());
+            int row = 0;
+            for (; row + 8 <= rowCount; row += 8) {
+                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row] + word)
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 1] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 2] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 3] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 4] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 5] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 6] + word))
+                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 7] + word)));
                 if (!bits.compare(VectorOperators.NE, 0).anyTrue()) {
-                    row = 0;
+                    row = rowCount;
                     break;
                 }
             }
-            for (; row > 0; row--) {
-                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[rowCount - row] + word));
+            for (; row < rowCount; row++) {
+                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row] + word));
             }
             bits.intoArray(children, depth * wordStride + word);
+            if (bits.compare(VectorOperators.NE, 0).anyTrue()) {
+                cursor = Math.min(cursor, word);
+            }
         }
+        return cursor;
     }
 
     private Pattern toPattern(int length) {
@@ -315,7 +324,7 @@ final class LoadStack {
         path = Arrays.copyOf(path, rowCount);
         copyCounts = Arrays.copyOf(copyCounts, rowCount);
         worths = Arrays.copyOf(worths, rowCount);
-        residuals = Arrays.copyOf(residuals, rowCount * laneStride);
+        deficits = Arrays.copyOf(deficits, rowCount);
         slacks = Arrays.copyOf(slacks, rowCount * laneStride);
         children = Arrays.copyOf(children, rowCount * wordStride);
         cursors = Arrays.copyOf(cursors, rowCount);

@@ -12,7 +12,6 @@ final class MultiplierSelector {
     private static final int INITIAL_COUNT = 11;
     private static final int CANDIDATES_PER_VECTOR = 10;
     private static final int EVALUATED_NODE_COUNT = 2000;
-    private static final int ANC = 1;
 
     private MultiplierSelector() {}
 
@@ -44,8 +43,7 @@ final class MultiplierSelector {
         KnapsackRelaxation relaxation = new KnapsackRelaxation(knapsack);
         List<LagrangianBound> candidates = new ArrayList<>(knownCandidates);
         for (TreeSample.Node node : TreeSample.resample(nodes, CANDIDATES_PER_VECTOR * (maxCount + 1), random)) {
-            int[] path = Arrays.copyOf(
-                    node.path(), node.path().length - random.nextInt((node.path().length + ANC - 1) / ANC));
+            int[] path = Arrays.copyOf(node.path(), node.path().length - random.nextInt(node.path().length));
             LagrangianBound candidate = relaxation.solve(path, knapsack.findFirstChild(path), budget);
             candidates.add(candidate);
         }

@@ -45,7 +45,6 @@ final class BoundStrategy {
 
     private static final int MAX_PROXIMAL_PROVER_COUNT = 3;
     private static final int MAX_REPAIR_COUNT = 2;
-    private static final long MIN_REPAIR_WORK_PER_TYPE = 2_000_000;
     /** The precision of the cut LP's objective. */
     private static final double MIN_PROGRESS = 1e-3;
     /** The cut LP factorizes a dense matrix with one row per type. */
@@ -74,12 +73,13 @@ final class BoundStrategy {
         this.root = root;
     }
 
-    Demand planRound(SearchState state, SearchHints hints, FrontierSummary frontier, RoundLimits limits) {
+    Demand planRound(
+            SearchState state, SearchHints hints, FrontierSummary frontier, RoundLimits limits, long heuristicBudget) {
         RootProof proof = hints.getBound().getProof();
         int slotCount = limits.slotCount();
         int treeSlotCount = frontier.boundTrees().isEmpty() ? 0 : slotCount;
         if (proof.hasRepair()) {
-            long budget = Math.max(limits.suggestedBudget(), MIN_REPAIR_WORK_PER_TYPE * root.getTypeCount());
+            long budget = Math.max(limits.minBudget(), heuristicBudget);
             return new Demand(RepairPass.planParts(proof, slotCount, budget), treeSlotCount, budget);
         }
         if (!proof.hasCertificate()) {

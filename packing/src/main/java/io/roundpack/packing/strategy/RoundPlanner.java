@@ -96,7 +96,8 @@ public final class RoundPlanner {
         } else if (lp.getObjective() > hostCount - 1) {
             boundShare = 0.8;
         }
-        BoundStrategy.Demand demand = new BoundStrategy(root).planRound(state, hints, frontier, limits);
+        BoundStrategy.Demand demand =
+                new BoundStrategy(root).planRound(state, hints, frontier, limits, heuristicBudget);
         int boundSlotCount = SlotMix.countSlots(boundShare, slotCount, round);
         demand.heuristics().stream()
                 .limit(boundSlotCount)

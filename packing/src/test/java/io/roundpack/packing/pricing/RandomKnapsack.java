@@ -5,19 +5,23 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.records.packing.SubsetRowCut;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A small priced node with equal VMs, zero demands, conflicts and near fits, and all its loads by brute force. */
-final class RandomKnapsack {
+public final class RandomKnapsack {
     private static final int[] DIMENSION_COUNTS = {1, 1, 2, 3, 5, 20};
 
-    final PackingNode node;
+    public final PackingNode node;
     final double[] prices;
-    final List<Pattern> loads = new ArrayList<>();
+    public final List<Pattern> loads = new ArrayList<>();
 
-    RandomKnapsack(SeededRandom random) {
+    public RandomKnapsack(SeededRandom random) {
         long[] capacities = new long[DIMENSION_COUNTS[random.nextInt(DIMENSION_COUNTS.length)]];
         long unit = new long[] {1, 1, 1_000_003, Long.MAX_VALUE / 20}[random.nextInt(4)];
         Arrays.setAll(capacities, dimension -> unit * (10 + random.nextInt(11)));
@@ -48,6 +52,28 @@ final class RandomKnapsack {
     /** Exact, because every price is a multiple of 2^-20. */
     double computeWorth(Pattern load) {
         return Arrays.stream(load.toArray()).mapToDouble(type -> prices[type]).sum();
+    }
+
+    /** Returns whether {@code bound - 1} times the worth of every load is below the worth of the node. */
+    public boolean isProvenBy(BoundCertificate certificate) {
+        int[] allCopies = IntStream.range(0, node.getTypeCount())
+                .flatMap(type -> IntStream.generate(() -> type).limit(node.getCount(type)))
+                .toArray();
+        long total = computeNetWorth(certificate.getPrices(), allCopies);
+        return total > 0
+                && loads.stream()
+                        .allMatch(load ->
+                                computeNetWorth(certificate.getPrices(), load.toArray()) * (certificate.getBound() - 1)
+                                        < total);
+    }
+
+    private static long computeNetWorth(PriceArgument argument, int[] types) {
+        long worth = Arrays.stream(types).mapToLong(argument::getPrices).sum();
+        for (SubsetRowCut cut : argument.getCutsList()) {
+            worth -= cut.getPenalty()
+                    * (Arrays.stream(types).filter(cut.getTypesList()::contains).count() / 2);
+        }
+        return worth;
     }
 
     private void addLoads(int[] prefix, int firstType) {

@@ -1,0 +1,64 @@
+package io.roundpack.packing.pricing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.SubsetRowCut;
+import io.roundpack.search.BoundTreeResult;
+import io.roundpack.search.Subtree;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.Assume;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class PriceRepairTest {
+    private final WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
+
+    @Property(tries = 1500, seed = "1")
+    void treeWithCutsIsRefutedExactlyIfANetWorthExceedsTheThreshold(@ForAll long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        RandomKnapsack knapsack = new RandomKnapsack(random);
+        BoundCertificate certificate = createCertificateWithCuts(knapsack, random);
+
+        BoundTreeResult result = new PricingTree(knapsack.node, certificate).search(Subtree.ROOT, budget, load -> {});
+
+        assertThat(result instanceof BoundTreeResult.Searched).isEqualTo(knapsack.isProvenBy(certificate));
+    }
+
+    @Property(tries = 1500, seed = "1")
+    void separatelyRepairedPartsCombineToATrueCertificate(@ForAll long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        RandomKnapsack knapsack = new RandomKnapsack(random);
+        BoundCertificate original = createCertificateWithCuts(knapsack, random);
+        double share = random.nextDouble();
+
+        BoundCertificate combined = PriceRepair.combineParts(
+                PriceRepair.repairPart(knapsack.node, original, 0, share, budget, load -> {}),
+                PriceRepair.repairPart(knapsack.node, original, share, 1, budget, load -> {}));
+        BoundCertificate repaired = PriceRepair.finishRepair(knapsack.node, original, combined);
+
+        assertThat(repaired.getBound() < 2 || knapsack.isProvenBy(repaired)).isTrue();
+    }
+
+    private BoundCertificate createCertificateWithCuts(RandomKnapsack knapsack, SeededRandom random) {
+        List<SubsetRowCut> cuts = Stream.generate(() -> SubsetRowCut.newBuilder()
+                        .addAllTypes(IntStream.range(0, knapsack.prices.length)
+                                .filter(type -> random.nextInt(2) == 0)
+                                .boxed()
+                                .toList())
+                        .setPenalty(random.nextInt(PriceVector.HOST_WORTH / 8))
+                        .build())
+                .limit(random.nextInt(3))
+                .toList();
+        PriceVector prices = PriceVector.round(knapsack.node, knapsack.prices, cuts);
+        int bound = prices.computeBound(PriceVector.HOST_WORTH);
+        Assume.that(bound >= 2);
+        CertificateDraft draft = new CertificateDraft(prices, random);
+        draft.selectMultipliers(prices.computeThreshold(bound), budget);
+        return draft.toCertificate(bound);
+    }
+}
