@@ -1,7 +1,10 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.RateLimiter;
 import io.roundpack.store.Pack;
 import io.roundpack.store.PackId;
@@ -10,6 +13,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,17 +25,22 @@ import org.slf4j.LoggerFactory;
  */
 final class PackMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(PackMaintenance.class);
+    /** Most packs are small, so a fetch is bound by its round trip and its fsyncs. */
+    private static final int CONCURRENT_FETCH_COUNT = 16;
+
     private static final int SCRUB_BYTES_PER_SECOND = 16 << 20;
     /** What a small pack is charged for its seek. */
     private static final int MIN_SCRUB_BYTES = 128 << 10;
 
     private final DataDirectory directory;
     private final PackReplicator replicator;
+    private final Executor executor;
     private final RateLimiter scrubLimiter = RateLimiter.create(SCRUB_BYTES_PER_SECOND);
     /** The runs as they were when their packs last matched; used by one thread. */
     private final Set<RunHeader> synchronizedRuns = new HashSet<>();
 
-    PackMaintenance(DataDirectory directory, PackReplicator replicator) {
+    PackMaintenance(DataDirectory directory, PackReplicator replicator, Executor executor) {
+        this.executor = executor;
         this.directory = directory;
         this.replicator = replicator;
     }
@@ -52,9 +61,7 @@ final class PackMaintenance {
                 Set<PackId> retainedPacks = collectPacks(node, run);
                 Set<PackId> localPacks =
                         Set.copyOf(directory.getPacks(run.getRunNumber()).listPacks());
-                for (PackId id : Sets.difference(retainedPacks, localPacks)) {
-                    restorePack(run, id);
-                }
+                restorePacks(run, Sets.difference(retainedPacks, localPacks));
                 synchronizedRuns.add(run);
             }
         }
@@ -89,6 +96,20 @@ final class PackMaintenance {
         Set<PackId> retainedPacks = node.getState().listRetainedPacks(run.getRunNumber());
         directory.getPacks(run.getRunNumber()).collectPacks(run.getEpoch(), retainedPacks);
         return retainedPacks;
+    }
+
+    private void restorePacks(RunHeader run, Set<PackId> ids) throws IOException {
+        for (List<PackId> batch : Iterables.partition(ids, CONCURRENT_FETCH_COUNT)) {
+            List<ListenableFuture<PackId>> fetches = batch.stream()
+                    .map(id -> Futures.submit(
+                            () -> {
+                                restorePack(run, id);
+                                return id;
+                            },
+                            executor))
+                    .toList();
+            Futures.getChecked(Futures.allAsList(fetches), IOException.class);
+        }
     }
 
     private void restorePack(RunHeader run, PackId id) throws IOException {

@@ -27,7 +27,13 @@ import io.roundpack.store.replicated.proto.PutPackReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +58,9 @@ final class Peer implements AutoCloseable {
 
     private final ManagedChannel controlChannel;
     private final Semaphore uploadPermits = new Semaphore(MAX_UPLOADS);
+    /** A failed probe cancels these, so that nobody waits for a silent peer until the long pack timeout. */
+    private final Set<Future<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable Probe lastProbe;
     private volatile String probeError = "";
     private int timeoutCount;
@@ -107,6 +116,7 @@ final class Peer implements AutoCloseable {
         } catch (StatusRuntimeException e) {
             lastProbe = null;
             probeError = describeError(e);
+            pendingTransfers.forEach(transfer -> transfer.cancel(true));
             controlChannel.resetConnectBackoff();
             // After a partition, a new connection works at once, while the old one is in retransmission backoff.
             if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED
@@ -146,21 +156,25 @@ final class Peer implements AutoCloseable {
                 .withWaitForReady()
                 .putPack(pack);
         reply.addListener(uploadPermits::release, MoreExecutors.directExecutor());
-        return reply;
+        return trackTransfer(reply);
     }
 
     /** Returns empty if the peer answers that it has no intact copy. */
     Optional<Pack> fetchPack(FetchPackRequest request) throws IOException {
         try {
-            PackContent reply = ReplicationGrpc.newBlockingStub(packChannel)
-                    .withDeadlineAfter(PACK_TIMEOUT_SECONDS, SECONDS)
-                    .fetchPack(request);
+            PackContent reply = trackTransfer(ReplicationGrpc.newFutureStub(packChannel)
+                            .withDeadlineAfter(PACK_TIMEOUT_SECONDS, SECONDS)
+                            .fetchPack(request))
+                    .get();
             return Optional.of(Pack.verifyContent(PackId.parseName(reply.getPackName()), reply.getContent(), this));
-        } catch (StatusRuntimeException e) {
-            if (e.getStatus().getCode() == Status.Code.NOT_FOUND) {
+        } catch (ExecutionException | CancellationException e) {
+            if (Status.fromThrowable(e).getCode() == Status.Code.NOT_FOUND) {
                 return Optional.empty();
             }
             throw new IOException(describeError(e), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while fetching a pack from " + this);
         }
     }
 
@@ -175,7 +189,13 @@ final class Peer implements AutoCloseable {
         return "master " + address;
     }
 
-    private String describeError(StatusRuntimeException error) {
+    private <T> ListenableFuture<T> trackTransfer(ListenableFuture<T> transfer) {
+        pendingTransfers.add(transfer);
+        transfer.addListener(() -> pendingTransfers.remove(transfer), MoreExecutors.directExecutor());
+        return transfer;
+    }
+
+    private String describeError(Exception error) {
         return this + ": " + error.getMessage();
     }
 }

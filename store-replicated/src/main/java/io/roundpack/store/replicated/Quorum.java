@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 
@@ -27,7 +28,7 @@ final class Quorum {
                     return;
                 }
                 errors.add("refused");
-            } catch (ExecutionException e) {
+            } catch (ExecutionException | CancellationException e) {
                 errors.add(e.getMessage());
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();

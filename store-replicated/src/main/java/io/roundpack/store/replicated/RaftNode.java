@@ -138,7 +138,11 @@ final class RaftNode implements Closeable {
                         probe.sentNanos() - startNanos > 0 && probe.reply().hasLog())
                 .map(probe -> probe.reply().getLog())
                 .collect(Collectors.toCollection(ArrayList::new));
-        guard.setPeersFormQuorum(logs.stream().filter(LogState::getCaughtUp).count() == 2);
+        guard.observeResponsivePeers(peers.stream()
+                .filter(Peer::isResponsive)
+                .flatMap(peer -> peer.getLastProbe().stream())
+                .map(probe -> probe.reply().getLog())
+                .toList());
         if (logs.size() == 2) {
             logs.add(describeLog());
             guard.observeLogs(logs);

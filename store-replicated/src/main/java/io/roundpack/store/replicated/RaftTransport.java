@@ -65,7 +65,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        guard.checkVote(request);
+        guard.checkCandidacy(request);
         return RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())
                 .callRaft(ReplicationGrpc.getRequestVoteMethod(), request.toByteArray()));
     }

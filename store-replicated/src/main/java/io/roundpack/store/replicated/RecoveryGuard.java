@@ -24,7 +24,9 @@ final class RecoveryGuard {
     private record Bounds(long term, TermIndex lastEntry) {}
 
     private @Nullable Bounds bounds;
-    private boolean peersFormQuorum;
+    /** The last log entry of each responsive peer that has caught up. */
+    private List<TermIndex> livePeerEntries = List.of();
+
     private boolean caughtUp;
     private String problem = "Waiting for the other masters";
 
@@ -38,9 +40,8 @@ final class RecoveryGuard {
     /** Takes the states of all three masters, each observed after this master started. */
     synchronized void observeLogs(List<LogState> logs) {
         long term = logs.stream().mapToLong(LogState::getTerm).max().orElseThrow();
-        List<TermIndex> lastEntries = logs.stream()
-                .map(log -> TermIndex.valueOf(log.getLastEntryTerm(), log.getLastEntryIndex()))
-                .toList();
+        List<TermIndex> lastEntries =
+                logs.stream().map(RecoveryGuard::getLastEntry).toList();
         TermIndex newestEntry = Collections.max(lastEntries);
         int emptyCount = Collections.frequency(lastEntries, EMPTY_LOG);
         if (emptyCount == 3 && logs.stream().noneMatch(LogState::getMayCreateCluster)) {
@@ -54,8 +55,11 @@ final class RecoveryGuard {
         }
     }
 
-    synchronized void setPeersFormQuorum(boolean peersFormQuorum) {
-        this.peersFormQuorum = peersFormQuorum;
+    synchronized void observeResponsivePeers(List<LogState> logs) {
+        livePeerEntries = logs.stream()
+                .filter(LogState::getCaughtUp)
+                .map(RecoveryGuard::getLastEntry)
+                .toList();
     }
 
     /** Guards a request to append entries or to install a snapshot. */
@@ -65,12 +69,21 @@ final class RecoveryGuard {
         }
     }
 
-    /** Guards a vote request, whether this master receives it or sends it and so votes for itself. */
+    /** Guards a vote request that this master sends, and in which it votes for itself. */
+    synchronized void checkCandidacy(RequestVoteRequestProto request) throws IOException {
+        checkVote(request);
+        TermIndex ownEntry = TermIndex.valueOf(request.getCandidateLastEntry());
+        if (!caughtUp && livePeerEntries.stream().anyMatch(entry -> entry.compareTo(ownEntry) >= 0)) {
+            throw new IOException("A restarted master leaves the election to one that already holds the blobs");
+        }
+    }
+
+    /** Guards a vote request that this master receives. */
     synchronized void checkVote(RequestVoteRequestProto request) throws IOException {
         TermIndex candidateEntry = TermIndex.valueOf(request.getCandidateLastEntry());
         boolean allowed = bounds != null
                 && (request.getPreVote() || request.getCandidateTerm() > bounds.term())
-                && (caughtUp || (!peersFormQuorum && candidateEntry.compareTo(bounds.lastEntry()) >= 0));
+                && (caughtUp || (livePeerEntries.size() < 2 && candidateEntry.compareTo(bounds.lastEntry()) >= 0));
         if (!allowed) {
             throw new IOException("A restarted master does not vote in term %d for a log that ends at %s"
                     .formatted(request.getCandidateTerm(), candidateEntry));
@@ -97,6 +110,10 @@ final class RecoveryGuard {
 
     synchronized String getProblem() {
         return caughtUp ? "" : problem;
+    }
+
+    private static TermIndex getLastEntry(LogState log) {
+        return TermIndex.valueOf(log.getLastEntryTerm(), log.getLastEntryIndex());
     }
 
     /** Every observation gives valid bounds. Keeping the lowest stops the target from moving under load. */

@@ -73,7 +73,7 @@ public final class Replica implements Closeable {
         clock = new ClusterClock(wallClock);
         supervisor = new RaftSupervisor(options, directory, peers, snapshotInterval);
         replicator = new PackReplicator(directory, peers);
-        maintenance = new PackMaintenance(directory, replicator);
+        maintenance = new PackMaintenance(directory, replicator, threads);
     }
 
     /** Locks the data directory and checks its format. */
@@ -91,6 +91,7 @@ public final class Replica implements Closeable {
             startLoop("probe " + peer, () -> probePeer(peer));
         }
         supervisor.startFirstNode();
+        LOG.info("Started the replica: {}", getStatus());
         startLoop("supervise the log", () -> {
             supervisor.superviseNode();
             return POLL_INTERVAL;

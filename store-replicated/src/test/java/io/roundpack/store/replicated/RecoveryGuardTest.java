@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class RecoveryGuardTest {
     private static final TermIndex NEWEST_ENTRY = TermIndex.valueOf(4, 20);
+    private static final LogState LIVE_PEER =
+            createLog(5, NEWEST_ENTRY).toBuilder().setCaughtUp(true).build();
 
     private final RecoveryGuard guard = new RecoveryGuard(false);
 
@@ -43,13 +45,23 @@ class RecoveryGuardTest {
     @Test
     void abstainsBesideALiveQuorumUntilItHasCaughtUp() {
         observeLogs(NEWEST_ENTRY);
-        guard.setPeersFormQuorum(true);
+        guard.observeResponsivePeers(List.of(LIVE_PEER, LIVE_PEER));
         assertThat(allowsVote(6, NEWEST_ENTRY)).isFalse();
 
         guard.markCaughtUp();
 
         assertThat(allowsVote(6, NEWEST_ENTRY)).isTrue();
         assertThat(allowsVote(5, NEWEST_ENTRY)).isFalse();
+    }
+
+    @Test
+    void standsForElectionOnlyIfNoCaughtUpPeerCanWin() throws IOException {
+        observeLogs(NEWEST_ENTRY);
+        guard.observeResponsivePeers(List.of(LIVE_PEER));
+
+        assertThatThrownBy(() -> guard.checkCandidacy(createVoteRequest(6, NEWEST_ENTRY)))
+                .isInstanceOf(IOException.class);
+        guard.checkCandidacy(createVoteRequest(6, TermIndex.valueOf(4, 21)));
     }
 
     @Test
@@ -76,12 +88,16 @@ class RecoveryGuardTest {
                 .build();
     }
 
+    private static RequestVoteRequestProto createVoteRequest(long term, TermIndex lastEntry) {
+        return RequestVoteRequestProto.newBuilder()
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(lastEntry.toProto())
+                .build();
+    }
+
     private boolean allowsVote(long term, TermIndex lastEntry) {
         try {
-            guard.checkVote(RequestVoteRequestProto.newBuilder()
-                    .setCandidateTerm(term)
-                    .setCandidateLastEntry(lastEntry.toProto())
-                    .build());
+            guard.checkVote(createVoteRequest(term, lastEntry));
             return true;
         } catch (IOException e) {
             return false;
