@@ -1,0 +1,38 @@
+# Meeting the deadline whatever hangs
+
+## Problem
+
+`result.json` must be on disk by the deadline, counted from the start of the command. The driver has its own time limit, but
+it can be late: a merge can be slow, a cluster can be paused, a listener can block on a full pipe. After the last commit the
+command still has to build the plan, render the report and sync five files, all in code that has never run.
+
+## Design
+
+The search runs on a second thread, and the main thread depends on nothing that it does. At a cutoff the main thread fences
+that thread with a new store epoch and writes the result from the last commit in the output directory. The same code serves
+a local driver and the mirror of a cluster's run. The driver's own limit is a quarter of the reserve before the cutoff, so in
+a normal run it ends first and its last, shortened round counts.
+
+## Options for the reserve
+
+| Reserve | Result |
+|---|---|
+| 0.8 s + 0.1 ms per VM, or 2% of the deadline up to 10 s | Missed a 10 s deadline by 0.52 s with every worker stopped, on 15 cores at a load average of 30 to 50 |
+| At least the command's own start-up time, up to half of the remaining time (chosen) | Met the deadline in the same test at the same load |
+
+A larger constant would cost an idle machine a fifth of a 10 s run and still fail on a slower one. The start-up (JVM, option
+parsing, reading the input, syncing the first files) is the same kind of work as the finish and more of it, so it is a free
+measurement of this machine, this disk and this input size. The same change also made the two fixes below, and the warm-up
+in [cold-start.md](cold-start.md) loads the writers early. The test was not repeated for each of them alone.
+
+## Wrong first guesses
+
+- The first version killed the workers and waited for their exit before it wrote the result, to free the cores. The kill is
+  now asynchronous, and the wait comes after `result.json`.
+- It also started the first worker process on the main thread. `ProcessBuilder.start` blocks until the child has called
+  `exec`, so a child that is stopped early enough would have blocked the result for good. Found by reading, not by a failure.
+
+## Limit
+
+With no committed round there is nothing to write, so the command waits up to 20 s more for round 0. A deadline shorter than
+the start-up is therefore exceeded.
