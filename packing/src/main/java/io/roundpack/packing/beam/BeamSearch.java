@@ -17,6 +17,9 @@ public final class BeamSearch {
     private static final int INITIAL_PROPAGATION_COUNT = 6;
     private static final int ACTIVE_SWEEP_COUNT = 6;
     private static final int MAX_MESSAGES_PER_LEVEL = 12_000_000;
+    /** Without it, tasks that sample the same loads all follow the same path. */
+    private static final double SCORE_NOISE = 0.25;
+
     private static final int STATE_WORK = 1500;
 
     private record FixedLoad(int load, @Nullable FixedLoad previous) {}
@@ -33,6 +36,7 @@ public final class BeamSearch {
     private record Extension(State parent, int load, double predictedScore) {}
 
     private final LoadGraph graph;
+    private final SeededRandom random;
     private final Beliefs.Workspace workspace;
     private final long[] itemHashes;
     private final double[] polarizations;
@@ -41,6 +45,7 @@ public final class BeamSearch {
 
     public BeamSearch(SmoothedLp lp, SeededRandom random, WorkBudget budget) {
         graph = lp.getGraph();
+        this.random = random;
         workspace = new Beliefs.Workspace(graph);
         itemHashes = new long[graph.itemCount];
         Arrays.setAll(itemHashes, item -> random.nextLong());
@@ -92,7 +97,7 @@ public final class BeamSearch {
                 parent.uncoveredCount() - graph.loads.get(extension.load()).size(),
                 hash,
                 logWeight,
-                logWeight + beliefs.computeLogWeight(budget));
+                logWeight + beliefs.computeLogWeight(budget) + SCORE_NOISE * random.nextDouble());
     }
 
     /** Branches on the item whose load is most certain. The workspace must hold the odds of {@code state}. */

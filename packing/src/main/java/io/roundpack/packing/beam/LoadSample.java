@@ -1,9 +1,11 @@
 package io.roundpack.packing.beam;
 
 import io.roundpack.packing.lp.HeuristicPricer;
+import io.roundpack.packing.lp.TopScores;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,11 +31,7 @@ final class LoadSample implements HeuristicPricer.LoadCollector {
     }
 
     @Override
-    public void accept(int[] loadTypes, int size, double worth) {
-        add(Pattern.copyOf(loadTypes, size), worth);
-    }
-
-    void add(Pattern load, double worth) {
+    public void add(Pattern load, double worth) {
         offerCount++;
         if (worth > minWorth && known.add(load)) {
             worths[loads.size()] = worth;
@@ -49,16 +47,11 @@ final class LoadSample implements HeuristicPricer.LoadCollector {
         if (count <= capacity) {
             return;
         }
-        double[] sortedWorths = Arrays.copyOf(worths, count);
-        Arrays.sort(sortedWorths);
-        minWorth = sortedWorths[count - capacity];
-        int tieCount = 0;
-        while (tieCount < capacity && sortedWorths[count - capacity + tieCount] == minWorth) {
-            tieCount++;
-        }
+        BitSet kept = TopScores.select(Arrays.copyOf(worths, count), capacity);
+        minWorth = kept.stream().mapToDouble(index -> worths[index]).min().orElseThrow();
         int keptCount = 0;
         for (int index = 0; index < count; index++) {
-            if (worths[index] > minWorth || (worths[index] == minWorth && tieCount-- > 0)) {
+            if (kept.get(index)) {
                 worths[keptCount] = worths[index];
                 loads.set(keptCount++, loads.get(index));
             } else {

@@ -95,8 +95,7 @@ public final class SmoothedLp {
             }
             sample.add(load, worth);
         }
-        HeuristicPricer pricer = new HeuristicPricer(items, prices, random);
-        pricer.setCollector(sample);
+        HeuristicPricer pricer = new HeuristicPricer(items, prices, random, sample);
         long previousOfferCount;
         do {
             previousOfferCount = sample.getOfferCount();

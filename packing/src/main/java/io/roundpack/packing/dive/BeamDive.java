@@ -23,7 +23,7 @@ final class BeamDive {
     private static final int MAX_FINAL_ITEM_COUNT = 125;
     private static final int MIN_STAGE_HOST_COUNT = 14;
     /** Placements are found up to this many temperatures below the free energy, which ignores their integrality. */
-    private static final double ESTIMATE_TOLERANCE = 16;
+    private static final double ESTIMATE_TOLERANCE = 10;
 
     /** A node with one type per item, and its sampled loads. */
     record Stage(DiveNode node, SmoothedLp lp) {

@@ -61,7 +61,7 @@ public final class ColumnGeneration {
                 }
             }
         }
-        HeuristicPricer pricer = new HeuristicPricer(node, prices, random);
+        HeuristicPricer pricer = new HeuristicPricer(node, prices, random, null);
         maxWorth = 0;
         for (int type = 0; type < prices.length; type++) {
             if (node.getCount(type) > 0) {

@@ -68,23 +68,9 @@ final class ColumnPool {
     List<WarmStart.Column> selectBest(double[] prices, int count) {
         double[] scores = new double[size()];
         Arrays.setAll(scores, column -> values[column] + computeWorth(column, prices));
-        double minScore = Double.NEGATIVE_INFINITY;
-        int tieCount = 0;
-        if (count < scores.length) {
-            double[] sortedScores = scores.clone();
-            Arrays.sort(sortedScores);
-            minScore = sortedScores[scores.length - count - 1];
-            while (tieCount < count && sortedScores[scores.length - count + tieCount] == minScore) {
-                tieCount++;
-            }
-        }
-        List<WarmStart.Column> selected = new ArrayList<>();
-        for (int column = 0; column < scores.length; column++) {
-            if (scores[column] > minScore || (scores[column] == minScore && tieCount-- > 0)) {
-                selected.add(new WarmStart.Column(patterns.get(column), values[column]));
-            }
-        }
-        return selected;
+        return TopScores.select(scores, count).stream()
+                .mapToObj(column -> new WarmStart.Column(patterns.get(column), values[column]))
+                .toList();
     }
 
     void replaceColumns(List<WarmStart.Column> columns) {

@@ -1,6 +1,9 @@
 package io.roundpack.packing.lp;
 
 import io.roundpack.packing.node.PackingNode;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 
@@ -13,16 +16,18 @@ final class FitIndex {
     private static final int LANE_BITS = 12;
     private static final int MAX_LANE_VALUE = (1 << (LANE_BITS - 1)) - 1;
     private static final long GUARD_BITS = 0x800800800800800L;
-    private static final int LEVEL_SHIFT = 3;
+    private static final int LEVEL_SHIFT = 4;
     private static final int LEVEL_MASK = MAX_LANE_VALUE >> LEVEL_SHIFT;
     private static final int LEVEL_COUNT = LEVEL_MASK + 1;
-    private static final int WINDOW_STRIDE = LANE_COUNT * LEVEL_COUNT;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final int[] laneDimensions = new int[LANE_COUNT];
     private final double[] laneScales = new double[LANE_COUNT];
     private final long[] packedDemands;
-    /** For each window, lane and level: the types whose demand is at that level or lower. */
-    private final long[] masks;
+    /** One row of bits for each lane and level: the ranks whose demand is at that level or lower. */
+    private final byte[] rows;
+
+    private final int rowLength;
 
     /** Indexes {@code types}; the position of a type in that array is its rank. */
     FitIndex(PackingNode node, int[] types) {
@@ -37,24 +42,22 @@ final class FitIndex {
                 .sorted(Comparator.comparingDouble(dimension -> -totals[dimension]))
                 .toArray(Integer[]::new);
         packedDemands = new long[types.length];
-        masks = new long[(types.length / 32 + 1) * WINDOW_STRIDE];
+        rowLength = (types.length / 64 + 1) * Long.BYTES;
+        rows = new byte[LANE_COUNT * LEVEL_COUNT * rowLength];
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             int dimension = dimensions[lane % dimensions.length];
             laneDimensions[lane] = dimension;
             laneScales[lane] = (double) MAX_LANE_VALUE / node.getCapacity(dimension);
+            int laneStart = lane * LEVEL_COUNT * rowLength;
             for (int rank = 0; rank < types.length; rank++) {
                 int value = (int) (node.getDemand(types[rank], dimension) * laneScales[lane]);
                 packedDemands[rank] |= (long) value << (lane * LANE_BITS);
-                int slot = (rank / 32) * WINDOW_STRIDE + lane * LEVEL_COUNT + (value >> LEVEL_SHIFT);
-                masks[slot] |= 1L << (rank % 32);
-                if (rank >= 32) {
-                    masks[slot - WINDOW_STRIDE] |= 1L << (32 + rank % 32);
-                }
+                rows[laneStart + (value >> LEVEL_SHIFT) * rowLength + rank / 8] |= (byte) (1 << (rank % 8));
             }
-        }
-        for (int start = 0; start < masks.length; start += LEVEL_COUNT) {
-            for (int level = 1; level < LEVEL_COUNT; level++) {
-                masks[start + level] |= masks[start + level - 1];
+            for (int offset = laneStart + rowLength;
+                    offset < laneStart + LEVEL_COUNT * rowLength;
+                    offset += Long.BYTES) {
+                WORDS.set(rows, offset, (long) WORDS.get(rows, offset) | (long) WORDS.get(rows, offset - rowLength));
             }
         }
     }
@@ -78,14 +81,17 @@ final class FitIndex {
         return (difference & GUARD_BITS) == GUARD_BITS;
     }
 
-    /** Returns which of the 64 ranks from {@code 32 * window} on may fit {@code packedResidual}. */
-    long findCandidates(long packedResidual, int window) {
-        int base = window * WINDOW_STRIDE;
-        long levels = packedResidual >>> LEVEL_SHIFT;
-        return masks[base + ((int) levels & LEVEL_MASK)]
-                & masks[base + LEVEL_COUNT + ((int) (levels >>> LANE_BITS) & LEVEL_MASK)]
-                & masks[base + 2 * LEVEL_COUNT + ((int) (levels >>> (2 * LANE_BITS)) & LEVEL_MASK)]
-                & masks[base + 3 * LEVEL_COUNT + ((int) (levels >>> (3 * LANE_BITS)) & LEVEL_MASK)]
-                & masks[base + 4 * LEVEL_COUNT + ((int) (levels >>> (4 * LANE_BITS)) & LEVEL_MASK)];
+    /** Returns which of the 64 ranks from {@code firstRank}, a multiple of 8, may fit {@code packedResidual}. */
+    long findCandidates(long packedResidual, int firstRank) {
+        return readRow(packedResidual, 0, firstRank)
+                & readRow(packedResidual, 1, firstRank)
+                & readRow(packedResidual, 2, firstRank)
+                & readRow(packedResidual, 3, firstRank)
+                & readRow(packedResidual, 4, firstRank);
+    }
+
+    private long readRow(long packedResidual, int lane, int firstRank) {
+        int level = (int) (packedResidual >>> (lane * LANE_BITS + LEVEL_SHIFT)) & LEVEL_MASK;
+        return (long) WORDS.get(rows, (lane * LEVEL_COUNT + level) * rowLength + (firstRank >> 3));
     }
 }

@@ -16,7 +16,7 @@ public final class FindingsMerger {
     static final int MAX_REPORTED_COLUMN_COUNT = 4096;
 
     /** A staged dive restarts once its estimate is this many hosts too high to improve the incumbent. */
-    private static final double MAX_ESTIMATE_EXCESS = 0.25;
+    private static final double MAX_ESTIMATE_EXCESS = 0.2;
 
     private final BoundStrategy boundStrategy;
 

@@ -20,8 +20,9 @@ final class RootLp {
     private static final double FINAL_STEP_SIZE = 0.001;
 
     private static final double RESTART_STEP_SIZE = 0.02;
-    private static final int MIN_USABLE_ITERATION_COUNT = 25;
-    private static final int ROOT_MOVE_COUNT = 10;
+    private static final int MIN_USABLE_ITERATION_COUNT = 30;
+    private static final int MAX_MOVE_COUNT = 10;
+    private static final int MAX_UPDATE_COUNT = 12;
     private static final int REPORTED_COLUMNS_PER_TYPE = 2;
     private static final int SHARED_COLUMNS_PER_TYPE = 6;
 
@@ -45,7 +46,9 @@ final class RootLp {
                     (double) (iterationCount - priorIterationCount) / maxIterationCount);
             double stepSize =
                     RESTART_STEP_SIZE * StrictMath.pow(FINAL_STEP_SIZE / RESTART_STEP_SIZE, progress * progress);
-            lp.iterate(stepSize, Math.min(ROOT_MOVE_COUNT, 3 + iterationCount / 4), budget);
+            // While the pool is poor, long walks are wasted and many updates make the prices overshoot.
+            lp.generateColumns(Math.min(MAX_MOVE_COUNT, 1 + iterationCount / 10), budget);
+            lp.solveMaster(stepSize, Math.min(MAX_UPDATE_COUNT, 3 + iterationCount / 10), budget);
             iterationCount++;
         } while (!budget.isExhausted() && iterationCount - priorIterationCount < maxIterationCount);
         return RootLpRecord.newBuilder()

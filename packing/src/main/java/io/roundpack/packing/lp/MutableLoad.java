@@ -1,0 +1,136 @@
+package io.roundpack.packing.lp;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import java.util.Arrays;
+
+/** A feasible load under construction, over the ranks of {@link RankedTypes}. Feasibility is exact. */
+final class MutableLoad {
+    static final int NONE = -1;
+
+    private static final int WORD_WORK = 7;
+    private static final int EXACT_CHECK_WORK = 80;
+
+    private final PackingNode node;
+    private final RankedTypes ranked;
+    private final long[] demands;
+    private final int[] entries;
+    private final int[] freeCounts;
+    private final boolean[] hasConflicts;
+    private final long[] residual;
+    private int size;
+    private double worth;
+
+    /** A rank that may not be added, or {@link #NONE}. */
+    int tabuRank = NONE;
+
+    long work;
+
+    MutableLoad(PackingNode node, RankedTypes ranked) {
+        this.node = node;
+        this.ranked = ranked;
+        residual = new long[node.getDimensionCount()];
+        Arrays.setAll(residual, node::getCapacity);
+        demands = new long[ranked.types.length * residual.length];
+        freeCounts = new int[ranked.types.length];
+        hasConflicts = new boolean[ranked.types.length];
+        for (int rank = 0; rank < freeCounts.length; rank++) {
+            freeCounts[rank] = node.getCount(ranked.types[rank]);
+            hasConflicts[rank] = node.hasAnyConflict(ranked.types[rank]);
+            for (int dimension = 0; dimension < residual.length; dimension++) {
+                demands[rank * residual.length + dimension] = node.getDemand(ranked.types[rank], dimension);
+            }
+        }
+        entries = new int[node.countItems()];
+    }
+
+    int size() {
+        return size;
+    }
+
+    double getWorth() {
+        return worth;
+    }
+
+    long packResidual() {
+        return ranked.index.packResidual(residual);
+    }
+
+    /** Returns a hash that does not depend on the order of the entries. */
+    long computeHash() {
+        long hash = 1;
+        for (int position = 0; position < size; position++) {
+            long mixed = (entries[position] + 1) * 0x9E3779B97F4A7C15L;
+            hash += (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
+        }
+        return hash;
+    }
+
+    Pattern toPattern() {
+        int[] types = new int[size];
+        for (int position = 0; position < size; position++) {
+            types[position] = ranked.types[entries[position]];
+        }
+        return Pattern.of(types);
+    }
+
+    /** Returns the first rank from {@code fromRank} on that can be added and has a price above {@code minPrice}. */
+    int findFirstFit(int fromRank, double minPrice) {
+        long packedResidual = packResidual();
+        long rankMask = -1L << fromRank;
+        for (int firstRank = fromRank & -64; ranked.prices[firstRank] > minPrice; firstRank += 64, rankMask = -1L) {
+            work += WORD_WORK;
+            long candidates = ranked.index.findCandidates(packedResidual, firstRank) & rankMask;
+            for (; candidates != 0; candidates &= candidates - 1) {
+                int rank = firstRank + Long.numberOfTrailingZeros(candidates);
+                if (ranked.prices[rank] <= minPrice) {
+                    return NONE;
+                }
+                work += 2;
+                if (FitIndex.isValid(ranked.index.subtractDemand(packedResidual, rank)) && canAdd(rank)) {
+                    return rank;
+                }
+            }
+        }
+        return NONE;
+    }
+
+    boolean canAdd(int rank) {
+        work += EXACT_CHECK_WORK;
+        if (freeCounts[rank] == 0 || rank == tabuRank) {
+            return false;
+        }
+        for (int dimension = 0; dimension < residual.length; dimension++) {
+            if (demands[rank * residual.length + dimension] > residual[dimension]) {
+                return false;
+            }
+        }
+        for (int position = 0; hasConflicts[rank] && position < size; position++) {
+            if (node.hasConflict(ranked.types[rank], ranked.types[entries[position]])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void addEntry(int rank) {
+        entries[size++] = rank;
+        freeCounts[rank]--;
+        worth += ranked.prices[rank];
+        for (int dimension = 0; dimension < residual.length; dimension++) {
+            residual[dimension] -= demands[rank * residual.length + dimension];
+        }
+    }
+
+    /** Returns the rank at {@code position}, and replaces it with the last entry. */
+    int removeEntry(int position) {
+        int rank = entries[position];
+        entries[position] = entries[--size];
+        freeCounts[rank]++;
+        worth = size == 0 ? 0 : worth - ranked.prices[rank];
+        for (int dimension = 0; dimension < residual.length; dimension++) {
+            residual[dimension] += demands[rank * residual.length + dimension];
+        }
+        return rank;
+    }
+}
