@@ -62,6 +62,13 @@ final class FitIndex {
         }
     }
 
+    /** Removes the type at {@code rank} from all later results. */
+    void removeType(int rank) {
+        for (int level = 0; level < LEVEL_COUNT; level++) {
+            rows[level * rowLength + rank / 8] &= (byte) ~(1 << (rank % 8));
+        }
+    }
+
     long packResidual(long[] residual) {
         long packed = 0;
         for (int lane = 0; lane < LANE_COUNT; lane++) {

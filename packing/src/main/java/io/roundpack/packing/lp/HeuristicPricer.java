@@ -6,6 +6,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class HeuristicPricer {
     /** How far above 1 the worth of a load is expected to reach. */
     private static final double MAX_EXPECTED_EXCESS = 0.008;
 
+    private static final double MAX_REPORTED_EXCESS_SHARE = 0.5;
     private static final int MAX_WINDOW_COUNT = 4;
     private static final int MOVE_WORK = 450;
     private static final int WORD_WORK = 30;
@@ -43,11 +45,16 @@ public final class HeuristicPricer {
     /** A direct-mapped cache of the hashes of the partial loads whose completions were collected. */
     private final int[] collectedHashes;
 
+    /** For each type, how much more excess worth the reported loads that hold it may have. */
+    private final double[] excessAllowances;
+
     public HeuristicPricer(PackingNode node, double[] prices, SeededRandom random, @Nullable LoadCollector collector) {
         this.random = random;
         this.collector = collector;
         ranked = new RankedTypes(node, prices);
         load = new MutableLoad(node, ranked);
+        excessAllowances = new double[prices.length];
+        Arrays.setAll(excessAllowances, type -> MAX_REPORTED_EXCESS_SHARE * prices[type] * node.getCount(type));
         load.work = SETUP_WORK + (long) SETUP_WORK_PER_TYPE * prices.length;
         collectedHashes = new int[collector == null ? 0 : 256 * Math.min(1024, Integer.highestOneBit(prices.length))];
     }
@@ -81,10 +88,29 @@ public final class HeuristicPricer {
         }
         if (bestLoad != null) {
             sink.accept(bestLoad);
+            if (collector == null && bestWorth > 1) {
+                recordExcess(bestLoad, anchorType, bestWorth - 1);
+            }
         }
         budget.charge(load.work + (long) MOVE_WORK * moveCount);
         load.work = 0;
         return bestWorth;
+    }
+
+    /**
+     * Keeps later walks from adding a type that enough reported loads already show to be overpriced. Otherwise every walk
+     * takes the same few types, and each master solve corrects only those.
+     */
+    private void recordExcess(Pattern reportedLoad, int anchorType, double excess) {
+        for (int type : reportedLoad.toArray()) {
+            if (type != anchorType && excessAllowances[type] >= 0) {
+                excessAllowances[type] -= excess;
+                if (excessAllowances[type] < 0) {
+                    ranked.index.removeType(ranked.ranks[type]);
+                    load.work += MOVE_WORK;
+                }
+            }
+        }
     }
 
     /** Returns false, with the load unchanged, if no replacement is within the tolerance. */

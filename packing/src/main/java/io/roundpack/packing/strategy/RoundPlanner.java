@@ -22,7 +22,7 @@ public final class RoundPlanner {
 
     private static final int ROOT_LP_BUDGET = 1;
     private static final int DIVE_BUDGET = 3;
-    private static final int MAX_DIVE_BUDGET_FACTOR = 4;
+    private static final int MAX_DIVE_BUDGET_FACTOR = 2;
 
     private static final double MAX_SMALL_LOAD_SIZE = 7.5;
     /** The packing tree solves so few types faster than the heuristics start. */
