@@ -56,9 +56,12 @@ public final class RoundBenchmark implements Callable<Integer> {
     private @Nullable Path outputDirectory;
 
     @Option(names = "--bound-slack", defaultValue = "0", description = "Lower that tree's bound, to shrink it.")
-private int boundSlack;
+    private int boundSlack;
 
-@Option(names = "--cost-depth", defaultValue = "0", description = "Use a random-cost tree of this depth.")
+    @Option(names = "--heuristic-slots", defaultValue = "0", description = "Whole-slot tasks beside that tree.")
+    private int heuristicSlotCount;
+
+    @Option(names = "--cost-depth", defaultValue = "0", description = "Use a random-cost tree of this depth.")
     private int costDepth;
 
     @Option(names = "--children", defaultValue = "8")
@@ -112,7 +115,8 @@ private int boundSlack;
     private Workload createWorkload(long seed) throws IOException {
         double totalUnits = hours * UNITS_PER_HOUR;
         if (outputDirectory != null) {
-            return new Workload(new ScaledPricingProblem(outputDirectory, boundSlack, totalUnits), 0);
+            return new Workload(
+                    new ScaledPricingProblem(outputDirectory, boundSlack, totalUnits, heuristicSlotCount), 0);
         }
         if (costDepth == 0) {
             SyntheticTree tree = new SyntheticTree.KnownSize(seed, (long) (totalUnits / nodeCost), childCount, skew);

@@ -27,6 +27,7 @@ import io.roundpack.search.WorkBudget;
 import io.roundpack.store.DirectoryRunStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -41,16 +42,22 @@ final class ScaledPricingProblem implements SearchProblem, SearchTask {
     private final BoundTree tree;
     private final double chargedUnitsPerNode;
     private final double timeScale;
+    private final int heuristicSlotCount;
 
-    ScaledPricingProblem(Path outputDirectory, int boundSlack, double totalUnits) throws IOException {
+    ScaledPricingProblem(Path outputDirectory, int boundSlack, double totalUnits, int heuristicSlotCount)
+            throws IOException {
+        this.heuristicSlotCount = heuristicSlotCount;
         CommittedRun run = new CommittedRun(DirectoryRunStore.openReadOnly(outputDirectory.resolve("store")));
         tree = readLastRootTree(run, boundSlack);
         SearchProblem packing = PackingProblem.parse(run.readSpec().getProblem());
         packingTask = packing.createTask(packing.createInitialState().state(), 0);
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
         BoundTreeResult result = packingTask.searchBoundTree(tree, tree.rootChildren(), budget);
-checkArgument(result instanceof BoundTreeResult.Searched, "The tree is refuted; raise --bound-slack (%s).", boundSlack);
-long nodeCount = result.nodeCount();
+        checkArgument(
+                result instanceof BoundTreeResult.Searched,
+                "The tree is refuted; raise --bound-slack (%s).",
+                boundSlack);
+        long nodeCount = result.nodeCount();
         chargedUnitsPerNode = totalUnits / nodeCount;
         timeScale = totalUnits / budget.getUsed();
         System.out.printf(
@@ -62,15 +69,23 @@ long nodeCount = result.nodeCount();
     }
 
     private static BoundTree readLastRootTree(CommittedRun run, int boundSlack) throws IOException {
-for (int round = run.readLastReport().orElseThrow().round(); round > 0; round--) {
-for (BoundTreeRecord record : run.readLedger(round).getOpenedTreesList()) {
-if (record.getNodeCount() == 0) {
-int bound = record.getBound() - boundSlack;
-BoundCertificate certificate = BoundCertificate.parseFrom(record.getDefinition()).toBuilder().setBound(bound).build();
-return new BoundTree(List.of(), bound, certificate.toByteString(), TreeRecords.decodeTree(record).rootChildren());
-}}}
-throw new IllegalArgumentException("The run opened no pricing tree for the root.");
-}
+        for (int round = run.readLastReport().orElseThrow().round(); round > 0; round--) {
+            for (BoundTreeRecord record : run.readLedger(round).getOpenedTreesList()) {
+                if (record.getNodeCount() == 0) {
+                    int bound = record.getBound() - boundSlack;
+                    BoundCertificate certificate = BoundCertificate.parseFrom(record.getDefinition()).toBuilder()
+                            .setBound(bound)
+                            .build();
+                    return new BoundTree(
+                            List.of(),
+                            bound,
+                            certificate.toByteString(),
+                            TreeRecords.decodeTree(record).rootChildren());
+                }
+            }
+        }
+        throw new IllegalArgumentException("The run opened no pricing tree for the root.");
+    }
 
     @Override
     public InitialState createInitialState() {
@@ -83,8 +98,14 @@ throw new IllegalArgumentException("The run opened no pricing tree for the root.
 
     @Override
     public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
-        List<ByteString> heuristics = limits.round() == 1 ? List.of(ByteString.EMPTY) : List.of();
-        return new RoundRequest(limits.suggestedBudget(), heuristics, 0, limits.slotCount());
+        if (frontier.boundTrees().isEmpty()) {
+            return new RoundRequest(1, List.of(ByteString.EMPTY), 0, 0);
+        }
+        return new RoundRequest(
+                limits.suggestedBudget(),
+                Collections.nCopies(heuristicSlotCount, ByteString.EMPTY),
+                0,
+                limits.slotCount() - heuristicSlotCount);
     }
 
     @Override
@@ -103,7 +124,9 @@ throw new IllegalArgumentException("The run opened no pricing tree for the root.
     }
 
     @Override
-    public void runHeuristic(ByteString heuristic, WorkBudget budget) {}
+    public void runHeuristic(ByteString heuristic, WorkBudget budget) {
+        budget.charge(budget.getRemaining());
+    }
 
     @Override
     public MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates) {

@@ -36,7 +36,9 @@ public final class RoundPlanner {
     /** Each interruption of a search wastes up to one node. */
     private static final long MIN_NODES_PER_SLICE = 16;
 
-    private static final int SPLITS_PER_TASK = 4;
+    /** A heuristic cannot be divided, so the bound trees get enough work to keep the other workers busy until it ends. */
+    private static final double BUDGET_FACTOR_BESIDE_HEURISTICS = 1.3;
+
     private static final int MAX_WIDENING_SLICE_COUNT = 32;
 
     private final Blob spec;
@@ -123,7 +125,8 @@ public final class RoundPlanner {
                 state.proof().frontier().findTree(OpenRange.MAIN_TREE_ID).getSize() - blocked.cardinality();
         long minTaskBudget = Math.max(
                 MIN_TASK_BUDGET, MIN_MAIN_NODES_PER_TASK * state.feedback().getMainNodeCost());
-        List<Long> budgets = divideBudget(slotCount, minTaskBudget, Math.max(1, subtreeCount / slotCount));
+        List<Long> budgets =
+                divideBudget(request.budget(), slotCount, minTaskBudget, Math.max(1, subtreeCount / slotCount));
         planTree(OpenRange.MAIN_TREE_ID, blocked, budgets, state.feedback().getMainTaskWidth());
     }
 
@@ -146,7 +149,10 @@ public final class RoundPlanner {
                 Comparator.<Share>comparingDouble(share -> share.budgets().size() / share.weight())
                         .thenComparingInt(share -> share.tree().id()));
         queue.addAll(shares);
-        for (Long budget : divideBudget(slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE)) {
+        long slotBudget = request.heuristics().isEmpty()
+                ? request.budget()
+                : Math.min(options.budgetLimit(), (long) (BUDGET_FACTOR_BESIDE_HEURISTICS * request.budget()));
+        for (Long budget : divideBudget(slotBudget, slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE)) {
             Share share = queue.remove();
             share.budgets().add(budget);
             queue.add(share);
@@ -164,7 +170,7 @@ public final class RoundPlanner {
         }
     }
 
-    private List<Long> divideBudget(int slotCount, long minTaskBudget, int maxWaveCount) {
+    private List<Long> divideBudget(long slotBudget, int slotCount, long minTaskBudget, int maxWaveCount) {
         // Every task returns a stack of open siblings, so fewer tasks make a smaller frontier.
         long freeBytes = options.frontierByteLimit() - state.proof().frontier().getByteCount();
         long bytesPerWave = (long) (request.mainTreeSlotCount() + request.boundTreeSlotCount())
@@ -172,23 +178,24 @@ public final class RoundPlanner {
         long waveCount = options.isEnabled(PlanningOptions.Policy.TASK_WAVES)
                 ? Longs.constrainToRange(freeBytes / bytesPerWave, 1, maxWaveCount)
                 : 1;
-        return TaskWaves.divideBudget(request.budget(), slotCount, minTaskBudget, (int) waveCount);
+        return TaskWaves.divideBudget(slotBudget, slotCount, minTaskBudget, (int) waveCount);
     }
 
     private void planTree(int treeId, BitSet blocked, List<Long> budgets, int taskWidth) {
         Frontier frontier = state.proof().frontier();
-        long windowSize = options.isEnabled(PlanningOptions.Policy.DEPTH_FIRST_WINDOW)
-                ? (long) taskWidth * budgets.size()
-                : Long.MAX_VALUE;
-        List<RoundPlan.Input> window =
-                SubtreeDealer.selectWindow(frontier, frontier.findTree(treeId), blocked, windowSize);
+        long windowSize = (long) taskWidth * budgets.size();
+        boolean limitsWindow = options.isEnabled(PlanningOptions.Policy.DEPTH_FIRST_WINDOW);
+        List<RoundPlan.Input> window = SubtreeDealer.selectWindow(
+                frontier, frontier.findTree(treeId), blocked, limitsWindow ? windowSize : Long.MAX_VALUE);
+        if (!limitsWindow) {
+            windowSize += window.size();
+        }
         boolean widens = options.isEnabled(PlanningOptions.Policy.WIDENING)
                 && !nearByteLimit
                 && window.size() < windowSize
                 && request.mainTreeSlotCount() + request.boundTreeSlotCount() > 1;
         if (widens) {
-            window = SubtreeDealer.splitRanges(
-                    window, Math.min(windowSize - window.size(), (long) SPLITS_PER_TASK * budgets.size()));
+            window = SubtreeDealer.splitRanges(window, windowSize - window.size());
         }
         int firstDraft = drafts.size();
         int taskCount = Math.min(budgets.size(), window.size());

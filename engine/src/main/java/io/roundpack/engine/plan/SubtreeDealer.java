@@ -1,5 +1,6 @@
 package io.roundpack.engine.plan;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.engine.state.Frontier;
 import io.roundpack.engine.tree.NodeRange;
 import io.roundpack.engine.tree.OpenRange;
@@ -11,6 +12,11 @@ import java.util.SplittableRandom;
 
 /** Selects the subtrees of one tree for a round, splits their sibling ranges and deals them to tasks. */
 final class SubtreeDealer {
+    /** A range gets twice the parts of one that is this many ranks smaller. The estimate deserves no more trust. */
+    private static final int RANKS_PER_DOUBLING = 4;
+
+    private static final int MAX_DOUBLING_COUNT = 30;
+
     private SubtreeDealer() {}
 
     /** Returns the leftmost {@code maxCount} subtrees of {@code interval} whose indexes are not in {@code blocked}. */
@@ -25,25 +31,38 @@ final class SubtreeDealer {
         return window;
     }
 
-    /** Makes about {@code splitCount} more subtrees by splitting sibling ranges, the largest first. */
+    /** Makes up to {@code splitCount} more subtrees by splitting sibling ranges, the larger ones into more parts. */
     static List<RoundPlan.Input> splitRanges(List<RoundPlan.Input> window, long splitCount) {
-        long[] possibleSplits = new long[OpenRange.MAX_SIZE_RANK + 1];
-        for (RoundPlan.Input input : window) {
-            possibleSplits[input.open().getSizeRank()] += input.open().range().siblingCount() - 1;
-        }
-        double[] splitShares = new double[possibleSplits.length];
-        long remaining = splitCount;
-        for (int rank = OpenRange.MAX_SIZE_RANK; rank >= 0 && remaining > 0; rank--) {
-            splitShares[rank] = Math.min(1, (double) remaining / possibleSplits[rank]);
-            remaining -= possibleSplits[rank];
+        int[] ranks =
+                window.stream().mapToInt(input -> input.open().getSizeRank()).toArray();
+        int[] siblingCounts = window.stream()
+                .mapToInt(input -> input.open().range().siblingCount())
+                .toArray();
+        // Binary search for the least rank that can stay unsplit.
+        int low = -RANKS_PER_DOUBLING * MAX_DOUBLING_COUNT;
+        int high = OpenRange.MAX_SIZE_RANK;
+        while (low < high) {
+            int middle = (low + high) >> 1;
+            long partCount = 0;
+            for (int index = 0; index < ranks.length; index++) {
+                partCount += countParts(ranks[index] - middle, siblingCounts[index]);
+            }
+            if (partCount <= window.size() + splitCount) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
         }
         List<RoundPlan.Input> parts = new ArrayList<>();
-        for (RoundPlan.Input input : window) {
-            int siblingCount = input.open().range().siblingCount();
-            int partCount = 1 + (int) Math.ceil(splitShares[input.open().getSizeRank()] * (siblingCount - 1));
-            addParts(input, partCount, parts);
+        for (int index = 0; index < ranks.length; index++) {
+            addParts(window.get(index), countParts(ranks[index] - low, siblingCounts[index]), parts);
         }
         return parts;
+    }
+
+    private static int countParts(int excessRank, int siblingCount) {
+        return Math.min(
+                siblingCount, 1 << Ints.constrainToRange(excessRank / RANKS_PER_DOUBLING, 0, MAX_DOUBLING_COUNT));
     }
 
     private static void addParts(RoundPlan.Input input, int partCount, List<RoundPlan.Input> parts) {
