@@ -19,8 +19,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A harness in a temporary directory, and an instance that is still being searched when a fault occurs. */
+@Execution(ExecutionMode.CONCURRENT)
 abstract class CommandTestBase {
     static final TestInstance HARD_INSTANCE = TestInstance.createHardInstance();
 
