@@ -71,7 +71,7 @@ final class CsvTable {
             if (row.number > header.number) {
                 checkFieldCount(row);
                 rows.add(row);
-                SizeLimits.checkVmCount(row.number, rows.size(), resourceCount);
+                SizeLimits.checkWorkloadSize(row.number, rows.size(), resourceCount);
             }
             return true;
         });

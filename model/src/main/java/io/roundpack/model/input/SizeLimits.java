@@ -1,11 +1,17 @@
 package io.roundpack.model.input;
 
 import io.roundpack.model.BadInputException;
+import java.util.Iterator;
 
 /** The largest accepted input. docs/input.md states the same limits. */
 public final class SizeLimits {
     public static final int MAX_FILE_MEBIBYTES = 64;
     public static final int MAX_VM_COUNT = 20_000;
+    public static final int MAX_RESOURCE_COUNT = 1_000;
+    public static final int MAX_LINE_LENGTH = 100_000;
+
+    /** Allows an export of a spreadsheet's whole grid of mostly empty rows. */
+    public static final int MAX_LINE_COUNT = 2_000_000;
 
     /** The limit on VMs times resources, which keeps the problem definition within one RPC message. */
     public static final int MAX_DEMAND_COUNT = 1_000_000;
@@ -15,7 +21,27 @@ public final class SizeLimits {
 
     private SizeLimits() {}
 
-    static void checkVmCount(int row, long vmCount, int resourceCount) {
+    /** Bounds the cost of parsing, which is far higher per character than this check. */
+    static void checkLines(String text) {
+        int lineNumber = 0;
+        for (Iterator<String> lines = text.lines().iterator(); lines.hasNext(); ) {
+            int length = lines.next().length();
+            if (++lineNumber > MAX_LINE_COUNT) {
+                throw new BadInputException("the file exceeds the limit of " + MAX_LINE_COUNT + " lines.");
+            }
+            if (length > MAX_LINE_LENGTH) {
+                throw BadInputException.forRow(
+                        lineNumber,
+                        "the line length (" + length + ") exceeds the limit of " + MAX_LINE_LENGTH + " characters.");
+            }
+        }
+    }
+
+    static void checkWorkloadSize(int row, long vmCount, int resourceCount) {
+        if (resourceCount > MAX_RESOURCE_COUNT) {
+            throw BadInputException.forRow(
+                    row, "the resource count (" + resourceCount + ") exceeds the limit of " + MAX_RESOURCE_COUNT + ".");
+        }
         if (vmCount > MAX_VM_COUNT) {
             throw BadInputException.forRow(
                     row, "the VM count (" + vmCount + ") exceeds the limit of " + MAX_VM_COUNT + ".");

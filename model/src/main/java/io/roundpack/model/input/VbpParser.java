@@ -43,11 +43,11 @@ final class VbpParser {
 
     private List<Resource> readResources(InputOptions options) {
         long dimensionCount = readIntegers(1, "the dimension count").get(0);
-        if (dimensionCount < 1 || dimensionCount > SizeLimits.MAX_DEMAND_COUNT) {
+        if (dimensionCount < 1 || dimensionCount > SizeLimits.MAX_RESOURCE_COUNT) {
             throw BadInputException.forRow(
                     row,
-                    "the dimension count (" + dimensionCount + ") must be between 1 and " + SizeLimits.MAX_DEMAND_COUNT
-                            + ".");
+                    "the dimension count (" + dimensionCount + ") must be between 1 and "
+                            + SizeLimits.MAX_RESOURCE_COUNT + ".");
         }
         List<Long> capacities = readIntegers((int) dimensionCount, "the capacities");
         CapacityPolicy policy = new CapacityPolicy(options);
@@ -81,7 +81,7 @@ final class VbpParser {
                 }
             }
             long count = fields.get(capacities.length);
-            SizeLimits.checkVmCount(row, LongMath.saturatedAdd(vms.size(), count), capacities.length);
+            SizeLimits.checkWorkloadSize(row, LongMath.saturatedAdd(vms.size(), count), capacities.length);
             for (long copy = 0; copy < count; copy++) {
                 vms.add(new Vm(Integer.toString(vms.size()), row, demands, null, List.of(), null));
             }

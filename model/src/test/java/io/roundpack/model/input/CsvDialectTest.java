@@ -110,6 +110,14 @@ class CsvDialectTest {
     }
 
     @Test
+    void oversizedLinesAreRefusedBeforeParsing() {
+        assertThatThrownBy(() -> readCsv("x,".repeat(SizeLimits.MAX_LINE_LENGTH), HOST))
+                .hasMessageContaining("row 1: the line length (200000) exceeds the limit");
+        assertThatThrownBy(() -> readCsv("\n".repeat(SizeLimits.MAX_LINE_COUNT) + "x", HOST))
+                .hasMessageContaining("exceeds the limit of 2000000 lines");
+    }
+
+    @Test
     void unreadableFilesAreBadInput(@TempDir Path directory) throws IOException {
         Files.writeString(directory.resolve("utf16.csv"), "name,cpu\na,1\n", UTF_16);
         try (RandomAccessFile file =
