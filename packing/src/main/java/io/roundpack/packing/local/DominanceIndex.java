@@ -17,7 +17,7 @@ public final class DominanceIndex {
     public static final int ENTRIES_PER_TILE = 512;
 
     private static final int WORDS_PER_BITSET = ENTRIES_PER_TILE / Long.SIZE;
-    /** The number of bitsets that the vector loop intersects. Further columns filter its non-zero words. */
+    /** The vector loop intersects this many columns, the last ones. Any others only filter its results. */
     private static final int KERNEL_COLUMN_COUNT = 6;
 
     private static final int LEVEL_COUNT = 64;
@@ -38,7 +38,7 @@ public final class DominanceIndex {
 
     private final long[] bitsByLevel = new long[LEVEL_COUNT];
     private final int offsetsPerQuery;
-    /** Where each query's bitsets start within a tile. With too few columns, the first bitset is repeated. */
+    /** Where each query's bitsets start in a tile, last column first. With too few columns, that one is repeated. */
     private final int[] bitsetOffsets;
 
     /** Creates an empty index. Values are clamped to the range of plus or minus {@code maximumMagnitude}, a power of 2. */
@@ -126,7 +126,7 @@ public final class DominanceIndex {
     }
 
     public void setQueryValue(int query, int column, int value) {
-        bitsetOffsets[query * offsetsPerQuery + column] =
+        bitsetOffsets[query * offsetsPerQuery + columnCount - 1 - column] =
                 (column * LEVEL_COUNT + getLevel(column, value)) * WORDS_PER_BITSET;
     }
 

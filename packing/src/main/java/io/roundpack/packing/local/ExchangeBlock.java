@@ -9,8 +9,6 @@ import java.util.Arrays;
  */
 final class ExchangeBlock {
 
-    private static final float SURCHARGE_RANGE = ScaledItems.CAPACITY / 2048f;
-
     /** By dimension, then entry. */
     final float[][] demands;
     /** The excess of the entry's host without the entry's items, by dimension, then entry. */

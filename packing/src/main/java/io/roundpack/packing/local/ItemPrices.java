@@ -43,6 +43,7 @@ final class ItemPrices {
         for (double squaredNorm : items.squaredNorms) {
             meanNorm += Math.sqrt(squaredNorm) / items.itemCount;
         }
+
         for (int item = 0; item < items.itemCount; item++) {
             surcharges[item] = INITIAL_CONVEXITY * items.squaredNorms[item];
             double relativeNorm = Math.sqrt(items.squaredNorms[item]) / meanNorm;

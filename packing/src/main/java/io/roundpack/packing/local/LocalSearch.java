@@ -10,9 +10,11 @@ import java.util.Optional;
 /** Searches for feasible placements. Every result is a pure function of the arguments. */
 public final class LocalSearch {
     /** Work units per item of the first overload search, which is enough for an easy instance. */
-    private static final double FIRST_WORK_PER_ITEM = 100_000;
+    private static final long FIRST_WORK_PER_ITEM = 100_000;
+
+    private static final double FIRST_PASS_WORK_PER_ITEM = 300_000;
     /** Each pass of the pool search gets this many times the work of the one before. */
-    private static final double PASS_GROWTH = 3;
+    private static final double PASS_GROWTH = 6;
     /** The part of a pass that is left to the overload search. */
     private static final double OVERLOAD_SHARE = 0.2;
 
@@ -60,14 +62,15 @@ public final class LocalSearch {
 
     private Optional<List<Pattern>> search() {
         int initialUpperBound = upperBound;
-        double work = FIRST_WORK_PER_ITEM * (items.itemCount + 1);
+
         if (upperBound > lowerBound) {
-            runOverloadSearch(loads, upperBound - 1, budget.createSlice((long) work));
+            runOverloadSearch(loads, upperBound - 1, budget.createSlice(FIRST_WORK_PER_ITEM * items.itemCount));
         }
-        while (upperBound > lowerBound && !budget.isExhausted()) {
-            work *= PASS_GROWTH;
-            // The last pass also takes what would be too little for a longer one.
-            long passWork = budget.getRemaining() < PASS_GROWTH * work ? budget.getRemaining() : (long) work;
+        for (double work = FIRST_PASS_WORK_PER_ITEM * items.itemCount;
+                upperBound > lowerBound && !budget.isExhausted();
+                work *= PASS_GROWTH) {
+            // The last pass also takes what would be too little for a much longer one.
+            long passWork = budget.getRemaining() < 4 * work ? budget.getRemaining() : (long) work;
             WorkBudget passBudget = budget.createSlice(passWork);
             PoolSearch poolSearch = new PoolSearch(
                     items,

@@ -18,7 +18,7 @@ public final class MigrationMinimizer {
      */
     private static final double[] SIZE_WEIGHTS = {0.5, 0, 3};
 
-    private static final double BALANCING_WORK_PER_ITEM = 30_000;
+    private static final long BALANCING_WORK_PER_ITEM = 30_000;
     private static final double SWEEP_LIMIT = 30;
 
     private final ScaledItems items;
@@ -119,7 +119,7 @@ public final class MigrationMinimizer {
                 assignment,
                 movableItems,
                 new SeededRandom(0),
-                budget.createSlice((long) BALANCING_WORK_PER_ITEM * movableItems.size()));
+                budget.createSlice(BALANCING_WORK_PER_ITEM * movableItems.size()));
         bestHosts = assignment.copyHosts();
     }
 

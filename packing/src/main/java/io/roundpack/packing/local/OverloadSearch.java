@@ -136,6 +136,7 @@ final class OverloadSearch {
         }
         assignment.moveItem(item, bestHost);
         assignment.updateExcesses(bestHost);
+        unchargedWork += 2L * dimensionCount * assignment.getItems(bestHost).size();
     }
 
     private void collectViolatedHosts(IntList violatedHosts) {
@@ -195,7 +196,7 @@ final class OverloadSearch {
                     dimension, assignment.getExcesses(host)[dimension] - demand, weights[host][dimension], scores);
         }
 
-        unchargedWork += (dimensionCount + 1L) * (40 + block.initialScores.length / 5);
+        unchargedWork += (dimensionCount + 1L) * (40 + block.initialScores.length / 4);
         for (int index = block.findScoreBelow(scores, 0, bestScore);
                 index >= 0;
                 index = block.findScoreBelow(scores, index + 1, bestScore)) {
@@ -320,6 +321,6 @@ final class OverloadSearch {
                 block.remainingExcesses[dimension][start + slot] = excess - demand;
             }
         }
-        unchargedWork += 100 + 3L * count * dimensionCount;
+        unchargedWork += 100 + 4L * (count + hostItems.size()) * (dimensionCount + 1);
     }
 }

@@ -11,10 +11,10 @@ import io.roundpack.search.WorkBudget;
 final class PoolExchanges {
     private static final int MAXIMUM_SUBSET_SIZE = 8;
     /** A step scans at most this many tiles, so that its cost does not grow with the instance. */
-    private static final double TILE_LIMIT = 32;
+    private static final double TILE_LIMIT = 80;
 
     private static final int STEPS_PER_NEW_HOST = 8;
-    private static final double FIRST_QUERY_COUNT = 200;
+    private static final double FIRST_QUERY_COUNT = 100;
     private static final double QUERY_SIZE = 4;
 
     private final Assignment assignment;
@@ -116,6 +116,7 @@ final class PoolExchanges {
         // A host with more subsets than slots gets a new sample of them each time.
         IntList hostItems = assignment.getItems(host);
         hostItems.shuffle(random);
+        budget.charge(3L * columnCount * hostItems.size());
         entries.startEnumeration(first);
         entryCounts[host] = entries.enumerateSubsets(hostItems, slotsPerHost);
     }

@@ -18,7 +18,10 @@ final class PoolSearch {
     private static final double POOL_SIZE_EXPONENT = 0.5;
     private static final double SCHEDULE_EXPONENT = 1.3;
     /** In hosts, for a full pool, 5 items per host and an effort of 1. */
-    private static final double PRICE_INCREMENT = 0.0008;
+    private static final double PRICE_INCREMENT = 0.0007;
+
+    /** The best increment depends on the instance, so each pass draws one within this factor of the above. */
+    private static final double INCREMENT_SPREAD = 3;
 
     private static final double INCREMENT_EFFORT_EXPONENT = 0.5;
     private static final double INCREMENT_POOL_OFFSET = 5;
@@ -74,8 +77,10 @@ final class PoolSearch {
         initialPoolSize = Math.min(
                 items.itemCount / 2.0, POOL_SIZE * StrictMath.pow(items.itemCount / 1000.0, POOL_SIZE_EXPONENT));
         initialPoolVolume = initialPoolSize / itemsPerHost;
-        initialIncrement =
-                PRICE_INCREMENT * StrictMath.pow(effort, -INCREMENT_EFFORT_EXPONENT) * Math.sqrt(5 / itemsPerHost);
+        initialIncrement = PRICE_INCREMENT
+                * StrictMath.pow(INCREMENT_SPREAD, 2 * random.nextDouble() - 1)
+                * StrictMath.pow(effort, -INCREMENT_EFFORT_EXPONENT)
+                * Math.sqrt(5 / itemsPerHost);
         int queryLimit = (int) (QUERY_LIMIT * StrictMath.pow(Math.min(100, effort), QUERY_EFFORT_EXPONENT));
         exchanges = new PoolExchanges(assignment, chooseSlotCount(itemsPerHost), queryLimit, random, budget);
     }

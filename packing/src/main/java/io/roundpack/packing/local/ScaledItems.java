@@ -73,8 +73,10 @@ final class ScaledItems {
         capacities[dimension] = (int) Math.round(node.getCapacity(dimension) * scales[dimension]);
         roundingErrors[dimension] = scale >= 1 ? 0 : MAXIMUM_ROUNDING_ERROR;
         for (int item = 0; item < itemCount; item++) {
+            long exactDemand = node.getDemand(types[item], dimension);
+            // A positive demand stays positive, so that removing it from an overloaded host counts as a gain.
             demands[item * dimensionCount + dimension] =
-                    (int) Math.round(node.getDemand(types[item], dimension) * scales[dimension]);
+                    (int) Math.max(Long.signum(exactDemand), Math.round(exactDemand * scales[dimension]));
             double demand = getRelativeDemand(item, dimension);
             volumes[dimension] += demand;
             squaredNorms[item] += demand * demand;

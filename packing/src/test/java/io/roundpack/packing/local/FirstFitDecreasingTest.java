@@ -1,0 +1,50 @@
+package io.roundpack.packing.local;
+
+import static io.roundpack.packing.local.PlantedInstance.assertFeasiblePlacement;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.model.Instance;
+import io.roundpack.packing.local.PlantedInstance.Shape;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.RandomInstances;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.node.SeededRandom;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class FirstFitDecreasingTest {
+    @Test
+    void putsEachItemOnTheFirstHostThatFitsLargestFirst() {
+        PackingNode node =
+                new RootTypes(new Instance(new long[] {10}, new long[][] {{3}, {4}, {6}, {7}, {0}})).getNode();
+        assertThat(FirstFitDecreasing.pack(node)).containsExactly(Pattern.of(3, 0, 4), Pattern.of(2, 1));
+    }
+
+    @Property(tries = 200)
+    void repairsArbitraryLoadsIntoAFeasiblePlacement(
+            @ForAll long seed, @ForAll boolean hugeQuantities, @ForAll @IntRange(max = 20) int loadCount) {
+        PackingNode node =
+                new RootTypes(RandomInstances.create(seed, 40, 3, hugeQuantities ? Long.MAX_VALUE : 9, 3)).getNode();
+        SeededRandom random = new SeededRandom(seed);
+        List<Pattern> start = IntStream.range(0, loadCount)
+                .mapToObj(size -> Pattern.of(IntStream.generate(() -> random.nextInt(node.getTypeCount()))
+                        .limit(size)
+                        .toArray()))
+                .toList();
+        List<Pattern> loads = FirstFitDecreasing.repair(node, start);
+        assertFeasiblePlacement(node, loads);
+        assertThat(loads).noneMatch(load -> load.size() == 0);
+    }
+
+    @Test
+    void repairLeavesAFeasiblePlacementUnchanged() {
+        PlantedInstance planted = new PlantedInstance(1, new Shape(20, 5, 4, Long.MAX_VALUE, Long.MAX_VALUE), 3);
+        List<Pattern> loads = planted.rootTypes.groupItems(planted.hosts);
+        assertThat(FirstFitDecreasing.repair(planted.node, loads)).isEqualTo(loads);
+    }
+}
