@@ -7,61 +7,77 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.CertificateDraft;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * Spends the slack of a price total above {@code bound - 1} hosts on a small pricing tree. Unspent slack raises the
- * threshold for all loads alike; spending it on the types that fill the tree prunes far more.
+ * threshold for all loads alike; a discount on the types that fill the tree prunes far more. If the tree is still too
+ * large, the tuner gives up hosts of the bound for more slack.
  */
-public final class CertificateTuner {
+final class CertificateTuner {
     /** Tuning is serial and the tree is parallel, so tuning stops at this share of the tree's work. */
     private static final double MAX_TUNING_SHARE = 0.1;
 
-    private static final double DISCOUNT_SHARE = 0.8;
+    private static final double DISCOUNT_SHARE = 0.75;
     /** The share of the slack that pays for loads which the LP did not know. */
-    private static final double REPAIR_SHARE = 0.1;
+    private static final double REPAIR_SHARE = 0.15;
 
     private static final double MIN_REPAIR_WORK = 1e8;
+    /** A tree shrinks with about the sixth power of the slack, so each step corrects a third of the excess work. */
+    private static final double SLACK_EXPONENT = 0.05;
 
-    private CertificateTuner() {}
+    private final PriceVector prices;
+    private final CertificateDraft draft;
+    /** The undiscounted price total, in hosts. */
+    private final double total;
+
+    private long threshold;
+
+    /** Creates a tuner that modifies {@code prices}, by which no known load may be worth more than a host. */
+    CertificateTuner(PriceVector prices, SeededRandom random) {
+        this.prices = prices;
+        draft = new CertificateDraft(prices, random);
+        total = (double) prices.computeTotal() / HOST_WORTH;
+    }
 
     /**
-     * Returns a certificate for {@code bound}, unless loads above the threshold use up the slack. Modifies {@code prices}.
+     * Returns a certificate unless even the lowest bound of {@code goal} takes too much work. Its bound is below that of
+     * {@code goal} if loads above the threshold use up the slack.
      *
+     * @param goal its highest bound must be at most the rounded-up price total
      * @param violatedLoads receives the loads that exact pricing finds
      */
-    public static Optional<Proposal> tune(
-            PriceVector prices,
-            int bound,
-            List<Pattern> knownLoads,
-            double maxWork,
-            SeededRandom random,
-            WorkBudget budget,
-            Consumer<Pattern> violatedLoads) {
-        knownLoads.forEach(load -> prices.repair(load, HOST_WORTH));
-        budget.charge(100L * knownLoads.size());
-        double slack = (double) (prices.computeTotal() - (bound - 1L) * HOST_WORTH);
-        if (slack <= 0) {
-            return Optional.empty();
-        }
-        long reserve = (long) (REPAIR_SHARE * slack / (bound - 1));
-        long threshold = prices.computeThreshold(bound) - reserve;
-        CertificateDraft draft = new CertificateDraft(prices, random);
+    Optional<Proposal> tune(RootProver.Goal goal, WorkBudget budget, Consumer<Pattern> violatedLoads) {
+        double minSlack = total - (goal.maxBound() - 1);
+        double maxSlack = total - (goal.minBound() - 1);
+        double slack = minSlack;
         WorkBudget tuning = budget.createSlice(budget.getRemaining() / 2);
+        spendSlack(slack, tuning);
         double work = draft.selectMultipliers(threshold, tuning);
-        while (tuning.getUsed() < MAX_TUNING_SHARE * work && !tuning.isExhausted()) {
-            work = draft.discountFrequentTypes((long) (DISCOUNT_SHARE * slack), threshold, tuning);
-            threshold = prices.computeThreshold(bound) - reserve;
+        while ((tuning.getUsed() < MAX_TUNING_SHARE * work || slack > minSlack) && !tuning.isExhausted()) {
+            work = draft.improveDiscountShares(threshold, tuning);
+            slack = Math.max(
+                    minSlack, Math.min(maxSlack, slack * StrictMath.pow(work / goal.maxWork(), SLACK_EXPONENT)));
+            spendSlack(slack, tuning);
         }
-        work = draft.estimateWork(threshold, budget);
-        if (work > maxWork) {
-            return Optional.empty();
-        }
-        WorkBudget slice = budget.createSlice((long) (4 * work + MIN_REPAIR_WORK));
-        boolean isSearched = draft.repairPrices(threshold, slice, violatedLoads);
+        int bound = goal.maxBound() - (int) (slack - minSlack) + 1;
+        do {
+            if (--bound < goal.minBound() || budget.isExhausted()) {
+                return Optional.empty();
+            }
+            spendSlack(total - (bound - 1), budget);
+            work = draft.estimateWork(threshold, budget);
+        } while (work > goal.maxWork());
+        WorkBudget repair = budget.createSlice((long) (4 * work + MIN_REPAIR_WORK));
+        boolean isSearched = draft.repairPrices(threshold, repair, violatedLoads);
         int repairedBound = Math.min(bound, prices.computeBound(threshold));
-        return Optional.of(new Proposal(draft.toCertificate(repairedBound), isSearched ? slice.getUsed() : work));
+        return Optional.of(new Proposal(
+                draft.toCertificate(repairedBound), Math.max(isSearched ? 0 : work, (double) repair.getUsed())));
+    }
+
+    private void spendSlack(double slack, WorkBudget budget) {
+        draft.applyDiscount((long) (DISCOUNT_SHARE * slack * HOST_WORTH), budget);
+        threshold = (long) (((double) prices.computeTotal() - 1 - REPAIR_SHARE * slack * HOST_WORTH) / (total - slack));
     }
 }

@@ -114,17 +114,18 @@ public final class RootProver {
 
     /** Proposes the highest bound that is cheap enough, and returns whether {@code prices} promise no higher one. */
     private boolean propose(PriceVector prices, WarmStart solution, WorkBudget budget, Consumer<Pattern> columns) {
-        List<Pattern> knownLoads =
-                solution.getColumns().stream().map(WarmStart.Column::pattern).toList();
-        int highestBound = Math.min(goal.maxBound(), prices.computeBound(PRICING_THRESHOLD));
-        for (int bound = highestBound;
-                bound > getBound() && !budget.isExhausted();
-                bound -= Math.max(1, (highestBound - bound) / 2)) {
-            CertificateTuner.tune(prices.copy(), bound, knownLoads, goal.maxWork(), random, budget, columns)
+        int promisedBound = Math.min(goal.maxBound(), prices.computeBound(PRICING_THRESHOLD));
+        solution.getColumns().forEach(column -> prices.repair(column.pattern(), HOST_WORTH));
+        budget.charge(200L * solution.getColumns().size());
+        Goal remaining =
+                new Goal(getBound() + 1, Math.min(promisedBound, prices.computeBound(HOST_WORTH)), goal.maxWork());
+        if (remaining.minBound() <= remaining.maxBound()) {
+            new CertificateTuner(prices, random)
+                    .tune(remaining, budget, columns)
                     .filter(proposal -> proposal.certificate().getBound() > getBound())
                     .ifPresent(proposal -> best = proposal);
         }
-        return getBound() >= highestBound;
+        return getBound() >= promisedBound;
     }
 
     private int getBound() {

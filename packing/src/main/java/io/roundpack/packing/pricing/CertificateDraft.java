@@ -23,6 +23,7 @@ public final class CertificateDraft {
     private static final double DISCOUNT_STEP = 0.06;
 
     private final PriceVector prices;
+    private final double[] discountShares;
     private final long[] discounts;
     private final SeededRandom random;
     private Knapsack knapsack;
@@ -33,6 +34,7 @@ public final class CertificateDraft {
         this.prices = prices;
         this.random = random;
         knapsack = Knapsack.sortByDemand(prices);
+        discountShares = new double[prices.node.getTypeCount()];
         discounts = new long[prices.node.getTypeCount()];
     }
 
@@ -72,12 +74,12 @@ public final class CertificateDraft {
     }
 
     /**
-     * Takes one Frank-Wolfe step toward the best division of {@code totalDiscount} among the types, and adds a multiplier
+     * Takes one Frank-Wolfe step toward the best division of a discount among the types, and adds a multiplier
      * vector. The gradient of the tree's size is taken to be the frequency of each type in its nodes.
      *
      * @return the estimated work of the tree before the step
      */
-    public double discountFrequentTypes(long totalDiscount, long threshold, WorkBudget budget) {
+    public double improveDiscountShares(long threshold, WorkBudget budget) {
         if (bounds.size() >= MAX_MULTIPLIER_COUNT) {
             selectMultipliers(threshold, budget);
         }
@@ -92,20 +94,25 @@ public final class CertificateDraft {
             }
         }
         for (int type = 0; type < discounts.length; type++) {
-            double target =
-                    frequencies[type] / total * (double) totalDiscount / Math.max(1, prices.node.getCount(type));
-            long change = Math.min(
-                    prices.getPrice(type), (long) Math.floor(DISCOUNT_STEP * (target - (double) discounts[type])));
+            discountShares[type] += DISCOUNT_STEP * (frequencies[type] / total - discountShares[type]);
+        }
+        return sample.getWork();
+    }
+
+    /** Replaces the present discounts with ones that lower the price total by at most {@code totalDiscount}. */
+    public void applyDiscount(long totalDiscount, WorkBudget budget) {
+        for (int type = 0; type < discounts.length; type++) {
+            long discount =
+                    (long) (discountShares[type] * (double) totalDiscount) / Math.max(1, prices.node.getCount(type));
+            long change = Math.min(prices.getPrice(type), discount - discounts[type]);
             discounts[type] += change;
             prices.lowerPrice(type, change);
         }
         reloadPrices(budget);
-        return sample.getWork();
     }
 
     /**
-     * Searches the tree, and lowers the prices of each load above {@code threshold} on the spot. That keeps the searched
-     * part valid, and makes the reported loads diverse. Small subtrees go first.
+     * Runs a {@link PriceRepair} on the whole tree, small subtrees first.
      *
      * @return whether the search finished, so that no load is worth more than {@code threshold} any more
      */
@@ -146,6 +153,6 @@ public final class CertificateDraft {
         bounds = bounds.stream()
                 .map(bound -> new LagrangianBound(knapsack, bound.multipliers))
                 .toList();
-        budget.charge(knapsack.size() * (100 + 5L * bounds.size()));
+        budget.charge(knapsack.size() * (300 + 10L * bounds.size()));
     }
 }

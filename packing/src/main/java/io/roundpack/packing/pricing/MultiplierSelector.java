@@ -88,7 +88,7 @@ final class MultiplierSelector {
                     break;
                 }
                 slack += knapsack.prices[position] - bound.weights[position];
-                work += 2;
+                work += 4;
             }
         }
         budget.charge(work);

@@ -13,6 +13,8 @@ import java.util.List;
  */
 final class TreeSample {
     private static final int STRATUM_COUNT = 16;
+    private static final int CHILDREN_PER_SAMPLE = 50;
+    private static final int MIN_CHILD_COUNT = 16;
     /** A tree with this many nodes is out of reach, so its deeper levels are not sampled. */
     private static final double MAX_NODE_COUNT = 1e30;
 
@@ -25,6 +27,18 @@ final class TreeSample {
         /** A node with many children has much slack, and so have they. */
         Parent(Node node, long deficit, int[] children) {
             this(node, deficit, children, node.weight * children.length);
+        }
+
+        /** Returns this parent with evenly spaced children, which stand for the others. */
+        Parent limitChildren(int maxCount, SeededRandom random) {
+            if (children.length <= maxCount) {
+                return this;
+            }
+            long offset = random.nextInt(children.length);
+            int[] kept = new int[maxCount];
+            Arrays.setAll(kept, index -> children[(int) ((offset + (long) index * children.length) / maxCount)]);
+            double factor = (double) children.length / maxCount;
+            return new Parent(new Node(node.path, node.weight * factor), deficit, kept, importance * factor);
         }
     }
 
@@ -48,6 +62,10 @@ final class TreeSample {
         stack.reset(threshold);
         List<Parent> level = List.of(new Parent(new Node(new int[0], 1), threshold, stack.listChildren()));
         while (!level.isEmpty() && nodeCount < MAX_NODE_COUNT) {
+            int maxChildCount = Math.max(MIN_CHILD_COUNT, CHILDREN_PER_SAMPLE * stratumSize / level.size());
+            level = level.stream()
+                    .map(parent -> parent.limitChildren(maxChildCount, random))
+                    .toList();
             level = sampleChildren(level, stratumSize, random, budget);
         }
         stack.chargeWork(budget);
@@ -90,7 +108,7 @@ final class TreeSample {
             for (int child : parent.children) {
                 intervals[findStratum(parent, child)] += parent.importance / stratumSize;
             }
-            budget.charge(8L * parent.children.length);
+            budget.charge(100 + 12L * parent.children.length);
         }
         // Systematic sampling: a child is drawn whenever its stratum's cumulative weight passes a multiple of the
         // interval.
@@ -127,7 +145,9 @@ final class TreeSample {
         if (isOpen && !stack.isAboveThreshold()) {
             nodeCount += node.weight;
             nodes.add(node);
-            sampled.add(new Parent(node, threshold - stack.getWorth(), stack.listChildren()));
+            int[] children = stack.listChildren();
+            budget.charge(100L + children.length);
+            sampled.add(new Parent(node, threshold - stack.getWorth(), children));
         }
     }
 

@@ -34,12 +34,10 @@ import java.util.function.Consumer;
 
 /**
  * Decides which root bound to attempt, with which prices and on how many slots. At most one root tree is open. The
- * first may take seconds, and each round without a proposal admits a larger one, so that weaker bounds come first.
+ * first may take seconds, and each further attempt admits a larger one, so that weaker bounds come first.
  */
 final class BoundStrategy {
-    private static final double INITIAL_WORK_PER_SLOT = 2.0 * WorkBudget.UNITS_PER_SECOND;
-    /** Each failed round multiplies the admitted work by 4, up to 512 s per slot. */
-    private static final int MAX_ESCALATION_COUNT = 4;
+    private static final double MAX_WORK_PER_SLOT = 500.0 * WorkBudget.UNITS_PER_SECOND;
     /** A proposal replaces an unrefuted tree only if it is this many times cheaper. */
     private static final double REPLACEMENT_SPEEDUP = 4;
 
@@ -78,12 +76,12 @@ final class BoundStrategy {
         RootProof proof = hints.getBound().getProof();
         int slotCount = limits.slotCount();
         int treeSlotCount = frontier.boundTrees().isEmpty() ? 0 : slotCount;
+        long budget = Math.max(limits.minBudget(), heuristicBudget);
         if (proof.hasRepair()) {
-            long budget = Math.max(limits.minBudget(), heuristicBudget);
             return new Demand(RepairPass.planParts(proof, slotCount, budget), treeSlotCount, budget);
         }
         if (!proof.hasCertificate()) {
-            List<BoundHeuristic> provers = planProvers(state, hints, limits);
+            List<BoundHeuristic> provers = planProvers(state, hints, limits, budget);
             boolean usesCuts =
                     provers.stream().anyMatch(prover -> prover.getProver().getUsesCuts());
             return new Demand(provers, treeSlotCount, usesCuts ? 4 * CutMaster.estimateSolveWork(root) : 0);
@@ -91,10 +89,11 @@ final class BoundStrategy {
         if (frontier.boundTrees().size() == 1 && proof.getRoundCount() == 0) {
             treeSlotCount = (int) Math.min(slotCount, 1 + 2 * proof.getWork() / (double) limits.suggestedBudget());
         }
+        double roundWork = (double) budget * slotCount;
         // A tree that outlasts its estimate is taken to need as much again.
-        double work = Math.max(proof.getWork(), proof.getRoundCount() * INITIAL_WORK_PER_SLOT * slotCount);
-        boolean seeksReplacement = work > REPLACEMENT_SPEEDUP * INITIAL_WORK_PER_SLOT * slotCount
-                && (slotCount >= RETRY_PERIOD || isRetryRound(limits));
+        double work = Math.max(proof.getWork(), proof.getRoundCount() * roundWork / 4);
+        boolean seeksReplacement =
+                work > REPLACEMENT_SPEEDUP * roundWork && (slotCount >= RETRY_PERIOD || isRetryRound(limits));
         Prover.Builder replacement = Prover.newBuilder()
                 .setMinBound(proof.getCertificate().getBound())
                 .setMaxBound(state.incumbent().objective())
@@ -102,14 +101,14 @@ final class BoundStrategy {
         return new Demand(seeksReplacement ? List.of(toHeuristic(replacement)) : List.of(), treeSlotCount, 0);
     }
 
-    private List<BoundHeuristic> planProvers(SearchState state, SearchHints hints, RoundLimits limits) {
+    private List<BoundHeuristic> planProvers(SearchState state, SearchHints hints, RoundLimits limits, long budget) {
         BoundHints history = hints.getBound();
         int failedRoundCount = history.getFailedRoundCount();
-        double workPerSlot = Math.scalb(INITIAL_WORK_PER_SLOT, 2 * Math.min(MAX_ESCALATION_COUNT, failedRoundCount));
+        double workPerSlot = Math.scalb(budget / 2.0, 2 * history.getAttemptRoundCount());
         Prover.Builder prover = Prover.newBuilder()
                 .setMinBound(state.lowerBound() + 1)
                 .setMaxBound(state.incumbent().objective())
-                .setMaxWork(limits.slotCount() * Math.max(workPerSlot, (double) limits.minBudget()));
+                .setMaxWork(limits.slotCount() * Math.min(MAX_WORK_PER_SLOT, workPerSlot));
         double objective = hints.getRootLp().getObjective();
         List<BoundHeuristic> provers = new ArrayList<>();
         if (objective > state.lowerBound() && (failedRoundCount < 2 * RETRY_PERIOD || isRetryRound(limits))) {
@@ -209,6 +208,10 @@ final class BoundStrategy {
             next.setCutLp(findings.getCutLp()).setStalledRoundCount(hasProgress ? 0 : next.getStalledRoundCount() + 1);
         }
         RootProof proof = next.getProof();
+        if (findings.getHasProximalAttempt() && !proof.hasCertificate()) {
+            next.setAttemptRoundCount(next.getAttemptRoundCount() + 1)
+                    .setFailedRoundCount(next.getFailedRoundCount() + (findings.hasProposal() ? 0 : 1));
+        }
         RootProof proposal =
                 findings.hasRepair() ? RepairPass.advance(root, next, findings.getRepair()) : findings.getProposal();
         Optional<BoundTree> openTree = findTree(frontier, proof);
@@ -225,8 +228,7 @@ final class BoundStrategy {
                     openTree.stream().toList());
         }
         if (proof.getCertificate().getBound() <= state.lowerBound()) {
-            boolean hasFailed = findings.getHasProximalAttempt() && !proof.hasCertificate();
-            next.clearProof().setFailedRoundCount(next.getFailedRoundCount() + (hasFailed ? 1 : 0));
+            next.clearProof();
         } else if (openTree.isPresent()) {
             next.getProofBuilder().setRoundCount(proof.getRoundCount() + 1);
         } else if (proof.getRepairCount() >= MAX_REPAIR_COUNT) {
