@@ -1,0 +1,76 @@
+# The last host
+
+## Problem
+
+LP dives ended one host above the rounded-up LP on six nights. The question was whether those placements exist, and if so
+how to find them.
+
+## Do they exist?
+
+A placement is an exact cover of the VMs by loads. We enumerated the loads of low reduced cost, ran belief propagation with
+weights exp(-reduced cost / temperature), and lowered the temperature until the Bethe entropy reached zero. The mean host
+count there estimates the best cover. It is a statistical estimate and no bound.
+
+| Night | LP | Estimate | Target | Reading |
+|---|---|---|---|---|
+| `new_class3` | 314.53 | 314.83 | 315 | Exists, with little room |
+| `uniform-bind5-k04` | 246.60 | about 246.9 | 247 | Probably exists, very rare |
+| `new_class1` | 297.01 | 297.95 | 298 | On the edge |
+| `panigrahy_class1` | 252.92 | 253.14 | 253 | Does not exist: the bound is short |
+| `measured-bind5-k03` | 389.98 | above 390.03 | 390 | The bound is short |
+
+Cuts later proved the last two.
+
+## Which dive loses least?
+
+Mean rise of (fixed hosts + LP of the rest) over three seeds, when that many VMs remain:
+
+| Rule for fixing loads, `new_class3` | 500 | 200 | 100 | 25 | `new_class1`, 25 |
+|---|---|---|---|---|---|
+| Highest LP value, 8% per step | 0.129 | 0.393 | 0.550 | 0.747 | 2.68 |
+| Highest LP value, 2% per step | 0.107 | 0.364 | 0.547 | 0.784 | 2.56 |
+| Highest belief | 0.132 | 0.286 | 0.396 | 0.569 | 2.08 |
+| Highest belief, temperature 1.5 times higher | 0.193 | 0.387 | 0.492 | 0.828 | 2.01 |
+| Belief plus half the LP value | 0.109 | 0.270 | 0.388 | 0.568 | 1.84 |
+
+Smaller LP steps gain nothing. Beliefs lose as much early and far less late, because they place the VMs with few good
+loads first. Mixing in the LP was within the noise of three seeds and needs a second solver, so it was dropped.
+
+## Beam search over beliefs
+
+Estimate minus target at 110 remaining VMs, mean of eight seeds, on `uniform-bind5-k04`. Success needs about 0.03.
+
+| Change, by itself | Result |
+|---|---|
+| Width 1 / 5 ms per level / 40 ms per level | 0.213 / 0.188 / 0.186 |
+| At 40 ms: entropy target -0.05 / 0.06 / 0.2 per VM | 0.179 / 0.186 / 0.183 |
+| At 40 ms: 10 sweeps per state instead of 3 | 0.177 |
+| At 40 ms: 100 loads per VM instead of 30 | 0.171 |
+| At 40 ms: 20 stages instead of 8 | 0.192 |
+
+We expected width to matter most. It saturates at once; the load sample matters more. This night and `new_class1` (0.29)
+stay out of reach by a margin that no setting approached.
+
+On `measured-bind5-k05`, with six VMs per host, sampling is the limit: 0.3 ms per VM and iteration gave 0.148, and 1 ms gave
+0.044 with three successes in eight. The spread between seeds (-0.02 to 0.18) is as large as the mean, so the tasks of a
+round all start from one checkpoint and the merge keeps the best.
+
+## Failures
+
+- A bonus that evened out the number of sampled loads per VM made things worse (0.233 against 0.198), and the temperature
+  diverged on heavy tails. Removed.
+- With 25 loads per VM at six per host, no temperature reaches the entropy target, so the controller raised it without
+  limit. The sample now grows with the load size, single-VM loads are always offered, and the temperature is capped.
+- Tasks with equal samples followed the same path: three of seven seeds reached the same 86 VMs. Scores now carry noise.
+- The estimate is pessimistic at the end: covers were found at up to +0.06. Host counts are integers, which concentrates
+  the weight that the estimate spreads over a range.
+
+## Finishing
+
+From about 140 remaining VMs, 2 s of work, seven seeds:
+
+| Method | `new_class3` | `measured-bind5-k05` |
+|---|---|---|
+| Local search from scratch | 1 | 0 |
+| One wide beam on one sample | 5 | 0 |
+| More stages, then beam to the end and local search from its result (kept) | 4 | 2 |
