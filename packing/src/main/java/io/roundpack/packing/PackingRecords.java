@@ -51,7 +51,7 @@ public final class PackingRecords {
                 record.build().toByteString());
     }
 
-    static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+    public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {

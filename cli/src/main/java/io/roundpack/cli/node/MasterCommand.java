@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.SchedulerMixin;
 import io.roundpack.cli.StateHome;
+import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.TaskCode;
@@ -67,6 +68,17 @@ public final class MasterCommand implements Callable<Integer> {
     @ArgGroup(validate = false, heading = SchedulerMixin.HEADING)
     private SchedulerMixin scheduler = new SchedulerMixin();
 
+    private final SearchTaskFunction function;
+
+    public MasterCommand() {
+        this(TaskCode.createTaskFunction());
+    }
+
+    /** For benchmarks that run other task code. */
+    public MasterCommand(SearchTaskFunction function) {
+        this.function = function;
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         MasterNode.Options options = new MasterNode.Options(
@@ -74,8 +86,7 @@ public final class MasterCommand implements Callable<Integer> {
                 createReplicaOptions(),
                 scheduler.toSchedulerOptions());
         NodeLifecycle lifecycle = new NodeLifecycle();
-        try (MasterNode unused =
-                MasterNode.start(options, readCredentials(), TaskCode.createTaskFunction(), metrics.startEndpoint())) {
+        try (MasterNode unused = MasterNode.start(options, readCredentials(), function, metrics.startEndpoint())) {
             Console.printLine("Master listening on " + options.bindAddress());
             lifecycle.awaitStopRequest();
         }

@@ -2,6 +2,7 @@ package io.roundpack.cli.node;
 
 import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
+import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.cluster.worker.Worker;
 import io.roundpack.batch.cluster.worker.WorkerOptions;
 import io.roundpack.batch.cluster.worker.WorkerOptions.PeerAddress;
@@ -55,6 +56,17 @@ public final class WorkerCommand implements Callable<Integer> {
     @Mixin
     private MetricsOptions metrics;
 
+    private final TaskFunction function;
+
+    public WorkerCommand() {
+        this(new WorkerTaskFunction());
+    }
+
+    /** For benchmarks that run other task code. */
+    public WorkerCommand(TaskFunction function) {
+        this.function = function;
+    }
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (slotCount < 1) {
@@ -74,7 +86,7 @@ public final class WorkerCommand implements Callable<Integer> {
         try (Worker unused = Worker.start(
                 options,
                 Credentials.readFiles(cluster.credentialsDirectory()),
-                new WorkerTaskFunction(),
+                function,
                 () -> Runtime.getRuntime().halt(KILLED_EXIT_STATUS))) {
             lifecycle.awaitStopRequest();
         }
