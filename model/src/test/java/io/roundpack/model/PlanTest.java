@@ -30,6 +30,16 @@ class PlanTest {
     }
 
     @Test
+    void groupNamesThatLookAlikeAreMergedOrRefusedButNeverSplit() {
+        Workload accented = readCsv(HEADER + "a,1,café,,\nb,1,cafe\u0301,,\n", "cpu=8");
+
+        assertThat(accented.getInstance().getItemCount()).isOne();
+        assertThatThrownBy(() -> readCsv(HEADER + "a,1,,web,\nb,1,,WEB,\n", "cpu=8"))
+                .hasMessageContaining("row 3: anti_affinity_group \"WEB\" is ambiguous: row 2 spells it \"web\"");
+        assertThatThrownBy(() -> readCsv(HEADER + "a,1,,N/A,\n", "cpu=8")).hasMessageContaining("placeholder");
+    }
+
+    @Test
     void overloadIsFoundWhereTheSumOfDemandsOverflows() {
         long[] largest = {Long.MAX_VALUE};
         Instance instance = new Instance(largest, new long[][] {largest, largest, {2}});

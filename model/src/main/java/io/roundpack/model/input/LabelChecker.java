@@ -14,7 +14,7 @@ final class LabelChecker {
 
     private final Map<String, Cell> firstUses = new HashMap<>();
 
-    /** Returns {@code label}, which is all or part of the text of {@code cell}. */
+    /** Returns the column's first Unicode-equivalent spelling of {@code label}, which is part of {@code cell}. */
     String checkLabel(Cell cell, String label) {
         String key = Normalizer.normalize(label, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
         if (PLACEHOLDERS.contains(key)) {
@@ -22,10 +22,14 @@ final class LabelChecker {
                     "is ambiguous: it may be a name or a placeholder. Leave the cell empty for no value.");
         }
         Cell firstUse = firstUses.putIfAbsent(key, new Cell(cell.row(), cell.column(), label));
-        if (firstUse != null && !firstUse.text().equals(label)) {
+        if (firstUse == null) {
+            return label;
+        }
+        if (!Normalizer.normalize(firstUse.text(), Normalizer.Form.NFC)
+                .equals(Normalizer.normalize(label, Normalizer.Form.NFC))) {
             throw cell.createError("is ambiguous: row " + firstUse.row() + " spells it " + quoteText(firstUse.text())
                     + ". Use one spelling, or names that differ in more than case.");
         }
-        return label;
+        return firstUse.text();
     }
 }

@@ -37,6 +37,7 @@ public final class WorkloadReader {
             if (text.isBlank()) {
                 throw new BadInputException("the file is empty, so it has no VMs. Check that the export is complete.");
             }
+            SizeLimits.checkLines(text);
             String sha256 = Hashing.sha256().hashBytes(content).toString();
             return Ascii.toLowerCase(file.toString()).endsWith(".vbp")
                     ? VbpParser.parseWorkload(text, sha256, options)
