@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -214,7 +213,6 @@ final class BoundStrategy {
         }
         RootProof proposal =
                 findings.hasRepair() ? RepairPass.advance(root, next, findings.getRepair()) : findings.getProposal();
-        Optional<BoundTree> openTree = findTree(frontier, proof);
         BoundCertificate certificate = proposal.getCertificate();
         if (certificate.getBound() > state.lowerBound()) {
             BoundTree tree = new BoundTree(
@@ -222,21 +220,30 @@ final class BoundStrategy {
                     certificate.getBound(),
                     certificate.toByteString(),
                     new PricingTree(root, certificate).getRootChildren());
-            return new Conclusion(
-                    next.setProof(proposal).build(),
-                    List.of(tree),
-                    openTree.stream().toList());
+            List<BoundTree> supersededTrees = frontier.boundTrees().stream()
+                    .filter(other ->
+                            other.bound() <= tree.bound() || other.nodePath().isEmpty())
+                    .toList();
+            return new Conclusion(next.setProof(proposal).build(), List.of(tree), supersededTrees);
         }
+        ByteString definition = proof.getCertificate().toByteString();
         if (proof.getCertificate().getBound() <= state.lowerBound()) {
             next.clearProof();
-        } else if (openTree.isPresent()) {
+        } else if (frontier.boundTrees().stream()
+                .anyMatch(tree -> tree.definition().equals(definition))) {
             next.getProofBuilder().setRoundCount(proof.getRoundCount() + 1);
         } else if (proof.getRepairCount() >= MAX_REPAIR_COUNT) {
             next.clearProof();
         } else if (!proof.hasRepair()) {
             next.getProofBuilder().getRepairBuilder().setRepaired(proof.getCertificate());
         }
-        return new Conclusion(next.build(), List.of(), List.of());
+        // A root tree of the packing search is untuned, and may be larger than a prover's by many orders of magnitude.
+        List<BoundTree> untunedTrees = frontier.boundTrees().stream()
+                .filter(tree -> findings.getHasProximalAttempt()
+                        && tree.nodePath().isEmpty()
+                        && !tree.definition().equals(definition))
+                .toList();
+        return new Conclusion(next.build(), List.of(), untunedTrees);
     }
 
     private static boolean isRetryRound(RoundLimits limits) {
@@ -245,13 +252,5 @@ final class BoundStrategy {
 
     private static BoundHeuristic toHeuristic(Prover.Builder prover) {
         return BoundHeuristic.newBuilder().setProver(prover).build();
-    }
-
-    /** The packing tree may have opened another tree at the root, which is not this class's to abandon. */
-    private static Optional<BoundTree> findTree(FrontierSummary frontier, RootProof proof) {
-        ByteString definition = proof.getCertificate().toByteString();
-        return frontier.boundTrees().stream()
-                .filter(tree -> tree.definition().equals(definition))
-                .findFirst();
     }
 }
