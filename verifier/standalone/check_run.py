@@ -64,6 +64,13 @@ def check_volume_bound(instance, certificate):
     return f"At least {bound} hosts are needed: {argument}."
 
 
+def check_conflict_bound(instance, certificate):
+    group, count = Counter(group for vm in instance["vms"] for group in vm["anti_affinity_groups"]).most_common(1)[0]
+    argument = f"anti-affinity group {group!r} has {count} VMs"
+    check_condition(certificate["bound"] <= count, f"bound {certificate['bound']} does not follow: {argument}")
+    return f"At least {certificate['bound']} hosts are needed: {argument}."
+
+
 def check_price_bound(instance, certificate, rows):
     def compute_worth(items):
         penalty = sum(cut["penalty"] * (len(items.intersection(cut["items"])) // 2) for cut in certificate["cuts"])
@@ -97,6 +104,8 @@ def check_run(directory):
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
     if certificate["argument"] == "volume":
         print(check_volume_bound(instance, certificate))
+    elif certificate["argument"] == "conflict_group":
+        print(check_conflict_bound(instance, certificate))
     else:
         print(check_price_bound(instance, certificate, rows))
     if result["lower_bound"] > certificate["bound"]:

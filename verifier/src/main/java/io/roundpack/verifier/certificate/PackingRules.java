@@ -17,6 +17,7 @@ import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.verifier.VerificationException;
 import java.math.BigInteger;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Interprets the packing payloads of one run. Thread-safe. */
 public final class PackingRules {
@@ -82,9 +83,25 @@ public final class PackingRules {
                 checkVolume(certificate.getVolume().getDimension(), bound);
                 yield Optional.empty();
             }
+            case CONFLICT_GROUP -> {
+                checkConflictGroup(certificate.getConflictGroup().getGroup(), bound);
+                yield Optional.empty();
+            }
             case PRICES -> Optional.of(PriceArguments.deriveClaim(types, certificate.getPrices(), bound));
             case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
         };
+    }
+
+    private void checkConflictGroup(int group, int bound) {
+        long itemCount = IntStream.range(0, instance.getItemCount())
+                .filter(item -> Ints.contains(instance.copyConflictGroups(item), group))
+                .count();
+        checkCondition(
+                bound <= itemCount,
+                "bound %d does not follow from the %d items of conflict group %d",
+                bound,
+                itemCount,
+                group);
     }
 
     /** Branching preserves the total demand, so the root's volume is that of every node. */

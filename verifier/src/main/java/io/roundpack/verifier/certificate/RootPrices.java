@@ -32,6 +32,9 @@ public final class RootPrices {
         if (certificate.hasVolume()) {
             fields.put("argument", "volume");
             fields.put("dimension", certificate.getVolume().getDimension());
+        } else if (certificate.hasConflictGroup()) {
+            fields.put("argument", "conflict_group");
+            fields.put("group", certificate.getConflictGroup().getGroup());
         } else {
             fields.put("argument", "prices");
             int[] typeByItem = TypeTable.groupItems(instance);

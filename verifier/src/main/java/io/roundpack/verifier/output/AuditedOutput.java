@@ -108,6 +108,10 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
         result.checkField("hosts", hostCount);
         checkCommittedState(result, manifest);
         result.checkField("gap", gap);
+        result.checkField("spare_hosts", plan.getWorkload().getSpareHostCount());
+        if (plan.getWorkload().hasCurrentHosts()) {
+            result.checkField("migrations", plan.listMigrations().size());
+        }
         result.checkField("status", gap == 0 ? "optimal" : "feasible");
     }
 

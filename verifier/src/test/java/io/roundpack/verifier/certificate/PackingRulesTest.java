@@ -10,6 +10,7 @@ import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,7 +32,7 @@ class PackingRulesTest {
             together(0,0)            | bound:2 prices {prices:[9,1,3] order:[2,1]}
             """)
     void acceptsATrueCertificate(String path, String certificate) {
-        assertThatNoException().isThrownBy(() -> proveCertificate(path, certificate));
+        assertThatNoException().isThrownBy(() -> proveCertificate(RULES, path, certificate));
     }
 
     @ParameterizedTest
@@ -57,12 +58,22 @@ class PackingRulesTest {
             together(0,1) apart(1,1)    | bound:3 prices {prices:[0,1,1] order:[1,2]}    | refuted
             """)
     void rejectsAFalseOrMalformedCertificate(String path, String certificate, String expectedMessage) {
-        assertThatThrownBy(() -> proveCertificate(path, certificate))
+        assertThatThrownBy(() -> proveCertificate(RULES, path, certificate))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
     }
 
-    private static void proveCertificate(String path, String certificateText) throws IOException {
+    @Test
+    void acceptsAConflictGroupBoundUpToTheSizeOfTheGroup() {
+        PackingRules rules = new PackingRules(new Instance(
+                new long[] {9}, new long[][] {{1}, {2}, {3}}, new int[][] {{4}, {0}, {0, 4}}));
+
+        assertThatNoException().isThrownBy(() -> proveCertificate(rules, "root", "bound:2 conflict_group {group:4}"));
+        assertThatThrownBy(() -> proveCertificate(rules, "root", "bound:3 conflict_group {group:4}"))
+                .hasMessage("bound 3 does not follow from the 2 items of conflict group 4");
+    }
+
+    private static void proveCertificate(PackingRules rules, String path, String certificateText) throws IOException {
         BoundCertificate certificate = TextFormat.parse(certificateText, BoundCertificate.class);
         NodeCertificate.Builder claim = NodeCertificate.newBuilder()
                 .setBound(certificate.getBound())
@@ -74,6 +85,6 @@ class PackingRulesTest {
                                 (Long.parseLong(decision.group(2)) << Integer.SIZE) + Long.parseLong(decision.group(3)))
                         .setChildCount(2)
                         .setChildIndex(decision.group(1).equals("together") ? 0 : 1));
-        RULES.checkArithmetic(claim.build()).ifPresent(knapsack -> knapsack.searchShard(0, 1));
+        rules.checkArithmetic(claim.build()).ifPresent(knapsack -> knapsack.searchShard(0, 1));
     }
 }
