@@ -12,6 +12,9 @@ import java.util.Set;
 
 /** Keeps the distinct loads of the highest worth among those that it is offered. */
 final class LoadSample implements HeuristicPricer.LoadCollector {
+    private static final int OFFER_WORK = 500;
+
+    private final WorkBudget budget;
     private final int capacity;
     private final Set<Pattern> known = new HashSet<>();
     private final List<Pattern> loads = new ArrayList<>();
@@ -19,7 +22,8 @@ final class LoadSample implements HeuristicPricer.LoadCollector {
     private double minWorth;
     private long offerCount;
 
-    LoadSample(int capacity, double minWorth) {
+    LoadSample(int capacity, double minWorth, WorkBudget budget) {
+        this.budget = budget;
         this.capacity = capacity;
         this.minWorth = minWorth;
         worths = new double[capacity + capacity / 2 + 1];
@@ -33,6 +37,7 @@ final class LoadSample implements HeuristicPricer.LoadCollector {
     @Override
     public void add(Pattern load, double worth) {
         offerCount++;
+        budget.charge(OFFER_WORK);
         if (worth > minWorth && known.add(load)) {
             worths[loads.size()] = worth;
             loads.add(load);

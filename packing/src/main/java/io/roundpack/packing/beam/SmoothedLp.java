@@ -27,7 +27,7 @@ public final class SmoothedLp {
     private static final int PROPAGATION_COUNT = 5;
     private static final int SCALING_SWEEP_COUNT = 2;
     private static final int WALK_MOVE_COUNT = 8;
-    private static final int LOAD_WORK = 400;
+    private static final int PROPAGATION_WORK_PER_ENTRY = 80;
 
     private final PackingNode items;
     private final SeededRandom random;
@@ -51,9 +51,9 @@ public final class SmoothedLp {
         loadCount = (int) (prices.length * Math.max(MIN_LOADS_PER_ITEM, Math.min(MAX_LOADS_PER_ITEM, loadsPerItem)));
     }
 
-    /** Samples loads for {@code samplingWork}, then adjusts the prices and the temperature. */
-    public void iterate(long samplingWork, double maxTemperature, WorkBudget budget) {
-        sampleLoads(new WorkBudget(samplingWork), budget);
+    /** Samples loads, then adjusts the prices and the temperature, in about {@code work} units. */
+    public void iterate(long work, double maxTemperature, WorkBudget budget) {
+        sampleLoads(budget.createSlice(work - (long) PROPAGATION_WORK_PER_ENTRY * graph.entries.length));
         Beliefs beliefs = new Beliefs(graph);
         Beliefs.Workspace workspace = new Beliefs.Workspace(graph);
         for (int count = 0; count < PROPAGATION_COUNT; count++) {
@@ -76,8 +76,8 @@ public final class SmoothedLp {
         graph = new LoadGraph(graph.loads, prices, temperature);
     }
 
-    private void sampleLoads(WorkBudget samplingBudget, WorkBudget budget) {
-        LoadSample sample = new LoadSample(loadCount, 1 - MAX_REDUCED_COST * temperature);
+    private void sampleLoads(WorkBudget budget) {
+        LoadSample sample = new LoadSample(loadCount, 1 - MAX_REDUCED_COST * temperature, budget);
         Pattern[] starts = new Pattern[prices.length];
         Arrays.setAll(starts, Pattern::of);
         for (int item = 0; item < starts.length; item++) {
@@ -101,11 +101,10 @@ public final class SmoothedLp {
             previousOfferCount = sample.getOfferCount();
             for (int item = 0; item < starts.length; item++) {
                 int anchor = item;
-                pricer.walk(starts[item], item, WALK_MOVE_COUNT, 0, samplingBudget, load -> starts[anchor] = load);
+                pricer.walk(starts[item], item, WALK_MOVE_COUNT, 0, budget, load -> starts[anchor] = load);
             }
-        } while (!samplingBudget.isExhausted() && sample.getOfferCount() > previousOfferCount);
+        } while (!budget.isExhausted() && sample.getOfferCount() > previousOfferCount);
         graph = new LoadGraph(sample.getLoads(), prices, temperature);
-        budget.charge(samplingBudget.getUsed() + LOAD_WORK * sample.getOfferCount());
     }
 
     private static double clampMagnitude(double value, double limit) {

@@ -18,7 +18,7 @@ final class BeamDive {
     /** The share of an item's sampled loads that survive one stage. */
     private static final double SURVIVING_SHARE = 0.38;
 
-    private static final double BEAM_WORK_SHARE = 0.25;
+    private static final double BEAM_WORK_SHARE = 0.2;
     private static final long MAX_WORK_PER_ITEM = 3_000_000;
     private static final int MAX_FINAL_ITEM_COUNT = 125;
     private static final int MIN_STAGE_HOST_COUNT = 14;
@@ -65,7 +65,7 @@ final class BeamDive {
         stagesPerCheckpoint = Math.max(1, (int) Math.round(stageCount));
         stageRatio = StrictMath.pow(checkpointRatio, 1.0 / stagesPerCheckpoint);
         double stageItemCount = start.residual.countItems() * (1 - checkpointRatio * stageRatio) / (1 - stageRatio);
-        workPerItem = Math.min(MAX_WORK_PER_ITEM, (long) (0.7 * budget.getRemaining() / stageItemCount));
+        workPerItem = Math.min(MAX_WORK_PER_ITEM, (long) (0.9 * budget.getRemaining() / stageItemCount));
         base = temperature > 0
                 ? solveStage(start, temperature, 1.5 * temperature, STAGE_ITERATION_COUNT)
                 : solveStage(start, INITIAL_TEMPERATURE, MAX_INITIAL_TEMPERATURE, 2 * STAGE_ITERATION_COUNT);

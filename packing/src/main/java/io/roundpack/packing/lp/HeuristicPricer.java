@@ -23,6 +23,9 @@ public final class HeuristicPricer {
 
     private static final double MAX_REPORTED_EXCESS_SHARE = 0.5;
     private static final int MAX_WINDOW_COUNT = 4;
+    /** Tiny types complete a load in thousands of nearly equal ways. Loads of up to 3 entries are exempt. */
+    private static final int MAX_COLLECTED_PER_MOVE = 48;
+
     private static final int MOVE_WORK = 450;
     private static final int WORD_WORK = 30;
     private static final int CANDIDATE_WORK = 4;
@@ -47,6 +50,8 @@ public final class HeuristicPricer {
 
     /** For each type, how much more excess worth the reported loads that hold it may have. */
     private final double[] excessAllowances;
+
+    private int collectedCount;
 
     public HeuristicPricer(PackingNode node, double[] prices, SeededRandom random, @Nullable LoadCollector collector) {
         this.random = random;
@@ -151,6 +156,7 @@ public final class HeuristicPricer {
         int bestSecond = NONE;
         double bestGain = bestFirst == NONE ? minGain : prices[bestFirst];
         double collectedGain = collector == null ? Double.POSITIVE_INFINITY : collector.getMinWorth() - load.getWorth();
+        collectedCount = 0;
         collectCompletions(0);
         double scannedGain = Math.min(bestGain, collectedGain);
         int surplusRankCount = ranked.countRanksAbove(scannedGain / 2) - MAX_CANDIDATE_COUNT;
@@ -167,10 +173,10 @@ public final class HeuristicPricer {
                 int second = findPartner(first, scannedGain);
                 if (second != NONE && prices[first] + prices[second] > bestGain) {
                     bestGain = prices[first] + prices[second];
-                    scannedGain = Math.min(bestGain, collectedGain);
                     bestFirst = first;
                     bestSecond = second;
                 }
+                scannedGain = collectedCount < MAX_COLLECTED_PER_MOVE ? Math.min(bestGain, collectedGain) : bestGain;
             }
         }
         addIfPresent(bestFirst);
@@ -217,13 +223,14 @@ public final class HeuristicPricer {
 
     /** Reports each load of the current entries and one more type from {@code fromRank} on. */
     private void collectCompletions(int fromRank) {
-        for (int rank = fromRank; collector != null; rank++) {
+        for (int rank = fromRank; collector != null && collectedCount < MAX_COLLECTED_PER_MOVE; rank++) {
             rank = load.findFirstFit(rank, collector.getMinWorth() - load.getWorth());
             if (rank == NONE) {
                 return;
             }
             load.addEntry(rank);
             collector.add(load.toPattern(), load.getWorth());
+            collectedCount += load.size() > 3 ? 1 : 0;
             load.removeEntry(load.size() - 1);
         }
     }

@@ -56,7 +56,8 @@ public final class RoundPlanner {
     }
 
     public RoundRequest planWithHeuristics() {
-        long budgetUnit = computeBudgetUnit();
+        // The work of the LP and of its dives depends on the types more than on their copies.
+        long budgetUnit = computeBudgetUnit(Math.min(root.countItems(), 3 * root.getTypeCount()));
         if (RootLp.isUsable(hints.getRootLp())) {
             return planSearch(
                     DIVE_BUDGET * budgetUnit * Math.min(MAX_DIVE_BUDGET_FACTOR, 1 + hints.getStagedDiveCount()));
@@ -74,7 +75,7 @@ public final class RoundPlanner {
             while (countUsedSlots() < slotCount) {
                 addHeuristic(Method.LOCAL_SEARCH);
             }
-            return buildRequest((long) (FIRST_BUDGET * budgetUnit));
+            return buildRequest((long) (FIRST_BUDGET * computeBudgetUnit(root.countItems())));
         }
         fillSlots(SlotMix.ROOT_LP, slotCount, Math.max(0, limits.round() - 2));
         return buildRequest(ROOT_LP_BUDGET * budgetUnit);
@@ -120,8 +121,8 @@ public final class RoundPlanner {
     }
 
     /** Returns one second at 1,000 VMs. */
-    private long computeBudgetUnit() {
-        double size = root.countItems() / 1000.0;
+    private static long computeBudgetUnit(int itemCount) {
+        double size = itemCount / 1000.0;
         return (long) (WorkBudget.UNITS_PER_SECOND * Math.min(size, StrictMath.pow(size, 0.6)));
     }
 
