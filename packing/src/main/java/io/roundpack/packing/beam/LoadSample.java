@@ -3,6 +3,7 @@ package io.roundpack.packing.beam;
 import io.roundpack.packing.lp.HeuristicPricer;
 import io.roundpack.packing.lp.TopScores;
 import io.roundpack.packing.node.Pattern;
+import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
