@@ -141,7 +141,7 @@ public final class RoundBenchmark implements Callable<Integer> {
         Stopwatch driverTime = Stopwatch.createUnstarted();
         BatchBackend backend = new InterceptedBackend(cluster, (delegate, job) -> {
             driverSeconds.add(RunSummary.toSeconds(driverTime.elapsed()));
-            cluster.advanceTime(Duration.ofMillis(overheadMillis));
+
             JobResult result = delegate.runJob(job);
             driverTime.reset().start();
             return result;
@@ -151,7 +151,12 @@ public final class RoundBenchmark implements Callable<Integer> {
                 .startRun(
                         new RunOptions(ByteString.EMPTY, seed, clusterOptions.getSlotCount(), createPlanningOptions()),
                         RunLimits.NONE.withTimeLimit(Duration.ofSeconds(deadlineSeconds)),
-                        verbose ? RunSummary::printRound : report -> {})
+                        report -> {
+                            cluster.advanceTime(Duration.ofMillis(overheadMillis));
+                            if (verbose) {
+                                RunSummary.printRound(report);
+                            }
+                        })
                 .lastRound();
         if (workload.sequentialNodeCount() > 0) {
             System.out.printf(

@@ -13,7 +13,7 @@ import io.roundpack.search.RoundRequest;
  */
 public final class FeedbackController {
     private static final int MIN_TASK_WIDTH = 8;
-    private static final int MAX_TASK_WIDTH = 32;
+    private static final int MAX_TASK_WIDTH = 16;
     /** Tasks that use less of their budget than this need more subtrees; those above the second share need fewer. */
     private static final double LOW_USED_SHARE = 0.7;
 
@@ -50,7 +50,8 @@ public final class FeedbackController {
                 return width;
             }
             double usedShare = (double) workUnits / budget;
-            if (usedShare < LOW_USED_SHARE && subtreeCount >= taskCount * width) {
+            // During ramp-up the window is mostly empty, and a larger one would not help.
+            if (usedShare < LOW_USED_SHARE && 4 * subtreeCount >= taskCount * width) {
                 return Math.min(MAX_TASK_WIDTH, 2 * width);
             }
             return usedShare > HIGH_USED_SHARE ? Math.max(MIN_TASK_WIDTH, width * 7 / 8) : width;

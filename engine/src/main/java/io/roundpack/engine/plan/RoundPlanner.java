@@ -30,11 +30,13 @@ import java.util.SplittableRandom;
 public final class RoundPlanner {
     /** Dispatching a task costs a few milliseconds. */
     private static final long MIN_TASK_BUDGET = WorkBudget.UNITS_PER_SECOND / 20;
-    /** A task loses its warm starts and its last, unfinished node, so it should hold many nodes. */
-    private static final long MIN_MAIN_NODES_PER_TASK = 50;
+    /** A task loses its warm starts and its last, unfinished node, so it should hold several nodes. */
+    private static final long MIN_MAIN_NODES_PER_TASK = 4;
 
     /** Each interruption of a search wastes up to one node. */
     private static final long MIN_NODES_PER_SLICE = 16;
+
+    private static final long MIN_NODES_TO_CLOSE_SMALL_SUBTREES = 4 * MIN_NODES_PER_SLICE;
 
     /** A heuristic cannot be divided, so the bound trees get enough work to keep the other workers busy until it ends. */
     private static final double BUDGET_FACTOR_BESIDE_HEURISTICS = 1.3;
@@ -104,7 +106,7 @@ public final class RoundPlanner {
                 Longs.min(requestedSliceCount, MAX_WIDENING_SLICE_COUNT, expectedNodeCount / MIN_NODES_PER_SLICE);
         return createInput(budget)
                 .setWideningSliceCount((int) sliceCount)
-                .setClosesSmallSubtrees(expectedNodeCount >= MIN_MAIN_NODES_PER_TASK
+                .setClosesSmallSubtrees(expectedNodeCount >= MIN_NODES_TO_CLOSE_SMALL_SUBTREES
                         && options.isEnabled(PlanningOptions.Policy.CLOSING_SMALL_SUBTREES));
     }
 
