@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.roundpack.store.AtomicFiles;
@@ -10,6 +11,8 @@ import io.roundpack.store.replicated.proto.CommandResult;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -33,6 +36,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     private final CatalogState state = new CatalogState();
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final Consumer<Throwable> logFailureHandler;
+    private volatile @Nullable Path receiveDirectory;
 
     CatalogStateMachine(Consumer<Throwable> logFailureHandler) {
         this.logFailureHandler = logFailureHandler;
@@ -46,12 +50,23 @@ final class CatalogStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
         snapshots.init(storage);
+        receiveDirectory = storage.getStorageDir().getTmpDir().toPath();
         reinitialize();
     }
 
-    /** Ratis pauses the state machine, installs the leader's snapshot file, and then calls {@link #reinitialize}. */
+    /**
+     * Ratis calls this method when it has received the leader's snapshot. It then replaces the local snapshot, discards
+     * the log and calls {@link #reinitialize}, but never fsyncs the new file (journal/master-recovery.md).
+     */
     @Override
     public void pause() {
+        try {
+            for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(Objects.requireNonNull(receiveDirectory))) {
+                AtomicFiles.syncPath(path);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
         }

@@ -35,6 +35,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +75,8 @@ final class RaftNode implements Closeable {
         try {
             server.start();
             division = server.getDivision(RaftSettings.GROUP_ID);
-            TermIndex appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
-            if (appliedEntry.getIndex() > division.getRaftLog().getSnapshotIndex()
-                    && !division.getRaftLog().contains(appliedEntry)) {
-                throw new IOException("The log is truncated: it lacks the applied entry " + appliedEntry);
-            }
+            checkLogIsComplete(
+                    division.getRaftLog(), directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG));
         } catch (IOException | RuntimeException e) {
             server.close();
             throw new IOException("Cannot load the log in " + raftDirectory + ": " + Throwables.getRootCause(e), e);
@@ -200,5 +198,15 @@ final class RaftNode implements Closeable {
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    /** Ratis itself starts from a log whose snapshot or last entries are missing. */
+    private static void checkLogIsComplete(RaftLog log, TermIndex appliedEntry) throws IOException {
+        if (log.getStartIndex() > log.getSnapshotIndex() + 1) {
+            throw new IOException("The snapshot before entry " + log.getStartIndex() + " is missing");
+        }
+        if (appliedEntry.getIndex() > log.getSnapshotIndex() && !log.contains(appliedEntry)) {
+            throw new IOException("The log is truncated: it lacks the applied entry " + appliedEntry);
+        }
     }
 }

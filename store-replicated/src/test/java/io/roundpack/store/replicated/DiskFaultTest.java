@@ -54,6 +54,7 @@ class DiskFaultTest extends ReplicaFixture {
         "FLIPPED_BYTE," + LOG_SEGMENTS,
         "TRUNCATION," + LOG_SEGMENTS,
         "FLIPPED_BYTE," + SNAPSHOTS,
+        "DELETION," + SNAPSHOTS,
         "TRUNCATION,raft-meta.*"
     })
     void damagedRaftStorageIsRestoredAfterAFullRestart(Damage damage, String namePattern) throws IOException {

@@ -99,14 +99,19 @@ abstract class ReplicaFixture {
         }
     }
 
-    /** Damage near the start of a file, where even a preallocated log segment holds data. */
+    /** Changes are near the start of a file, where even a preallocated log segment holds data. */
     enum Damage {
         FLIPPED_BYTE,
-        TRUNCATION;
+        TRUNCATION,
+        DELETION;
 
         void applyTo(List<Path> files) throws IOException {
             assertThat(files).isNotEmpty();
             for (Path file : files) {
+                if (this == DELETION) {
+                    Files.delete(file);
+                    continue;
+                }
                 byte[] content = Files.readAllBytes(file);
                 int offset = Math.min(90, content.length - 1);
                 content[offset] ^= 1;
