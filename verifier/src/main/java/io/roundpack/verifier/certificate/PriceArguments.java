@@ -20,7 +20,10 @@ final class PriceArguments {
     private PriceArguments() {}
 
     /** Validates a price argument, and returns the claim from which {@code bound} follows. */
-    static Knapsack deriveClaim(TypeTable table, PriceArgument argument, int bound) {
+    static Knapsack deriveClaim(TypeTable node, PriceArgument argument, int bound) {
+        TypeTable table = argument.getProjectedDimensionsCount() == 0
+                ? node
+                : node.projectTypes(argument.getProjectedDimensionsList());
         checkCondition(bound >= 2, "the bound of a price certificate (%d) must be at least 2", bound);
         checkCondition(
                 argument.getPricesCount() == table.getTypeCount()

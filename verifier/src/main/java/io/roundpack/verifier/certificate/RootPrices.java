@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -37,7 +38,7 @@ public final class RootPrices {
             fields.put("group", certificate.getConflictGroup().getGroup());
         } else {
             fields.put("argument", "prices");
-            int[] typeByItem = TypeTable.groupItems(instance);
+            int[] typeByItem = findPricedTypes(instance, certificate.getPrices().getProjectedDimensionsList());
             fields.put(
                     "item_prices",
                     Arrays.stream(typeByItem)
@@ -54,6 +55,16 @@ public final class RootPrices {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns for each item the type whose price it has. A claim about a projection implies that about the items. */
+    private static int[] findPricedTypes(Instance instance, List<Integer> projectedDimensions) {
+        int[] typeByItem = TypeTable.groupItems(instance);
+        if (!projectedDimensions.isEmpty()) {
+            int[] mergedTypes = new TypeTable(instance).mergeTypes(projectedDimensions);
+            Arrays.setAll(typeByItem, item -> mergedTypes[typeByItem[item]]);
+        }
+        return typeByItem;
     }
 
     private static Map<String, Object> formatCut(SubsetRowCut cut, int[] typeByItem) {

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The types of one node of the packing tree. Immutable outside this class. */
 final class TypeTable {
@@ -54,6 +55,46 @@ final class TypeTable {
         counts = Arrays.copyOf(root.counts, demands.length);
         conflicts = Arrays.copyOf(root.conflicts, demands.length);
         path.forEach(this::applyDecision);
+    }
+
+    private TypeTable(long[] capacities, long[][] demands, int[] counts) {
+        this.typeCount = counts.length;
+        this.capacities = capacities;
+        this.demands = demands;
+        this.counts = counts;
+        conflicts = new BitSet[typeCount];
+        Arrays.fill(conflicts, new BitSet());
+    }
+
+    /** Returns the relaxation without conflicts in which only {@code dimensions} have demands. */
+    TypeTable projectTypes(List<Integer> dimensions) {
+        long[][] projectedDemands = new long[typeCount][capacities.length];
+        int[] projectedCounts = new int[typeCount];
+        int[] mergedTypes = mergeTypes(dimensions);
+        for (int type = 0; type < typeCount; type++) {
+            projectedCounts[mergedTypes[type]] += counts[type];
+            for (int dimension : dimensions) {
+                projectedDemands[type][dimension] = demands[type][dimension];
+            }
+        }
+        return new TypeTable(capacities, projectedDemands, projectedCounts);
+    }
+
+    /** Returns for each type the lowest id with the same demands in {@code dimensions}. */
+    int[] mergeTypes(List<Integer> dimensions) {
+        checkCondition(
+                dimensions.stream().allMatch(dimension -> dimension >= 0 && dimension < capacities.length),
+                "projected_dimensions (%s) must be in [0, %d)",
+                dimensions,
+                capacities.length);
+        Map<List<Long>, Integer> firstTypes = new HashMap<>();
+        return IntStream.range(0, typeCount)
+                .map(type -> firstTypes.computeIfAbsent(
+                        dimensions.stream()
+                                .map(dimension -> demands[type][dimension])
+                                .toList(),
+                        key -> type))
+                .toArray();
     }
 
     /** Returns the root type of each item. */

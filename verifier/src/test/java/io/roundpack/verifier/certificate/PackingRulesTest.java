@@ -73,6 +73,21 @@ class PackingRulesTest {
                 .hasMessage("bound 3 does not follow from the 2 items of conflict group 4");
     }
 
+    @Test
+    void provesAProjectedCertificateOnlyFromTheProjectedDimensions() {
+        PackingRules rules = new PackingRules(new Instance(new long[] {9, 9}, new long[][] {{5, 1}, {5, 2}, {5, 3}}));
+
+        assertThatNoException()
+                .isThrownBy(() -> proveCertificate(
+                        rules, "root", "bound:3 prices {prices:[1,1,1] order:[0] projected_dimensions:[0]}"));
+        assertThatThrownBy(() -> proveCertificate(
+                        rules, "root", "bound:4 prices {prices:[1,1,1] order:[0] projected_dimensions:[0]}"))
+                .hasMessageContaining("refuted");
+        assertThatThrownBy(() -> proveCertificate(
+                        rules, "root", "bound:2 prices {prices:[1,1,1] order:[0,1,2] projected_dimensions:[1]}"))
+                .hasMessageContaining("refuted");
+    }
+
     private static void proveCertificate(PackingRules rules, String path, String certificateText) throws IOException {
         BoundCertificate certificate = TextFormat.parse(certificateText, BoundCertificate.class);
         NodeCertificate.Builder claim = NodeCertificate.newBuilder()
