@@ -7,14 +7,15 @@ import java.util.Arrays;
  * surcharge that grows while the item finds no host and so learns how much waste the item is worth.
  */
 final class ItemPrices {
-    private static final double RATE_EXPONENT = 3.2;
+    private static final double RATE_EXPONENT = 2.9;
     private static final double MINIMUM_RATE = 0.3;
     private static final double MAXIMUM_RATE = 60;
     private static final double INITIAL_CONVEXITY = 0.007;
     private static final double SLACK_EXPONENT = 0.75;
     private static final double MINIMUM_SLACK = 0.005;
     private static final double PROPORTIONAL_GAIN = 0.5;
-    private static final double INTEGRAL_GAIN = 2;
+
+    private static final double INTEGRAL_GAIN = 6;
     private static final double MAXIMUM_IMBALANCE = 2;
     /** Keeps the sum of a subset's scaled prices within an {@code int}. */
     private static final double MAXIMUM_PRICE = 4;
@@ -55,6 +56,10 @@ final class ItemPrices {
         return Math.min(MAXIMUM_PRICE, basePrices[item] + surcharges[item]);
     }
 
+    double[] copyWeights() {
+        return weights.clone();
+    }
+
     void raisePrice(int item, double increment) {
         surcharges[item] += increment * rates[item];
     }
@@ -66,6 +71,7 @@ final class ItemPrices {
      */
     void updateBasePrices(int hostCount, double[] poolVolumes, double elapsedProgress) {
         updateWeights(hostCount, poolVolumes, elapsedProgress);
+
         for (int item = 0; item < items.itemCount; item++) {
             basePrices[item] = 0;
             for (int dimension = 0; dimension < weights.length; dimension++) {

@@ -13,24 +13,27 @@ import java.util.List;
  */
 final class PoolSearch {
     /** For 1,000 items. */
-    private static final double POOL_SIZE = 280;
+    private static final double POOL_SIZE = 230;
 
     private static final double POOL_SIZE_EXPONENT = 0.5;
-    private static final double SCHEDULE_EXPONENT = 1.3;
+
+    private static final double SCHEDULE_EXPONENT = 1.4;
     /** In hosts, for a full pool, 5 items per host and an effort of 1. */
-    private static final double PRICE_INCREMENT = 0.0007;
+    private static final double PRICE_INCREMENT = 0.0004;
 
     /** The best increment depends on the instance, so each pass draws one within this factor of the above. */
-    private static final double INCREMENT_SPREAD = 3;
+    private static final double INCREMENT_SPREAD = 2.5;
 
     private static final double INCREMENT_EFFORT_EXPONENT = 0.5;
-    private static final double INCREMENT_POOL_OFFSET = 5;
+    private static final double INCREMENT_POOL_OFFSET = 10;
     /** Per step, at an effort of 1. */
-    private static final double QUERY_LIMIT = 450;
+    private static final double QUERY_LIMIT = 700;
 
     private static final double QUERY_EFFORT_EXPONENT = 0.3;
-    private static final double SLOTS_PER_ITEM = 11;
+    /** Enough for every subset of eight items. */
     private static final int MAXIMUM_SLOTS_PER_HOST = 256;
+    /** Limits the index to about 100 MB. */
+    private static final int MAXIMUM_INDEX_VALUE_COUNT = 6_000_000;
     /** The work between two rebuilds of the index, as a multiple of the work of a rebuild. */
     private static final double REINDEX_RATIO = 15;
     /** Above the volume that one host takes from the pool, so that hosts are not added and removed in turn. */
@@ -82,16 +85,9 @@ final class PoolSearch {
                 * StrictMath.pow(effort, -INCREMENT_EFFORT_EXPONENT)
                 * Math.sqrt(5 / itemsPerHost);
         int queryLimit = (int) (QUERY_LIMIT * StrictMath.pow(Math.min(100, effort), QUERY_EFFORT_EXPONENT));
-        exchanges = new PoolExchanges(assignment, chooseSlotCount(itemsPerHost), queryLimit, random, budget);
-    }
-
-    private static int chooseSlotCount(double itemsPerHost) {
-        double subsetCount = Math.min(SLOTS_PER_ITEM * itemsPerHost, 0.9 * StrictMath.pow(2, itemsPerHost));
-        int slotCount = 8;
-        while (slotCount < Math.min(MAXIMUM_SLOTS_PER_HOST, subsetCount)) {
-            slotCount *= 2;
-        }
-        return slotCount;
+        int affordableSlotCount = MAXIMUM_INDEX_VALUE_COUNT / hostLimit / (items.dimensionCount + 1);
+        int slotsPerHost = Math.max(8, Math.min(MAXIMUM_SLOTS_PER_HOST, affordableSlotCount));
+        exchanges = new PoolExchanges(assignment, slotsPerHost, queryLimit, random, budget);
     }
 
     /**
@@ -105,7 +101,7 @@ final class PoolSearch {
             long usedWork = budget.getUsed();
             if (usedWork >= nextReindexWork) {
                 updatePrices();
-                exchanges.indexAllHosts();
+
                 nextReindexWork = usedWork + (long) (REINDEX_RATIO * (budget.getUsed() - usedWork));
             }
             double volumeLimit = 1 + initialPoolVolume * StrictMath.pow(1 - usedWork / totalWork, SCHEDULE_EXPONENT);
@@ -203,8 +199,8 @@ final class PoolSearch {
         lastPriceUpdateWork = budget.getUsed();
         for (int item = 0; item < items.itemCount; item++) {
             indexedPrices[item] = prices.getPrice(item);
-            exchanges.setPrice(item, indexedPrices[item]);
         }
+        exchanges.setAllPrices(indexedPrices, prices.copyWeights());
         budget.charge(3L * items.itemCount * items.dimensionCount);
     }
 

@@ -3,8 +3,6 @@ package io.roundpack.packing.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.packing.node.SeededRandom;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -22,26 +20,29 @@ class DominanceIndexTest {
         SeededRandom random = new SeededRandom(seed);
         int[] entries = drawValues(random, ENTRY_COUNT * columnCount);
         int[] queries = drawValues(random, QUERY_COUNT * columnCount);
-        DominanceIndex index = new DominanceIndex(columnCount, ENTRY_COUNT, QUERY_COUNT, MAXIMUM_MAGNITUDE);
-        index.calibrateLevels(entries, ENTRY_COUNT);
-        index.setEntries(drawValues(random, entries.length), 0, ENTRY_COUNT, ENTRY_COUNT);
+        DominanceIndex index = new DominanceIndex(columnCount, ENTRY_COUNT, MAXIMUM_MAGNITUDE);
+        int[] identity = IntStream.range(0, ENTRY_COUNT).toArray();
+        index.calibrateLevels(entries, identity);
+        index.setEntries(drawValues(random, entries.length), identity, 0, ENTRY_COUNT);
         int split = random.nextInt(ENTRY_COUNT);
-        int firstRemoved = random.nextInt(split + 1);
-        index.setEntries(entries, split, ENTRY_COUNT - split, ENTRY_COUNT - split);
-        index.setEntries(entries, 0, firstRemoved, split);
+        index.setEntries(entries, identity, 0, split);
+        index.setEntries(entries, identity, split, ENTRY_COUNT);
+        int from = random.nextInt(ENTRY_COUNT / 2);
+        int to = from + random.nextInt(ENTRY_COUNT - from + 1);
+        IntStream.range(0, ENTRY_COUNT).filter(entry -> entry % 7 == 0).forEach(index::removeEntry);
 
         for (int query : IntStream.range(0, QUERY_COUNT).toArray()) {
-            index.setQuery(query, queries);
-            List<Integer> expected = IntStream.range(0, ENTRY_COUNT)
-                    .filter(entry -> entry < firstRemoved || entry >= split)
+            index.setQuery(queries, query * columnCount);
+            List<Integer> expected = IntStream.range(from, to)
+                    .filter(entry -> entry % 7 != 0)
                     .filter(entry -> IntStream.range(0, columnCount)
                             .allMatch(column ->
                                     entries[entry * columnCount + column] >= queries[query * columnCount + column]))
                     .boxed()
                     .toList();
-            assertThat(findCandidates(index, query))
+            assertThat(findCandidates(index, from, to))
                     .containsAll(expected)
-                    .noneMatch(entry -> entry >= firstRemoved && entry < split)
+                    .allMatch(entry -> entry >= from && entry < to && entry % 7 != 0)
                     .hasSizeLessThan(expected.size() + ENTRY_COUNT / 4);
         }
     }
@@ -54,15 +55,12 @@ class DominanceIndexTest {
                 .toArray();
     }
 
-    private static List<Integer> findCandidates(DominanceIndex index, int query) {
-        List<Integer> found = new ArrayList<>();
-        int[] candidates = new int[DominanceIndex.ENTRIES_PER_TILE];
-        for (int tile = 0; tile < DominanceIndex.countTiles(ENTRY_COUNT); tile++) {
-            if (index.findNextQuery(tile, query, query + 1) == query) {
-                Arrays.stream(candidates, 0, index.collectCandidates(tile, query, candidates))
-                        .forEach(found::add);
-            }
-        }
-        return found;
+    private static List<Integer> findCandidates(DominanceIndex index, int from, int to) {
+        return IntStream.iterate(
+                        index.findNextCandidate(from, to),
+                        position -> position < to,
+                        position -> index.findNextCandidate(position + 1, to))
+                .boxed()
+                .toList();
     }
 }
