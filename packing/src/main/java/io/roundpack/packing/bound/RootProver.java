@@ -50,6 +50,11 @@ public final class RootProver {
         return Optional.ofNullable(best);
     }
 
+    /** Tries the bound of a projection, which takes milliseconds where it applies. */
+    public void runProjection(WorkBudget budget) {
+        ProjectionProver.propose(root, goal, random, budget).ifPresent(this::offer);
+    }
+
     /** Takes prices from the proximal master, with four times the work after each attempt that falls short. */
     public void runProximalLp(WarmStart start, WorkBudget budget) {
         ColumnGeneration lp = new ColumnGeneration(root, start, random);
@@ -122,10 +127,15 @@ public final class RootProver {
         if (remaining.minBound() <= remaining.maxBound()) {
             new CertificateTuner(prices, random)
                     .tune(remaining, budget, columns)
-                    .filter(proposal -> proposal.certificate().getBound() > getBound())
-                    .ifPresent(proposal -> best = proposal);
+                    .ifPresent(this::offer);
         }
         return getBound() >= promisedBound;
+    }
+
+    private void offer(Proposal proposal) {
+        if (proposal.certificate().getBound() > getBound()) {
+            best = proposal;
+        }
     }
 
     private int getBound() {

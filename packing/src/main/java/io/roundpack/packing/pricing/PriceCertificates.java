@@ -1,6 +1,8 @@
 package io.roundpack.packing.pricing;
 
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.Projection;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.MultiplierVector;
 import io.roundpack.records.packing.PriceArgument;
@@ -8,6 +10,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Turns LP prices into integer price certificates. A certificate is a claim until its pricing tree is closed. */
 public final class PriceCertificates {
@@ -31,11 +34,22 @@ public final class PriceCertificates {
 
     static PriceVector readPrices(PackingNode node, BoundCertificate certificate) {
         PriceArgument argument = certificate.getPrices();
+        List<Integer> dimensions = argument.getProjectedDimensionsList();
+        PackingNode relaxed = dimensions.isEmpty() ? node : new Projection(node, dimensions).createNode();
         List<Long> capacities = argument.getUsableCapacitiesList();
         return new PriceVector(
-                capacities.isEmpty() ? node : node.withCapacities(toArray(capacities)),
+                capacities.isEmpty() ? relaxed : relaxed.withCapacities(toArray(capacities)),
                 toArray(argument.getPricesList()),
                 argument.getCutsList());
+    }
+
+    /** Keeps the loads of a projection that {@code node} cannot hold from becoming its columns. */
+    static Consumer<Pattern> filterFeasible(PackingNode node, Consumer<Pattern> consumer) {
+        return load -> {
+            if (node.isFeasible(load)) {
+                consumer.accept(load);
+            }
+        };
     }
 
     static Knapsack readKnapsack(PackingNode node, BoundCertificate certificate) {

@@ -29,7 +29,8 @@ public final class PriceRepair {
             double startShare,
             double endShare,
             WorkBudget budget,
-            Consumer<Pattern> violatedLoads) {
+            Consumer<Pattern> columns) {
+        Consumer<Pattern> violatedLoads = PriceCertificates.filterFeasible(node, columns);
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
         List<LagrangianBound> bounds = PriceCertificates.readBounds(knapsack, certificate);
         long threshold = computeRepairThreshold(node, certificate);

@@ -16,6 +16,7 @@ public final class PricingTree {
     private static final int MAX_COUNTEREXAMPLE_COUNT = 64;
     private static final long MIN_COUNTEREXAMPLE_WORK = 200_000;
 
+    private final PackingNode node;
     private final int childCount;
     private final long threshold;
     private final LoadStack stack;
@@ -23,6 +24,7 @@ public final class PricingTree {
     /** Builds the search tables. Their cost is charged to the first search, so keep the tree between searches. */
     public PricingTree(PackingNode node, BoundCertificate certificate) {
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
+        this.node = node;
         childCount = knapsack.size();
         threshold = knapsack.priceVector.computeThreshold(certificate.getBound());
         stack = new LoadStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
@@ -36,7 +38,7 @@ public final class PricingTree {
      * Searches {@code subtree} depth-first until it is closed, a load exceeds the threshold or {@code budget} runs out.
      * Even with an exhausted budget, it closes or splits the subtree's first node.
      *
-     * @param counterexamples receives at least one load above the threshold if the result is a refutation, else none
+     * @param counterexamples receives loads above the threshold if the result is a refutation: at least one, unless they are feasible only in a projection
      */
     public BoundTreeResult search(Subtree subtree, WorkBudget budget, Consumer<Pattern> counterexamples) {
         List<Step> path = subtree.path();
@@ -73,7 +75,7 @@ public final class PricingTree {
         BestLoads loads = new BestLoads(stack, MAX_COUNTEREXAMPLE_COUNT);
         loads.addCurrent();
         loads.collect(0, childCount, budget.createSlice(MIN_COUNTEREXAMPLE_WORK + (budget.getUsed() - initialWork)));
-        loads.report(counterexamples);
+        loads.report(PriceCertificates.filterFeasible(node, counterexamples));
         return new BoundTreeResult.Refuted(nodeCount);
     }
 

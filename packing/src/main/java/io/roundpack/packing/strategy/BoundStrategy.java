@@ -114,6 +114,10 @@ final class BoundStrategy {
             provers.addAll(Collections.nCopies(
                     Math.min(MAX_PROXIMAL_PROVER_COUNT, 1 + limits.slotCount() / 8), toHeuristic(prover)));
         }
+        if (provers.isEmpty() && history.getAttemptRoundCount() == 0) {
+            // A projection may prove more than the unconverged LP promises.
+            provers.add(toHeuristic(prover));
+        }
         // The cut LP aims one host above what the proximal provers should reach, until they have failed twice.
         int proximalBound = failedRoundCount < 2 ? (int) Math.ceil(objective - MIN_PROXIMAL_SLACK) : (int) objective;
         int cutBound = Math.max(state.lowerBound(), proximalBound) + 1;
@@ -167,6 +171,9 @@ final class BoundStrategy {
                     .addAllCuts(master.getCuts())
                     .setObjective((double) master.roundPrices().computeTotal() / PriceVector.HOST_WORTH);
         } else {
+            if (hints.getAttemptRoundCount() < 2) {
+                prover.runProjection(budget.createSlice(budget.getRemaining() / 10));
+            }
             prover.runProximalLp(start, budget);
             findings.setHasProximalAttempt(true);
         }

@@ -70,6 +70,19 @@ class RootProverTest {
         assertProven(node, propose(node, 7, false), 7);
     }
 
+    @Test
+    void projectionProvesABoundThatDependsOnOneCatalogueResource() {
+        // At most 13 of the 131 large VMs share a host. The small ones make the whole capacity usable.
+        long[][] demands = new long[140][];
+        Arrays.setAll(demands, item -> new long[] {item < 131 ? 72 : 1, item});
+        PackingNode node = new RootTypes(new Instance(new long[] {1000, 100_000}, demands)).getNode();
+        RootProver prover = new RootProver(node, new RootProver.Goal(11, 12, 1e9), new SeededRandom(1), load -> {});
+
+        prover.runProjection(new WorkBudget(100_000_000));
+
+        assertProven(node, prover.getProposal().map(Proposal::certificate), 11);
+    }
+
     private static Optional<BoundCertificate> propose(PackingNode root, int minBound, boolean usesCuts) {
         WorkBudget budget = new WorkBudget(5_000_000L * root.getTypeCount());
         PackingNode node = UsableCapacities.tighten(root, budget);
