@@ -37,6 +37,9 @@ import java.util.function.Consumer;
  */
 final class BoundStrategy {
     private static final double MAX_WORK_PER_SLOT = 500.0 * WorkBudget.UNITS_PER_SECOND;
+    private static final double ESCALATION_FACTOR = 3;
+    /** While the bound is this far below the LP, only trees that their prover can search itself are admitted. */
+    private static final double MAX_INITIAL_GAP = 0.05;
     /** A proposal replaces an unrefuted tree only if it is this many times cheaper. */
     private static final double REPLACEMENT_SPEEDUP = 4;
 
@@ -103,12 +106,14 @@ final class BoundStrategy {
     private List<BoundHeuristic> planProvers(SearchState state, SearchHints hints, RoundLimits limits, long budget) {
         BoundHints history = hints.getBound();
         int failedRoundCount = history.getFailedRoundCount();
-        double workPerSlot = Math.scalb(budget / 2.0, 2 * history.getAttemptRoundCount());
+        double objective = hints.getRootLp().getObjective();
+        double workPerSlot = (double) budget * StrictMath.pow(ESCALATION_FACTOR, history.getAttemptRoundCount()) / 2;
+        boolean needsCheapBound = failedRoundCount == 0 && objective > (1 + MAX_INITIAL_GAP) * state.lowerBound() + 1;
         Prover.Builder prover = Prover.newBuilder()
                 .setMinBound(state.lowerBound() + 1)
                 .setMaxBound(state.incumbent().objective())
-                .setMaxWork(limits.slotCount() * Math.min(MAX_WORK_PER_SLOT, workPerSlot));
-        double objective = hints.getRootLp().getObjective();
+                .setMaxWork(
+                        needsCheapBound ? budget / 4.0 : limits.slotCount() * Math.min(MAX_WORK_PER_SLOT, workPerSlot));
         List<BoundHeuristic> provers = new ArrayList<>();
         if (objective > state.lowerBound() && (failedRoundCount < 2 * RETRY_PERIOD || isRetryRound(limits))) {
             provers.addAll(Collections.nCopies(

@@ -15,7 +15,7 @@ import java.util.List;
  */
 final class RepairPass {
     /** Parts are planned at this share of a task's budget, because their sizes are only estimated. */
-    private static final double PLANNED_LOAD = 0.4;
+    private static final double PLANNED_LOAD = 0.6;
 
     private RepairPass() {}
 
