@@ -12,7 +12,7 @@ import io.roundpack.search.RoundRequest;
  * come from journal/round-length.md and journal/partitioning.md.
  */
 public final class FeedbackController {
-    private static final int MIN_TASK_WIDTH = 8;
+    private static final int MIN_TASK_WIDTH = 4;
     private static final int MAX_TASK_WIDTH = 16;
     /** Tasks that use less of their budget than this need more subtrees; those above the second share need fewer. */
     private static final double LOW_USED_SHARE = 0.7;

@@ -29,7 +29,7 @@ import java.util.SplittableRandom;
 /** Plans one round as a pure function of the run's spec, the committed state and the problem's request. */
 public final class RoundPlanner {
     /** Dispatching a task costs a few milliseconds. */
-    private static final long MIN_TASK_BUDGET = WorkBudget.UNITS_PER_SECOND / 20;
+    private static final long MIN_TASK_BUDGET = WorkBudget.UNITS_PER_SECOND / 10;
     /** A task loses its warm starts and its last, unfinished node, so it should hold several nodes. */
     private static final long MIN_MAIN_NODES_PER_TASK = 4;
 

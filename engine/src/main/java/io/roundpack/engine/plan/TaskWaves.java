@@ -17,7 +17,7 @@ final class TaskWaves {
     /** A round in which a task is lost or work is scarce lasts at least as long as its longest task. */
     private static final double MAX_TASK_SHARE = 0.3;
 
-    private static final int MAX_WAVE_COUNT = 8;
+    private static final int MAX_WAVE_COUNT = 10;
 
     private TaskWaves() {}
 
