@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterClient implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
+    private static final int MAX_JOB_SUBMISSIONS = 4;
+
     private final LeaderConnection connection;
     private final Duration timeout;
 
@@ -117,7 +119,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Runs a batch job, from its start again after each failover, and returns the result of each task. */
     public List<ByteString> runJob(JobRequest job) throws IOException {
-        while (true) {
+        for (int submissionCount = 1; ; submissionCount++) {
             LeaderStatus leader = getLeaderStatus(createDeadline());
             if (!leader.getCodeVersion().equals(job.getCodeVersion()) || leader.getWorkerCount() == 0) {
                 throw new IOException("The job needs workers of code version " + job.getCodeVersion()
@@ -132,8 +134,11 @@ public final class ClusterClient implements AutoCloseable {
                     throw new IOException("The batch job failed: " + response.getError());
                 }
                 return response.getTaskResultsList();
-            } catch (ClusterUnreachableException ignored) {
+            } catch (ClusterUnreachableException e) {
                 // The job outlasted the timeout for finding a leader. The next status call has a fresh one.
+                if (submissionCount == MAX_JOB_SUBMISSIONS) {
+                    throw e;
+                }
             }
         }
     }

@@ -30,6 +30,8 @@ enum LedgerDefect {
     /** Every count stays correct, so only a comparison of paths detects this. */
     SUBTREE_REPLACED_WITH_SIBLING("recorded|not covered"),
     UNFINISHED_TREE_DECLARED_PROVEN("recorded as finished"),
+    /** Such a record has no certificates, so accepting it would skip the proof. */
+    PACKING_SUBTREE_CLOSED_AS_PRICING_SUBTREE("never opened"),
     RAISED_LOWER_BOUND("lower_bound is|recorded as finished"),
     RAISED_INITIAL_BOUND("does not follow"),
     OVERLOADED_HOST("incumbent is infeasible"),
@@ -93,6 +95,11 @@ enum LedgerDefect {
                                         .addEndedTrees(BoundTreeEnd.newBuilder()
                                                 .setTreeId(open.getTreeId())
                                                 .setOutcome(BoundTreeEnd.Outcome.PROVEN)));
+            case PACKING_SUBTREE_CLOSED_AS_PRICING_SUBTREE ->
+                editFirst(streamOpen(round, true), open -> {
+                    round.ledger().addClosedBoundSubtrees(open);
+                    open.clearSubtrees();
+                });
             case RAISED_LOWER_BOUND -> {
                 manifest.setLowerBound(manifest.getLowerBound() + 1);
                 yield true;

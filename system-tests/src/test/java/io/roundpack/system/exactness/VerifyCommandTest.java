@@ -151,18 +151,28 @@ class VerifyCommandTest {
     }
 
     @Test
-    void standaloneCheckerStatesWhatTheBoundRestsOn() throws IOException {
-        copyRun();
-        assertThat(harness.startProcess(STANDALONE_CHECKER, copy).expectExit(0).readStdout())
+    void standaloneCheckerStatesWhatAPriceBoundRestsOn() {
+        assertThat(harness.startProcess(STANDALONE_CHECKER, original)
+                        .expectExit(0)
+                        .readStdout())
                 .contains("9 VMs on 4 hosts is feasible", "At least 4 hosts are needed if", "Not checked: loads");
+    }
 
-        editFile("root-prices.json", "\"bound\".*", "\"bound\":3,\"argument\":\"volume\",\"dimension\":0}");
+    @ParameterizedTest
+    @CsvSource({"volume, dimension, 3, cpu totals 45", "conflict_group, group, 2, has 2 VMs"})
+    void standaloneCheckerProvesASimpleBoundAndNoHigherOne(
+            String argument, String indexField, int bound, String expectedReason) throws IOException {
+        copyRun();
+        editFile(
+                "root-prices.json",
+                "\"bound\".*",
+                "\"bound\":%d,\"argument\":\"%s\",\"%s\":0}".formatted(bound, argument, indexField));
         assertThat(harness.startProcess(STANDALONE_CHECKER, copy).expectExit(0).readStdout())
-                .contains("At least 3 hosts are needed: cpu totals 45", "Not checked: the branching");
+                .contains("At least " + bound + " hosts are needed:", expectedReason, "Not checked: the branching");
 
-        editFile("root-prices.json", "\"bound\":3", "\"bound\":4");
+        editFile("root-prices.json", "\"bound\":" + bound, "\"bound\":" + (bound + 1));
         assertThat(harness.startProcess(STANDALONE_CHECKER, copy).expectExit(1).readStderr())
-                .contains("bound 4 does not follow");
+                .contains("does not follow");
     }
 
     @Test
