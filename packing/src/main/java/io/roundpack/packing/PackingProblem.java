@@ -6,6 +6,7 @@ import io.roundpack.model.Placement;
 import io.roundpack.packing.hints.Findings;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.local.FirstFitDecreasing;
+import io.roundpack.packing.node.ConflictGroupBound;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.VolumeBound;
@@ -53,7 +54,10 @@ public final class PackingProblem implements SearchProblem {
             List<Pattern> repaired = FirstFitDecreasing.repair(rootTypes.getNode(), rootTypes.groupItems(currentHosts));
             hosts = repaired.size() <= hosts.size() ? repaired : hosts;
         }
-        BoundCertificate certificate = VolumeBound.createCertificate(rootTypes.getNode());
+        BoundCertificate volume = VolumeBound.createCertificate(rootTypes.getNode());
+        BoundCertificate certificate = ConflictGroupBound.createCertificate(instance)
+                .filter(group -> group.getBound() > volume.getBound())
+                .orElse(volume);
         Solution solution = PackingRecords.toSolution(rootTypes.assignItems(hosts));
         return new InitialState(
                 new SearchState(solution, certificate.getBound(), ByteString.EMPTY), certificate.toByteString());

@@ -15,6 +15,9 @@ import java.util.Arrays;
  */
 public final class SmoothedLp {
     private static final double TARGET_ENTROPY_PER_ITEM = 0.06;
+    /** Equally good covers keep the entropy high at any temperature, and a lower one would starve the sample. */
+    private static final double MIN_TEMPERATURE = 0.001;
+
     private static final double TEMPERATURE_GAIN = 1.5;
     private static final double MAX_LOG_TEMPERATURE_CHANGE = 0.4;
     /** In units of the temperature, like {@link #MAX_PRICE_CHANGE}. */
@@ -72,7 +75,7 @@ public final class SmoothedLp {
         freeEnergy = totalPrice - temperature * logWeight;
         double entropyShortage = TARGET_ENTROPY_PER_ITEM - (logWeight + beliefs.computeScaledCost()) / prices.length;
         double factor = StrictMath.exp(clampMagnitude(TEMPERATURE_GAIN * entropyShortage, MAX_LOG_TEMPERATURE_CHANGE));
-        temperature = Math.min(maxTemperature, temperature * factor);
+        temperature = Math.max(MIN_TEMPERATURE, Math.min(maxTemperature, temperature * factor));
         graph = new LoadGraph(graph.loads, prices, temperature);
     }
 

@@ -46,7 +46,7 @@ public final class StagedDive {
             node = (checkpoint.getTemperature() > 0 ? node.splitTypes(random) : node)
                     .withSolution(WarmStartRecords.toWarmStart(checkpoint.getWarmStart()));
         }
-        if (checkpoint.getTemperature() > 0 || suitsBeam(node)) {
+        if (checkpoint.getTemperature() > 0 || (!checkpoint.getAvoidsBeam() && suitsBeam(node))) {
             return new BeamDive(
                             node.splitTypes(random),
                             checkpoint.getTemperature(),

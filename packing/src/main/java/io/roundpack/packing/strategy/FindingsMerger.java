@@ -15,8 +15,12 @@ import java.util.List;
 public final class FindingsMerger {
     static final int MAX_REPORTED_COLUMN_COUNT = 4096;
 
-    /** A staged dive restarts once its estimate is this many hosts too high to improve the incumbent. */
-    private static final double MAX_ESTIMATE_EXCESS = 0.2;
+    /** The estimate of a checkpoint may be too high by this many hosts, more so while its loads are too many to sample. */
+    private static final double MIN_ESTIMATE_ERROR = 0.05;
+
+    private static final double ESTIMATE_ERROR_PER_ITEM = 0.001;
+    /** An estimate this far above the root LP and the previous estimate means that the sample covers too few items. */
+    private static final double DIVERGED_EXCESS = 3;
 
     private final BoundStrategy boundStrategy;
 
@@ -59,17 +63,28 @@ public final class FindingsMerger {
             next.setSearchRoundCount(hints.getSearchRoundCount() + 1);
         }
         if (findings.hasCheckpoint()) {
-            DiveCheckpoint checkpoint = findings.getCheckpoint();
-            if (checkpoint.hasFixedHosts()
-                    && checkpoint.getEstimate() < state.incumbent().objective() - 1 + MAX_ESTIMATE_EXCESS) {
-                next.setCheckpoint(checkpoint);
-            } else {
-                next.clearCheckpoint().setStagedDiveCount(hints.getStagedDiveCount() + 1);
-            }
+            advanceCheckpoint(next, findings.getCheckpoint(), state.incumbent().objective());
         }
         BoundStrategy.Conclusion bound =
                 boundStrategy.concludeRound(state, next.build(), frontier, findings.getBound());
         return new RoundConclusion(
                 next.setBound(bound.hints()).build().toByteString(), bound.openedTrees(), bound.abandonedTrees());
+    }
+
+    /** Continues the staged dive from {@code reached}, or restarts it if it has ended or cannot improve the incumbent. */
+    private static void advanceCheckpoint(SearchHints.Builder hints, DiveCheckpoint reached, int hostCount) {
+        DiveCheckpoint previous = hints.getCheckpoint();
+        double expected = Math.max(hints.getRootLp().getObjective(), previous.getEstimate());
+        boolean hasDiverged = reached.getTemperature() > 0 && !(reached.getEstimate() < expected + DIVERGED_EXCESS);
+        double error = Math.min(
+                1,
+                MIN_ESTIMATE_ERROR
+                        + ESTIMATE_ERROR_PER_ITEM * reached.getWarmStart().getPricesCount());
+        if (!hasDiverged && reached.hasFixedHosts() && reached.getEstimate() - error < hostCount - 1) {
+            hints.setCheckpoint(reached);
+        } else if (!hasDiverged || previous.getTemperature() > 0) {
+            hints.clearCheckpoint().setStagedDiveCount(hints.getStagedDiveCount() + 1);
+        }
+        hints.getCheckpointBuilder().setAvoidsBeam(hasDiverged || previous.getAvoidsBeam());
     }
 }

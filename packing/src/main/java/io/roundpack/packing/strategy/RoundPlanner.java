@@ -22,7 +22,8 @@ public final class RoundPlanner {
 
     private static final int ROOT_LP_BUDGET = 1;
     private static final int DIVE_BUDGET = 3;
-    private static final int MAX_DIVE_BUDGET_FACTOR = 2;
+    /** Each failed staged dive lengthens the rounds up to this limit; a killed task restarts from zero. */
+    private static final long MAX_GROWN_BUDGET = 6 * WorkBudget.UNITS_PER_SECOND;
 
     private static final double MAX_SMALL_LOAD_SIZE = 7.5;
     /** The packing tree solves so few types faster than the heuristics start. */
@@ -59,8 +60,8 @@ public final class RoundPlanner {
         // The work of the LP and of its dives depends on the types more than on their copies.
         long budgetUnit = computeBudgetUnit(Math.min(root.countItems(), 3 * root.getTypeCount()));
         if (RootLp.isUsable(hints.getRootLp())) {
-            return planSearch(
-                    DIVE_BUDGET * budgetUnit * Math.min(MAX_DIVE_BUDGET_FACTOR, 1 + hints.getStagedDiveCount()));
+            long budget = DIVE_BUDGET * budgetUnit;
+            return planSearch(Math.max(budget, Math.min(MAX_GROWN_BUDGET, budget * (1 + hints.getStagedDiveCount()))));
         }
         // Most nights are easy, so the first rounds use few workers unless launches cost more than that saves.
         int slotCount = limits.minBudget() > DIVE_BUDGET * WorkBudget.UNITS_PER_SECOND
