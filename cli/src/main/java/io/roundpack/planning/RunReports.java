@@ -7,6 +7,8 @@ import io.roundpack.packing.node.RootTypes;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.report.RunReport;
+import io.roundpack.report.RunReport.Argument;
+import io.roundpack.report.RunReport.RootBound;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,15 +21,24 @@ public final class RunReports {
             String runId, String stopReason, Plan plan, List<RoundReport> rounds, NodeCertificate rootCertificate)
             throws IOException {
         BoundCertificate certificate = BoundCertificate.parseFrom(rootCertificate.getCertificate());
-        List<Long> itemPrices =
-                certificate.hasPrices() ? listItemPrices(plan.getWorkload().getInstance(), certificate) : List.of();
+
         return new RunReport(
                 runId,
                 stopReason,
                 plan,
-                new RunReport.RootBound(certificate.getBound(), itemPrices),
+                convertCertificate(plan.getWorkload().getInstance(), certificate),
                 rounds.stream().map(RunReports::convertRound).toList(),
                 rounds.get(rounds.size() - 1).totalWorkerTime());
+    }
+
+    private static RootBound convertCertificate(Instance instance, BoundCertificate certificate) {
+        if (certificate.hasPrices()) {
+            return new RootBound(certificate.getBound(), Argument.PRICES, listItemPrices(instance, certificate));
+        }
+        return new RootBound(
+                certificate.getBound(),
+                certificate.hasConflictGroup() ? Argument.ANTI_AFFINITY_GROUP : Argument.VOLUME,
+                List.of());
     }
 
     private static List<Long> listItemPrices(Instance instance, BoundCertificate certificate) {

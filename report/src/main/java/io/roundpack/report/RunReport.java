@@ -15,9 +15,16 @@ public record RunReport(
     /**
      * The bound that was proven without branching.
      *
-     * @param itemPrices the price of each item; empty if total demand alone proves the bound
+     * @param itemPrices the price of each item; empty unless {@code argument} is {@code PRICES}
      */
-    public record RootBound(int hostCount, List<Long> itemPrices) {}
+    public record RootBound(int hostCount, Argument argument, List<Long> itemPrices) {}
+
+    /** What a bound rests on. */
+    public enum Argument {
+        VOLUME,
+        ANTI_AFFINITY_GROUP,
+        PRICES
+    }
 
     /**
      * One committed round.

@@ -9,6 +9,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.report.RunReport.Argument;
 import io.roundpack.report.RunReport.RootBound;
 import io.roundpack.report.RunReport.Round;
 import java.io.File;
@@ -33,7 +34,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 
 class ReportBrowserTest {
     private static final File DRIVER = new File("/usr/bin/chromedriver");
-    private static final RootBound VOLUME_BOUND = new RootBound(2, List.of());
+    private static final RootBound VOLUME_BOUND = new RootBound(2, Argument.VOLUME, List.of());
     private static final String LARGE_VMS = "name,cpu\na,6\nb,7\nc,6\n";
 
     @AutoClose("quit")
@@ -81,7 +82,7 @@ class ReportBrowserTest {
 
     @Test
     void optimalRunExplainsItsPricesAndLoads() throws IOException {
-        openReport(createPlan(LARGE_VMS, 0, 1, 2), new RootBound(3, List.of(9L, 10L, 9L)), 3);
+        openReport(createPlan(LARGE_VMS, 0, 1, 2), new RootBound(3, Argument.PRICES, List.of(9L, 10L, 9L)), 3);
 
         assertThat(findElement("h1").getText()).isEqualTo("3 VMs on 3 hosts: proven optimal");
         assertThat(findElement("#proof").getText())
@@ -96,12 +97,12 @@ class ReportBrowserTest {
     void antiAffinityGroupThatSetsTheBoundIsNamedInsteadOfAResource() throws IOException {
         openReport(
                 createPlan("name,cpu,anti_affinity_group\na,1,db\nb,1,db\n", 0, 1),
-                new RootBound(2, List.of(1L, 1L)),
+                new RootBound(2, Argument.ANTI_AFFINITY_GROUP, List.of()),
                 2);
 
         assertThat(findElement("#proof").getText())
                 .contains("group, db, alone requires 2 hosts")
-                .doesNotContain("cpu binding");
+                .doesNotContain("cpu binding", "resource alone");
     }
 
     @Test
@@ -132,7 +133,7 @@ class ReportBrowserTest {
         openReport(
                 createPlan(
                         "name,cpu,current_host\n" + markup + ",6,h1\nb,6,h2\nc,1," + markup + "\nd,1,h4\n", 3, 1, 1, 3),
-                new RootBound(2, List.of(1L, 1L, 0L, 0L)),
+                new RootBound(2, Argument.PRICES, List.of(1L, 1L, 0L, 0L)),
                 2);
         findElement("#hosts tbody tr:last-child summary").click();
 
@@ -157,7 +158,7 @@ class ReportBrowserTest {
                 createPlan(
                         "name,cpu\n" + rows,
                         IntStream.range(0, 10_000).map(index -> index / 4).toArray()),
-                new RootBound(2500, List.of()),
+                new RootBound(2500, Argument.VOLUME, List.of()),
                 2500);
         findElement("#hosts tbody tr:last-child summary").click();
 
