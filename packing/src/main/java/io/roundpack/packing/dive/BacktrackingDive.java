@@ -29,7 +29,7 @@ public final class BacktrackingDive {
     static void search(DiveNode start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
         Deque<DiveNode> path = new ArrayDeque<>(List.of(start));
         long diveStart = budget.getUsed();
-        while (!budget.isExhausted() && !incumbent.isOptimal()) {
+        while (!budget.isExhausted() && start.mayImprove(incumbent)) {
             budget.charge(STEP_WORK);
             DiveNode node = path.getFirst()
                     .fixBestColumns(FIXED_SHARE, random)
@@ -47,7 +47,7 @@ public final class BacktrackingDive {
                             || path.getFirst().estimateHostCount() > incumbent.getHostCount() - 1)) {
                 path.pop();
             }
-            if (!incumbent.isOptimal()) {
+            if (start.mayImprove(incumbent)) {
                 WorkBudget slice = budget.createSlice((long) (COMPLETION_WORK_RATIO * (budget.getUsed() - diveStart)));
                 path.getFirst()
                         .completeByLocalSearch(path.getFirst().solution.roundColumns(), incumbent, random, slice);

@@ -20,6 +20,8 @@ final class DiveNode {
     private static final int COLUMNS_PER_TYPE = 8;
     private static final int COLUMN_COPY_WORK = 300;
     private static final double VALUE_NOISE = 0.2;
+    /** Heuristic pricing leaves the LP value too high, by up to about this many hosts. */
+    private static final double MAX_ESTIMATE_ERROR = 0.35;
 
     /** Over root types, in the order in which they were fixed. */
     final List<Pattern> fixedHosts;
@@ -148,6 +150,10 @@ final class DiveNode {
         } while (++iteration < iterationCount && !budget.isExhausted());
         budget.charge((long) COLUMN_COPY_WORK * solution.getColumns().size());
         return withSolution(lp.createSnapshot(COLUMNS_PER_TYPE));
+    }
+
+    boolean mayImprove(Incumbent incumbent) {
+        return !incumbent.isOptimal() && estimateHostCount() - MAX_ESTIMATE_ERROR < incumbent.getHostCount() - 1;
     }
 
     double estimateLoadSize() {

@@ -41,6 +41,9 @@ public final class StagedDive {
             SeededRandom random,
             WorkBudget budget) {
         DiveNode node = DiveNode.createRoot(root, rootStart);
+        if (!node.mayImprove(incumbent)) {
+            return Optional.empty();
+        }
         if (checkpoint.hasFixedHosts()) {
             node = node.fixHosts(WarmStartRecords.toPatterns(checkpoint.getFixedHosts()));
             node = (checkpoint.getTemperature() > 0 ? node.splitTypes(random) : node)

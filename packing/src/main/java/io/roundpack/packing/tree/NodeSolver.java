@@ -38,6 +38,16 @@ final class NodeSolver {
 
     private NodeSolver() {}
 
+    /** Returns the work that the LP of a node may use whatever the budget, so that small budgets still prune. */
+    static long estimateWork(PackingNode problem) {
+        long rowCount = Math.min(MAX_SIMPLEX_ROW_COUNT, countRows(problem));
+        return 10_000_000 + 5 * rowCount * rowCount * rowCount;
+    }
+
+    private static long countRows(PackingNode problem) {
+        return Arrays.stream(problem.copyCounts()).filter(count -> count > 0).count();
+    }
+
     static Outcome solve(
             PackingNode problem,
             WarmStart start,
@@ -46,8 +56,7 @@ final class NodeSolver {
             WorkBudget lpBudget,
             WorkBudget proofBudget) {
         ColumnGeneration lp = new ColumnGeneration(problem, start, random);
-        boolean usesSimplex =
-                Arrays.stream(problem.copyCounts()).filter(count -> count > 0).count() <= MAX_SIMPLEX_ROW_COUNT;
+        boolean usesSimplex = countRows(problem) <= MAX_SIMPLEX_ROW_COUNT;
         double minObjective = cutoff - 1 + MIN_EXCESS;
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             if (usesSimplex) {

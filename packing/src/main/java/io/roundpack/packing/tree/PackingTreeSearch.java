@@ -29,9 +29,6 @@ public final class PackingTreeSearch {
     /** A node branches once this many of its pricing trees have been abandoned. */
     private static final int MAX_VISIT_COUNT = 2;
 
-    /** The work that the LP of a node may use whatever the budget, so that small budgets do not disable pruning. */
-    private static final long MIN_NODE_WORK = 20_000_000;
-
     /** Bounds the memory of {@link #ancestors}, as the sum of their type counts. */
     private static final int MAX_CACHED_TYPE_COUNT = 200_000;
 
@@ -134,8 +131,9 @@ public final class PackingTreeSearch {
                 closeLeaf(node);
                 return;
             }
-            long nodeWork = Math.max(budget.getRemaining(), Math.min(MIN_NODE_WORK, budget.getUsed()));
-            WorkBudget lpBudget = new WorkBudget(Math.max(MIN_NODE_WORK, nodeWork / 2));
+            long minWork = NodeSolver.estimateWork(problem);
+            long nodeWork = Math.max(budget.getRemaining(), Math.min(minWork, budget.getUsed()));
+            WorkBudget lpBudget = new WorkBudget(Math.max(minWork, nodeWork / 2));
             WorkBudget proofBudget = new WorkBudget(nodeWork / 2);
             lpBudget.charge((long) COLUMN_ADAPTATION_WORK
                     * ancestor.solution().getColumns().size());
