@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /** Collects the loads of highest worth from a search, and raises its threshold once enough are known. */
 final class BestLoads {
     /** The most work between two checks of a budget. */
-    static final long WORK_QUANTUM = 100_000;
+    static final long WORK_QUANTUM = 3_000_000;
 
     private static final long WORK_PER_LOAD = 150;
     private static final Comparator<Load> WORST_FIRST =

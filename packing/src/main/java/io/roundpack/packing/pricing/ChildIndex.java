@@ -59,13 +59,15 @@ final class ChildIndex {
         levelShifts = new int[laneStride];
         laneOffsets = new int[laneStride];
         compatibleOffsets = new int[size];
-        int rowCount = laneCount * levelCount;
+        int rowCount = 1 + laneCount * levelCount;
         for (int position = 0; position < size; position++) {
             boolean hasConflict = knapsack.node.hasAnyConflict(knapsack.types[position]);
             compatibleOffsets[position] = hasConflict ? wordStride * rowCount++ : -1;
         }
-        hasConflicts = rowCount > laneCount * levelCount;
+        hasConflicts = rowCount > 1 + laneCount * levelCount;
         bitsets = new long[Math.multiplyExact(rowCount, wordStride)];
+        // The lanes that pad a row select bitset 0.
+        Arrays.fill(bitsets, 0, wordStride, -1L);
         for (int lane = 0; lane < dimensionCount; lane++) {
             fillLane(lane, knapsack.capacities[lane], knapsack.demands[lane], knapsack.demands[lane]);
         }
@@ -82,12 +84,22 @@ final class ChildIndex {
         return bitsets.length + 12L * knapsack.size() * laneCount;
     }
 
+    /** Returns the work units of testing one position exactly. */
+    int getCandidateWork() {
+        return 8 + laneStride / 8;
+    }
+
+    /** Returns the work units of creating a node whose children start at {@code firstChild}. */
+    int getNodeWork(int firstChild) {
+        return 30 + laneStride / 2 + laneCount * (wordStride - (firstChild >> 6) + 4) / 10;
+    }
+
     private void fillLane(int lane, int capacity, int[] laneWeights, int[] laneRequirements) {
         // Most requirements of a multiplier lane are near 0, so its levels span only a quarter of a host's worth.
         boolean isMultiplierLane = worthMasks[lane] != 0;
         int origin = isMultiplierLane ? -PriceVector.HOST_WORTH / 8 : 0;
         int shift = Knapsack.computeShift(isMultiplierLane ? -2 * origin - 1 : capacity * 2 / 3, levelCount - 1);
-        int offset = lane * levelCount * wordStride;
+        int offset = (1 + lane * levelCount) * wordStride;
         capacities[lane] = capacity;
         levelOrigins[lane] = origin;
         levelShifts[lane] = shift;

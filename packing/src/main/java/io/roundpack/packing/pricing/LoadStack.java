@@ -4,48 +4,18 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
 
-/** The kernel of exact pricing: the current path of a depth-first search, with the unvisited children of each prefix. */
+/** The current path of a depth-first search of a pricing tree. Node k of its table is the prefix of length k. */
 final class LoadStack {
-    static final int NO_CHILD = Integer.MAX_VALUE;
-
-    private static final VectorSpecies<Integer> INTS =
-            IntVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
-
-    /** Vector k has all bits from k on set. */
-    private static final long[] SUFFIX_MASKS = IntStream.range(0, LONGS.vectorBitSize() * LONGS.length())
-            .map(index -> index / LONGS.length() - index % LONGS.length() * Long.SIZE)
-            .mapToLong(clearedCount -> clearedCount >= Long.SIZE ? 0 : -1L << Math.max(0, clearedCount))
-            .toArray();
+    /** The work of single steps before the first batch search and after each that a counterexample stops. */
+    private static final long BATCH_DELAY = 50_000;
 
     private final Knapsack knapsack;
     private final ChildIndex index;
     private final @Nullable CompletionTable completions;
-    private final int laneStride;
-    private final int wordStride;
-    /** The bitsets to intersect: one per lane, then one per path entry that has conflicts. */
-    private int[] rowOffsets = new int[0];
-
-    private int[] path = new int[0];
-    /** Entry k: how many copies of path[k] the first k + 1 entries of the path hold. */
-    private int[] copyCounts = new int[0];
-    // Entry or row k of the following arrays describes the prefix of length k.
-    private long[] worths = new long[0];
-    /** The deficit that {@link #slacks} accounts for. It is too low, and so still valid, after the threshold rises. */
-    private int[] deficits = new int[0];
-
-    private int[] slacks = new int[0];
-    private long[] children = new long[0];
-    /** The first word of {@link #children} that may hold an unvisited child. */
-    private int[] cursors = new int[0];
-
+    private final NodeTable nodes;
+    private final BatchSearch batches;
     private int depth;
     private long threshold;
     private long nodeCount;
@@ -55,9 +25,9 @@ final class LoadStack {
         this.knapsack = knapsack;
         index = new ChildIndex(knapsack, bounds);
         completions = knapsack.capacities.length == 1 ? new CompletionTable(knapsack) : null;
-        laneStride = index.laneStride;
-        wordStride = index.wordStride;
-        resize(16);
+        nodes = new NodeTable(knapsack, index);
+        nodes.ensureCapacity(8);
+        batches = new BatchSearch(nodes, index);
         unchargedWork = index.getSetupWork() + (completions == null ? 0 : completions.getSetupWork());
     }
 
@@ -65,9 +35,8 @@ final class LoadStack {
     void reset(long newThreshold) {
         threshold = newThreshold;
         depth = 0;
-        System.arraycopy(index.capacities, 0, slacks, 0, laneStride);
-        updateSlacks(0, knapsack.size() * laneStride, 0);
-        findChildren(0);
+        nodes.createRoot(threshold);
+        unchargedWork += index.getNodeWork(0);
     }
 
     /** Raises the threshold for the rest of the search. */
@@ -80,33 +49,35 @@ final class LoadStack {
     }
 
     int getPosition(int pathIndex) {
-        return path[pathIndex];
+        return nodes.positions[pathIndex + 1];
     }
 
     int[] copyPath() {
-        return Arrays.copyOf(path, depth);
+        return Arrays.copyOfRange(nodes.positions, 1, depth + 1);
     }
 
     /** Lowers the current load's worth to the threshold. The bounds of the earlier prices remain valid. */
     void lowerPathPrices() {
         knapsack.priceVector.repair(toPattern(), threshold);
         for (int pathIndex = 0; pathIndex < depth; pathIndex++) {
-            int position = path[pathIndex];
+            int position = getPosition(pathIndex);
             knapsack.prices[position] = knapsack.priceVector.getPrice(knapsack.types[position]);
-            worths[pathIndex + 1] = worths[pathIndex] + knapsack.prices[position];
+            nodes.worths[pathIndex + 1] = nodes.worths[pathIndex] + knapsack.prices[position];
         }
     }
 
     /** Returns the current load's worth net of penalties. The pruning rules ignore penalties. */
     long getWorth() {
-        return knapsack.priceVector.cuts.isEmpty() ? worths[depth] : knapsack.priceVector.computeWorth(toPattern());
+        return knapsack.priceVector.cuts.isEmpty()
+                ? nodes.worths[depth]
+                : knapsack.priceVector.computeWorth(toPattern());
     }
 
     boolean isAboveThreshold() {
-        return worths[depth] > threshold && getWorth() > threshold;
+        return nodes.worths[depth] > threshold && getWorth() > threshold;
     }
 
-    /** Returns the number of successful calls of {@link #push}. */
+    /** Returns the number of nodes created so far. */
     long getNodeCount() {
         return nodeCount;
     }
@@ -121,28 +92,14 @@ final class LoadStack {
         unchargedWork = 0;
     }
 
-    /** Returns the lowest unvisited child of the prefix of length {@code prefixLength}, or {@link #NO_CHILD}. */
+    /** Returns the lowest unvisited child of the prefix of length {@code prefixLength}, or {@link NodeTable#NO_CHILD}. */
     int peekChild(int prefixLength) {
-        int row = prefixLength * wordStride;
-        for (int word = cursors[prefixLength]; word < wordStride; word++) {
-            long bits = children[row + word];
-            if (bits != 0) {
-                cursors[prefixLength] = word;
-                return (word << 6) + Long.numberOfTrailingZeros(bits);
-            }
-        }
-        return NO_CHILD;
+        return nodes.peekChild(prefixLength);
     }
 
     /** Marks the children of the current load below {@code position} as visited. */
     void skipChildrenBelow(int position) {
-        int word = position >> 6;
-        if (word >= cursors[depth]) {
-            cursors[depth] = word;
-            if (word < wordStride) {
-                children[depth * wordStride + word] &= -1L << position;
-            }
-        }
+        nodes.skipChildrenBelow(depth, position);
     }
 
     /**
@@ -153,55 +110,87 @@ final class LoadStack {
      */
     boolean advance(int baseDepth, int endPosition, long workLimit) {
         long endWork = unchargedWork + workLimit;
+        long batchStart = completions == null ? unchargedWork + BATCH_DELAY : Long.MAX_VALUE;
         while (true) {
+            if (unchargedWork >= batchStart && BatchSearch.canStartAt(depth)) {
+                skipTo(
+                        batches.search(baseDepth, endPosition, depth, threshold, endWork - unchargedWork),
+                        baseDepth,
+                        endPosition);
+                unchargedWork += batches.work;
+                nodeCount += batches.nodeCount;
+                batchStart = unchargedWork + BATCH_DELAY;
+            }
             int position = peekChild(depth);
             if (depth == baseDepth && position >= endPosition) {
                 return false;
             }
-            if (position == NO_CHILD) {
+            if (position == NodeTable.NO_CHILD) {
                 depth--;
                 continue;
             }
-            children[depth * wordStride + (position >> 6)] ^= 1L << position;
+            skipChildrenBelow(position + 1);
             if (push(position) && (isAboveThreshold() || unchargedWork >= endWork)) {
                 return true;
             }
         }
     }
 
+    /** Marks all nodes before {@code target} as visited, or all up to {@code endPosition} if it is empty. */
+    private void skipTo(int[] target, int baseDepth, int endPosition) {
+        if (target.length == 0) {
+            depth = baseDepth;
+            skipChildrenBelow(endPosition);
+            return;
+        }
+        depth = countSharedPositions(target, target.length - 1);
+        while (depth < target.length - 1) {
+            if (!enterChild(target[depth])) {
+                return;
+            }
+        }
+        skipChildrenBelow(target[depth]);
+    }
+
+    /** Marks the children up to {@code position} as visited, and appends it unless it was visited or is pruned. */
+    boolean enterChild(int position) {
+        skipChildrenBelow(position);
+        boolean isCandidate = peekChild(depth) == position;
+        skipChildrenBelow(position + 1);
+        return isCandidate && push(position);
+    }
+
     /** Appends {@code position}, which {@link #peekChild} returned, unless an exact rule prunes it. */
     boolean push(int position) {
-        unchargedWork += 8 + laneStride / 8;
-        if (!meetsRequirements(position)) {
+        unchargedWork += index.getCandidateWork();
+        if (!nodes.admitsChild(depth, position)) {
             return false;
         }
-        int copyCount = depth > 0 && path[depth - 1] == position ? copyCounts[depth - 1] + 1 : 1;
-        int firstChild = copyCount < knapsack.copyLimits[position] ? position : position + 1;
-        long worth = Math.addExact(worths[depth], knapsack.prices[position]);
+        int firstChild = nodes.findFirstGrandchild(depth, position);
         if (completions != null
                 && !completions.canExceed(
-                        firstChild, slacks[depth * laneStride] - knapsack.demands[0][position], threshold - worth)) {
+                        firstChild,
+                        nodes.computeResidual(depth, position, 0),
+                        threshold - nodes.worths[depth] - knapsack.prices[position])) {
             return false;
         }
-        path[depth] = position;
+        nodes.ensureCapacity(depth + 2);
+        nodes.createChild(depth + 1, depth, position, threshold);
         if (knapsack.isRelaxed && isNearCapacity(position) && !knapsack.node.isFeasible(toPattern(depth + 1))) {
             return false;
         }
-        copyCounts[depth] = copyCount;
-        worths[++depth] = worth;
-        nodeCount++;
-        if (depth + 1 == worths.length) {
-            resize(2 * worths.length);
+        nodes.findChildren(++depth, firstChild);
+        for (int pathIndex = 0; index.hasConflicts && pathIndex < depth; pathIndex++) {
+            nodes.removeConflicts(depth, getPosition(pathIndex));
         }
-        updateSlacks((depth - 1) * laneStride, position * laneStride, deficits[depth - 1]);
-        findChildren(firstChild);
+        nodeCount++;
+        unchargedWork += index.getNodeWork(firstChild);
         return true;
     }
 
     /** Makes the first {@code length} entries of {@code target}, which were pushed before, the current path. */
     void moveTo(int[] target, int length) {
-        int sharedLength = Arrays.mismatch(path, 0, depth, target, 0, length);
-        depth = sharedLength < 0 ? length : sharedLength;
+        depth = countSharedPositions(target, length);
         for (int pathIndex = depth; pathIndex < length; pathIndex++) {
             push(target[pathIndex]);
         }
@@ -209,124 +198,27 @@ final class LoadStack {
 
     /** Returns the unvisited children of the current load. */
     int[] listChildren() {
-        int row = depth * wordStride;
-        int count = 0;
-        for (int word = cursors[depth]; word < wordStride; word++) {
-            count += Long.bitCount(children[row + word]);
-        }
-        int[] positions = new int[count];
-        count = 0;
-        for (int word = cursors[depth]; word < wordStride; word++) {
-            for (long bits = children[row + word]; bits != 0; bits &= bits - 1) {
-                positions[count++] = (word << 6) + Long.numberOfTrailingZeros(bits);
-            }
-        }
-        return positions;
+        return nodes.listChildren(depth);
     }
 
-    private boolean meetsRequirements(int position) {
-        IntVector differences = IntVector.zero(INTS);
-        for (int lane = 0; lane < laneStride; lane += INTS.length()) {
-            differences = differences.or(IntVector.fromArray(INTS, slacks, depth * laneStride + lane)
-                    .sub(IntVector.fromArray(INTS, index.requirements, position * laneStride + lane)));
-        }
-        return !differences.lt(0).anyTrue();
+    private int countSharedPositions(int[] target, int length) {
+        int mismatch = Arrays.mismatch(nodes.positions, 1, depth + 1, target, 0, length);
+        return mismatch < 0 ? length : mismatch;
     }
 
     /** Each shifted demand is less than one unit too low, so a residual of one unit per entry proves a fit. */
     private boolean isNearCapacity(int position) {
         for (int dimension = 0; dimension < knapsack.capacities.length; dimension++) {
-            if (slacks[depth * laneStride + dimension] - knapsack.demands[dimension][position] <= depth) {
+            if (nodes.computeResidual(depth, position, dimension) <= depth) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Returns a lower limit on the worth that the current load must gain to exceed the threshold. */
-    private int computeDeficit() {
-        return (int) Math.max(0, Math.min(Knapsack.MAX_LANE_VALUE - 1, threshold - worths[depth]) + 1);
-    }
-
-    private void findChildren(int firstChild) {
-        int rowCount = index.laneCount;
-        for (int pathIndex = 0; index.hasConflicts && pathIndex < depth; pathIndex++) {
-            int offset = index.compatibleOffsets[path[pathIndex]];
-            if (offset >= 0) {
-                rowOffsets[rowCount++] = offset;
-            }
-        }
-        int firstWord = firstChild >> 6;
-        cursors[depth] = intersectRows(rowCount, firstChild);
-        unchargedWork += 30 + laneStride / 2 + (long) rowCount * (wordStride - firstWord + 4) / 10;
-    }
-
-    /** Derives the current slacks from those at {@code parentRow}, and selects the bitset of each lane. */
-    private void updateSlacks(int parentRow, int weightRow, int parentDeficit) {
-        deficits[depth] = computeDeficit();
-        IntVector gain = IntVector.broadcast(INTS, parentDeficit - deficits[depth]);
-        for (int lane = 0; lane < laneStride; lane += INTS.length()) {
-            IntVector slack = IntVector.fromArray(INTS, slacks, parentRow + lane)
-                    .sub(IntVector.fromArray(INTS, index.weights, weightRow + lane))
-                    .add(gain.and(IntVector.fromArray(INTS, index.worthMasks, lane)));
-            slack.intoArray(slacks, depth * laneStride + lane);
-            slack.sub(IntVector.fromArray(INTS, index.levelOrigins, lane))
-                    .max(0)
-                    .lanewise(VectorOperators.ASHR, IntVector.fromArray(INTS, index.levelShifts, lane))
-                    .min(index.levelCount - 1)
-                    .mul(wordStride)
-                    .add(IntVector.fromArray(INTS, index.laneOffsets, lane))
-                    .intoArray(rowOffsets, lane);
-        }
-    }
-
-    /** Stores the intersection of the selected bitsets as the children, and returns a word up to which it is empty. */
-    private int intersectRows(int rowCount, int firstChild) {
-        int cursor = wordStride;
-        long[] bitsets = index.bitsets;
-        for (int word = (firstChild >> 6) & -LONGS.length(); word < wordStride; word += LONGS.length()) {
-            LongVector bits =
-                    LongVector.fromArray(LONGS, SUFFIX_MASKS, Math.max(0, firstChild - (word << 6)) * LONGS.length());
-            int row = 0;
-            for (; row + 8 <= rowCount; row += 8) {
-                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row] + word)
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 1] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 2] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 3] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 4] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 5] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 6] + word))
-                        .and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row + 7] + word)));
-                if (!bits.compare(VectorOperators.NE, 0).anyTrue()) {
-                    row = rowCount;
-                    break;
-                }
-            }
-            for (; row < rowCount; row++) {
-                bits = bits.and(LongVector.fromArray(LONGS, bitsets, rowOffsets[row] + word));
-            }
-            bits.intoArray(children, depth * wordStride + word);
-            if (bits.compare(VectorOperators.NE, 0).anyTrue()) {
-                cursor = Math.min(cursor, word);
-            }
-        }
-        return cursor;
-    }
-
     private Pattern toPattern(int length) {
         int[] types = new int[length];
-        Arrays.setAll(types, pathIndex -> knapsack.types[path[pathIndex]]);
+        Arrays.setAll(types, pathIndex -> knapsack.types[getPosition(pathIndex)]);
         return Pattern.of(types);
-    }
-
-    private void resize(int rowCount) {
-        rowOffsets = new int[laneStride + rowCount];
-        path = Arrays.copyOf(path, rowCount);
-        copyCounts = Arrays.copyOf(copyCounts, rowCount);
-        worths = Arrays.copyOf(worths, rowCount);
-        deficits = Arrays.copyOf(deficits, rowCount);
-        slacks = Arrays.copyOf(slacks, rowCount * laneStride);
-        children = Arrays.copyOf(children, rowCount * wordStride);
-        cursors = Arrays.copyOf(cursors, rowCount);
     }
 }

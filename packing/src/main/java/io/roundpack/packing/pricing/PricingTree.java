@@ -52,9 +52,7 @@ public final class PricingTree {
         stack.reset(threshold);
         boolean isOpen = true;
         while (isOpen && stack.getDepth() < baseDepth && !stack.isAboveThreshold()) {
-            int position = path.get(stack.getDepth()).childIndex();
-            stack.skipChildrenBelow(position);
-            isOpen = stack.peekChild(stack.getDepth()) == position && stack.push(position);
+            isOpen = stack.enterChild(path.get(stack.getDepth()).childIndex());
         }
         long initialNodeCount = stack.getNodeCount();
         if (isOpen && !stack.isAboveThreshold()) {
@@ -84,7 +82,7 @@ public final class PricingTree {
         List<Subtree> closed = new ArrayList<>();
         List<Subtree> open = new ArrayList<>();
         int deepest = stack.getDepth();
-        while (deepest > baseDepth && stack.peekChild(deepest) == LoadStack.NO_CHILD) {
+        while (deepest > baseDepth && stack.peekChild(deepest) == NodeTable.NO_CHILD) {
             deepest--;
         }
         for (int depth = deepest; depth >= baseDepth; depth--) {
