@@ -8,14 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The current path of a depth-first search of a pricing tree. Node k of its table is the prefix of length k. */
 final class LoadStack {
-    /** The work of single steps before the first batch search and after each that a counterexample stops. */
-    private static final long BATCH_DELAY = 50_000;
-
     private final Knapsack knapsack;
     private final ChildIndex index;
     private final @Nullable CompletionTable completions;
     private final NodeTable nodes;
-    private final BatchSearch batches;
     private int depth;
     private long threshold;
     private long nodeCount;
@@ -27,7 +23,6 @@ final class LoadStack {
         completions = knapsack.capacities.length == 1 ? new CompletionTable(knapsack) : null;
         nodes = new NodeTable(knapsack, index);
         nodes.ensureCapacity(8);
-        batches = new BatchSearch(nodes, index);
         unchargedWork = index.getSetupWork() + (completions == null ? 0 : completions.getSetupWork());
     }
 
@@ -110,17 +105,7 @@ final class LoadStack {
      */
     boolean advance(int baseDepth, int endPosition, long workLimit) {
         long endWork = unchargedWork + workLimit;
-        long batchStart = completions == null ? unchargedWork + BATCH_DELAY : Long.MAX_VALUE;
         while (true) {
-            if (unchargedWork >= batchStart && BatchSearch.canStartAt(depth)) {
-                skipTo(
-                        batches.search(baseDepth, endPosition, depth, threshold, endWork - unchargedWork),
-                        baseDepth,
-                        endPosition);
-                unchargedWork += batches.work;
-                nodeCount += batches.nodeCount;
-                batchStart = unchargedWork + BATCH_DELAY;
-            }
             int position = peekChild(depth);
             if (depth == baseDepth && position >= endPosition) {
                 return false;
@@ -134,22 +119,6 @@ final class LoadStack {
                 return true;
             }
         }
-    }
-
-    /** Marks all nodes before {@code target} as visited, or all up to {@code endPosition} if it is empty. */
-    private void skipTo(int[] target, int baseDepth, int endPosition) {
-        if (target.length == 0) {
-            depth = baseDepth;
-            skipChildrenBelow(endPosition);
-            return;
-        }
-        depth = countSharedPositions(target, target.length - 1);
-        while (depth < target.length - 1) {
-            if (!enterChild(target[depth])) {
-                return;
-            }
-        }
-        skipChildrenBelow(target[depth]);
     }
 
     /** Marks the children up to {@code position} as visited, and appends it unless it was visited or is pruned. */

@@ -35,8 +35,8 @@ final class NodeTable {
     private int[] deficits = new int[0];
 
     private int[] slacks = new int[0];
-    /** The offset of the bitset that each slack selects. */
-    private int[] bitsetOffsets = new int[0];
+    /** The offset of the bitset that each slack of the newest node selects. */
+    private final int[] bitsetOffsets;
 
     private long[] children = new long[0];
     /** The first word of {@link #children} that may hold an unvisited child. Earlier words are undefined. */
@@ -47,6 +47,7 @@ final class NodeTable {
         this.index = index;
         laneStride = index.laneStride;
         wordStride = index.wordStride;
+        bitsetOffsets = new int[laneStride];
     }
 
     void ensureCapacity(int nodeCount) {
@@ -57,7 +58,6 @@ final class NodeTable {
             copyCounts = Arrays.copyOf(copyCounts, capacity);
             deficits = Arrays.copyOf(deficits, capacity);
             slacks = Arrays.copyOf(slacks, capacity * laneStride);
-            bitsetOffsets = Arrays.copyOf(bitsetOffsets, capacity * laneStride);
             children = Arrays.copyOf(children, capacity * wordStride);
             cursors = Arrays.copyOf(cursors, capacity);
         }
@@ -70,16 +70,6 @@ final class NodeTable {
         deficits[0] = 0;
         updateSlacks(0, 0, knapsack.size(), threshold);
         findChildren(0, 0);
-    }
-
-    void copyNode(int source, int target) {
-        positions[target] = positions[source];
-        worths[target] = worths[source];
-        copyCounts[target] = copyCounts[source];
-        deficits[target] = deficits[source];
-        cursors[target] = cursors[source];
-        System.arraycopy(slacks, source * laneStride, slacks, target * laneStride, laneStride);
-        System.arraycopy(children, source * wordStride, children, target * wordStride, wordStride);
     }
 
     /** Returns whether {@code position} passes the exact test of every lane at {@code node}. */
@@ -110,7 +100,7 @@ final class NodeTable {
         updateSlacks(node, parent, position, threshold);
     }
 
-    /** Intersects the bitsets that the slacks of {@code node} select, from {@code firstChild} on. */
+    /** Intersects the bitsets that the slacks of the newest {@code node} select, from {@code firstChild} on. */
     void findChildren(int node, int firstChild) {
         long[] bitsets = index.bitsets;
         int[] offsets = bitsetOffsets;
@@ -118,7 +108,7 @@ final class NodeTable {
         for (int word = (firstChild >> 6) & -LONGS.length(); word < wordStride; word += LONGS.length()) {
             LongVector bits =
                     LongVector.fromArray(LONGS, SUFFIX_MASKS, Math.max(0, firstChild - (word << 6)) * LONGS.length());
-            for (int lane = node * laneStride, end = lane + index.laneCount; lane < end; lane += 8) {
+            for (int lane = 0; lane < index.laneCount; lane += 8) {
                 bits = bits.and(LongVector.fromArray(LONGS, bitsets, offsets[lane] + word)
                         .and(LongVector.fromArray(LONGS, bitsets, offsets[lane + 1] + word))
                         .and(LongVector.fromArray(LONGS, bitsets, offsets[lane + 2] + word))
@@ -204,7 +194,7 @@ final class NodeTable {
                     .min(index.levelCount - 1)
                     .mul(wordStride)
                     .add(IntVector.fromArray(INTS, index.laneOffsets, lane))
-                    .intoArray(bitsetOffsets, node * laneStride + lane);
+                    .intoArray(bitsetOffsets, lane);
         }
     }
 }
