@@ -74,3 +74,20 @@ From about 140 remaining VMs, 2 s of work, seven seeds:
 | Local search from scratch | 1 | 0 |
 | One wide beam on one sample | 5 | 0 |
 | More stages, then beam to the end and local search from its result (kept) | 4 | 2 |
+
+## LP stages beside beam stages
+
+Estimate minus root LP at about 230 remaining VMs, one seed per cell (two for the beam):
+
+| Stages down to 230 VMs | Heavy tails, 2.6 per host | Heavy tails, 3.8 | Catalogue, 3.7 | `measured-bind5-k05` | `new_class5` |
+|---|---|---|---|---|---|
+| Beam | 0.30, 0.33 | 0.46, 0.52 | 0.41, 0.47 | 0.38, 0.50 | 0.53, 0.54 |
+| LP for the first third, then beam | 0.25 | 0.47 | 0.44 | 0.51 | 0.50 |
+| LP | 0.21 | 0.59 | 0.34 | 0.49 | 0.75 |
+| LP, preferring loads of large VMs | 0.35 | 0.71 | diverged | 0.43 | 0.57 |
+
+No rule wins everywhere, so every third staged dive uses the LP alone. The preference for large VMs was dropped.
+
+Two more failures came from generated fleets. With many almost free VMs the sample fills with variants of a few loads and
+the estimate diverges; the run then stays with LP stages. With many equally good covers the entropy never falls, and the
+temperature dropped to 1e-10, which emptied the sample; it now has a floor.

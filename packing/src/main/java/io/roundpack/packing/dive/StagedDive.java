@@ -37,6 +37,7 @@ public final class StagedDive {
             PackingNode root,
             WarmStart rootStart,
             DiveCheckpoint checkpoint,
+            boolean allowsBeam,
             Incumbent incumbent,
             SeededRandom random,
             WorkBudget budget) {
@@ -49,7 +50,7 @@ public final class StagedDive {
             node = (checkpoint.getTemperature() > 0 ? node.splitTypes(random) : node)
                     .withSolution(WarmStartRecords.toWarmStart(checkpoint.getWarmStart()));
         }
-        if (checkpoint.getTemperature() > 0 || (!checkpoint.getAvoidsBeam() && suitsBeam(node))) {
+        if (checkpoint.getTemperature() > 0 || (allowsBeam && suitsBeam(node))) {
             return new BeamDive(
                             node.splitTypes(random),
                             checkpoint.getTemperature(),

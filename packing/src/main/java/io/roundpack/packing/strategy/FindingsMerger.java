@@ -85,6 +85,6 @@ public final class FindingsMerger {
         } else if (!hasDiverged || previous.getTemperature() > 0) {
             hints.clearCheckpoint().setStagedDiveCount(hints.getStagedDiveCount() + 1);
         }
-        hints.getCheckpointBuilder().setAvoidsBeam(hasDiverged || previous.getAvoidsBeam());
+        hints.setBeamDiverged(hasDiverged || hints.getBeamDiverged());
     }
 }

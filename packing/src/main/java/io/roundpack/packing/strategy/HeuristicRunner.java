@@ -68,13 +68,18 @@ public final class HeuristicRunner {
                                 root, getRootStart(), hints.get().getRootLp().getIterationCount(), random, budget))
                         .setRootLpWeight(1);
             case BACKTRACKING_DIVE -> BacktrackingDive.search(root, getRootStart(), incumbent, random, budget);
-            case STAGED_DIVE ->
-                findings.setCheckpoint(
-                        StagedDive.advance(root, getRootStart(), hints.get().getCheckpoint(), incumbent, random, budget)
-                                .orElse(DiveCheckpoint.getDefaultInstance()));
+            case STAGED_DIVE -> runStagedDive(hints.get(), budget);
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("method (" + heuristic.getMethodValue() + ") is unknown.");
         }
+    }
+
+    private void runStagedDive(SearchHints searchHints, WorkBudget budget) {
+        // Every third dive uses the LP alone, which is the better guide when most hosts hold two or three large VMs.
+        boolean allowsBeam = !searchHints.getBeamDiverged() && searchHints.getStagedDiveCount() % 3 != 1;
+        findings.setCheckpoint(StagedDive.advance(
+                        root, getRootStart(), searchHints.getCheckpoint(), allowsBeam, incumbent, random, budget)
+                .orElse(DiveCheckpoint.getDefaultInstance()));
     }
 
     /** Reports a load over root types to the shared LP. */

@@ -36,7 +36,8 @@ class StagedDiveTest {
         Optional<DiveCheckpoint> checkpoint = Optional.of(DiveCheckpoint.getDefaultInstance());
         while (checkpoint.isPresent()) {
             WorkBudget budget = new WorkBudget(300_000L * itemCount);
-            checkpoint = StagedDive.advance(root, lp.createSnapshot(6), checkpoint.get(), incumbent, random, budget);
+            checkpoint =
+                    StagedDive.advance(root, lp.createSnapshot(6), checkpoint.get(), true, incumbent, random, budget);
         }
 
         assertThat(new Placement(rootTypes.assignItems(incumbent.getHosts())).findViolation(instance))
