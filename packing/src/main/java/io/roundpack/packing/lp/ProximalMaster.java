@@ -13,8 +13,7 @@ final class ProximalMaster {
     private static final int INNER_PASS_COUNT = 6;
     private static final int FULL_SWEEP_PERIOD = 3;
     private static final double MIN_STEP_SHARE = 0.3;
-    private static final int COLUMN_WORK = 14;
-    private static final int ENTRY_WORK = 2;
+    
 
     private final int[] counts;
     private final ColumnPool pool;
@@ -22,7 +21,7 @@ final class ProximalMaster {
     private final double[] center;
     private final double[] steps;
     private final double[] unclippedPrices;
-    private long work;
+    
 
     /** Creates a master that updates {@code prices} and the values of {@code pool} in place. */
     ProximalMaster(PackingNode node, ColumnPool pool, double[] prices, SeededRandom random) {
@@ -37,32 +36,18 @@ final class ProximalMaster {
     /** Moves the center {@code updateCount} times. An uncovered type's price grows by about {@code stepSize} of itself. */
     void solve(double stepSize, int updateCount, WorkBudget budget) {
         initializeSteps(stepSize);
-        int[] activeColumns = new int[pool.size()];
-        int activeCount = 0;
+        ActiveColumns active = new ActiveColumns(pool, steps);
         for (int update = 0; update < updateCount; update++) {
             if (update % FULL_SWEEP_PERIOD == 0) {
-                activeCount = 0;
-                for (int column = 0; column < activeColumns.length; column++) {
-                    updateColumn(column);
-                    if (pool.values[column] > 0) {
-                        activeColumns[activeCount++] = column;
-                    }
-                }
+                active.selectColumns(unclippedPrices, random, budget);
             }
-            random.shuffle(activeColumns, activeCount);
-            for (int pass = 0; pass < INNER_PASS_COUNT; pass++) {
-                for (int index = 0; index < activeCount; index++) {
-                    updateColumn(activeColumns[index]);
-                }
-            }
-            for (int type = 0; type < counts.length; type++) {
-                double price = Math.max(0, unclippedPrices[type]);
+            active.descend(unclippedPrices, INNER_PASS_COUNT, budget);
+            for (int type = 0; type < counts.length; type++) { double price = Math.max(0, unclippedPrices[type]);
                 unclippedPrices[type] += price - center[type];
                 center[type] = price;
             }
         }
-        budget.charge(work);
-        work = 0;
+        
     }
 
     private void initializeSteps(double stepSize) {
@@ -78,45 +63,7 @@ final class ProximalMaster {
             unclippedPrices[type] = center[type] + steps[type] * counts[type];
         }
         for (int column = 0; column < pool.size(); column++) {
-            if (pool.values[column] > 0) {
-                applyChange(column, pool.values[column]);
-            }
-        }
-    }
-
-    private void updateColumn(int column) {
-        int[] entries = pool.entries;
-        int start = pool.offsets[column];
-        int end = pool.offsets[column + 1];
-        double doubledWorth = 0;
-        for (int entry = start; entry < end; entry++) {
-            double price = unclippedPrices[entries[entry]];
-            doubledWorth += price + Math.abs(price);
-        }
-        double value = pool.values[column];
-        work += COLUMN_WORK + end - start;
-        if (value == 0 && doubledWorth <= 2) {
-            return;
-        }
-        // The k-th copy of a type adds 2k - 1, so that the copies add up to the square of their number.
-        double curvature = 0;
-        int previousType = -1;
-        int weight = 1;
-        for (int entry = start; entry < end; entry++) {
-            weight = entries[entry] == previousType ? weight + 2 : 1;
-            previousType = entries[entry];
-            curvature += weight * steps[previousType];
-        }
-        double change = Math.max(-value, (0.5 * doubledWorth - 1) / curvature);
-        pool.values[column] = value + change;
-        applyChange(column, change);
-        work += (long) ENTRY_WORK * (end - start);
-    }
-
-    private void applyChange(int column, double change) {
-        int[] entries = pool.entries;
-        for (int entry = pool.offsets[column], end = pool.offsets[column + 1]; entry < end; entry++) {
-            unclippedPrices[entries[entry]] -= steps[entries[entry]] * change;
-        }
-    }
+            for (int entry = pool.offsets[column]; pool.values[column] > 0 && entry < pool.offsets[column + 1]; entry++) {
+                unclippedPrices[pool.entries[entry]] -= steps[pool.entries[entry]] * pool.values[column];
+            } } }
 }

@@ -1,0 +1,111 @@
+package io.roundpack.packing.lp;
+
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+
+/** Coordinate descent on the columns of a pool that have a positive value or a worth above 1, copied contiguously. */
+final class ActiveColumns {
+    private static final int MAX_SORTED_SIZE = 32;
+
+    private final ColumnPool pool;
+    private final double[] steps;
+    private int[] columns = new int[0];
+    private int[] offsets = new int[1];
+    private int[] entries = new int[0];
+    private double[] values = new double[0];
+    private double[] inverseCurvatures = new double[0];
+
+    ActiveColumns(ColumnPool pool, double[] steps) {
+        this.pool = pool;
+        this.steps = steps;
+    }
+
+    /** Scans the whole pool. The order is by size, which makes the loops over entries predictable, and then random. */
+    void selectColumns(double[] prices, SeededRandom random, WorkBudget budget) {
+        int[] selected = new int[pool.size()];
+        int[] sizeOffsets = new int[MAX_SORTED_SIZE + 2];
+        int count = 0;
+        int entryCount = 0;
+        for (int column = 0; column < selected.length; column++) {
+            if (pool.values[column] > 0 || computeWorth(prices, pool.entries, pool.offsets[column], pool.offsets[column + 1]) > 1) {
+                selected[count++] = column;
+                entryCount += getSize(column);
+                sizeOffsets[Math.min(MAX_SORTED_SIZE, getSize(column)) + 1]++;
+            }
+        }
+        random.shuffle(selected, count);
+        for (int size = 1; size < sizeOffsets.length; size++) {
+            sizeOffsets[size] += sizeOffsets[size - 1];
+        }
+        columns = new int[count];
+        for (int index = 0; index < count; index++) {
+            columns[sizeOffsets[Math.min(MAX_SORTED_SIZE, getSize(selected[index]))]++] = selected[index];
+        }
+        copyColumns(entryCount);
+        budget.charge(8L * selected.length + pool.offsets[selected.length] + 30L * count + 2L * entryCount);
+    }
+
+    private int getSize(int column) {
+        return pool.offsets[column + 1] - pool.offsets[column];
+    }
+
+    private void copyColumns(int entryCount) {
+        offsets = new int[columns.length + 1];
+        entries = new int[entryCount];
+        values = new double[columns.length];
+        inverseCurvatures = new double[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            int column = columns[index];
+            offsets[index + 1] = offsets[index] + getSize(column);
+            values[index] = pool.values[column];
+            // The k-th copy of a type adds 2k - 1, so that the copies add up to the square of their number.
+            double curvature = 0;
+            int weight = 1;
+            for (int entry = offsets[index]; entry < offsets[index + 1]; entry++) {
+                entries[entry] = pool.entries[pool.offsets[column] + entry - offsets[index]];
+                weight = entry > offsets[index] && entries[entry] == entries[entry - 1] ? weight + 2 : 1;
+                curvature += weight * steps[entries[entry]];
+            }
+            inverseCurvatures[index] = 1 / curvature;
+        }
+    }
+
+    int countEntries() {
+        return entries.length;
+    }
+
+    /** Moves each column's value until its worth is 1 or its value 0, {@code passCount} times. */
+    void descend(double[] prices, int passCount, WorkBudget budget) {
+        for (int pass = 0; pass < passCount; pass++) {
+            runPass(prices);
+        }
+        for (int index = 0; index < columns.length; index++) {
+            pool.values[columns[index]] = values[index];
+        }
+        budget.charge(passCount * (5L * columns.length + entries.length));
+    }
+
+    private void runPass(double[] prices) {
+        for (int index = 0; index < values.length; index++) {
+            int start = offsets[index];
+            int end = offsets[index + 1];
+            double value = values[index] + (computeWorth(prices, entries, start, end) - 1) * inverseCurvatures[index];
+            value = 0.5 * (value + Math.abs(value));
+            double change = value - values[index];
+            values[index] = value;
+            for (int entry = start; entry < end; entry++) {
+                prices[entries[entry]] -= steps[entries[entry]] * change;
+            }
+        }
+    }
+
+    /** Sums the positive prices. {@code Math.max} is several times slower because of its rules for NaN and -0. */
+    private static double computeWorth(double[] prices, int[] entries, int start, int end) {
+        double doubledWorth = 0;
+        for (int entry = start; entry < end; entry++) {
+            double price = prices[entries[entry]];
+            doubledWorth += price + Math.abs(price);
+        }
+        return 0.5 * doubledWorth;
+    }
+}
