@@ -1,18 +1,14 @@
 package io.roundpack.bench.kernels;
 
-import io.roundpack.model.Instance;
 import io.roundpack.packing.bound.RootProver;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
-import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PricingTree;
 import io.roundpack.search.Step;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.AuxCounters;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -57,18 +53,9 @@ public class ExactPricingBenchmark {
     }
 
     private static PricingTree createTree() {
-        Random random = new Random(1);
-        long[] capacities = new long[5];
-        Arrays.fill(capacities, 100_000);
-        long[][] demands = new long[1000][capacities.length];
-        for (long[] row : demands) {
-            double size = 15_000 * StrictMath.exp(0.44 * random.nextGaussian());
-            Arrays.setAll(row, dimension ->
-                    (long) Math.min(90_000, size * StrictMath.exp(0.67 * random.nextGaussian())));
-        }
-        PackingNode root = new RootTypes(new Instance(capacities, demands)).getNode();
+        PackingNode root = KernelInstances.createLogNormalNode();
         RootProver prover =
-                new RootProver(root, new RootProver.Goal(2, demands.length, 1e12), new SeededRandom(1), load -> {});
+                new RootProver(root, new RootProver.Goal(2, root.countItems(), 1e12), new SeededRandom(1), load -> {});
         prover.runProximalLp(WarmStart.createCold(root), new WorkBudget(3 * WorkBudget.UNITS_PER_SECOND));
         return new PricingTree(root, prover.getProposal().orElseThrow().certificate());
     }

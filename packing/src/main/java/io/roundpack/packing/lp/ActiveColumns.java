@@ -27,7 +27,8 @@ final class ActiveColumns {
         int count = 0;
         int entryCount = 0;
         for (int column = 0; column < selected.length; column++) {
-            if (pool.values[column] > 0 || computeWorth(prices, pool.entries, pool.offsets[column], pool.offsets[column + 1]) > 1) {
+            if (pool.values[column] > 0
+                    || computeWorth(prices, pool.entries, pool.offsets[column], pool.offsets[column + 1]) > 1) {
                 selected[count++] = column;
                 entryCount += getSize(column);
                 sizeOffsets[Math.min(MAX_SORTED_SIZE, getSize(column)) + 1]++;

@@ -13,7 +13,6 @@ final class ProximalMaster {
     private static final int INNER_PASS_COUNT = 6;
     private static final int FULL_SWEEP_PERIOD = 3;
     private static final double MIN_STEP_SHARE = 0.3;
-    
 
     private final int[] counts;
     private final ColumnPool pool;
@@ -21,7 +20,6 @@ final class ProximalMaster {
     private final double[] center;
     private final double[] steps;
     private final double[] unclippedPrices;
-    
 
     /** Creates a master that updates {@code prices} and the values of {@code pool} in place. */
     ProximalMaster(PackingNode node, ColumnPool pool, double[] prices, SeededRandom random) {
@@ -42,12 +40,12 @@ final class ProximalMaster {
                 active.selectColumns(unclippedPrices, random, budget);
             }
             active.descend(unclippedPrices, INNER_PASS_COUNT, budget);
-            for (int type = 0; type < counts.length; type++) { double price = Math.max(0, unclippedPrices[type]);
+            for (int type = 0; type < counts.length; type++) {
+                double price = Math.max(0, unclippedPrices[type]);
                 unclippedPrices[type] += price - center[type];
                 center[type] = price;
             }
         }
-        
     }
 
     private void initializeSteps(double stepSize) {
@@ -63,7 +61,11 @@ final class ProximalMaster {
             unclippedPrices[type] = center[type] + steps[type] * counts[type];
         }
         for (int column = 0; column < pool.size(); column++) {
-            for (int entry = pool.offsets[column]; pool.values[column] > 0 && entry < pool.offsets[column + 1]; entry++) {
+            for (int entry = pool.offsets[column];
+                    pool.values[column] > 0 && entry < pool.offsets[column + 1];
+                    entry++) {
                 unclippedPrices[pool.entries[entry]] -= steps[pool.entries[entry]] * pool.values[column];
-            } } }
+            }
+        }
+    }
 }
