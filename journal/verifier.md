@@ -33,7 +33,7 @@ round counts of a long 400-worker run, but a real one closes more subtrees per t
 
 **Problem.** A checker may use any sound pruning rules, but the solver picks its prices and multipliers so that *its*
 rules finish. A weaker checker would never terminate. So the verifier implements every documented rule, at 30 bits of
-precision where the solver's prices have 24. On 14 real certificates it visited between 98.5% and 100% of the solver's nodes.
+precision where the solver's prices have 24. On 16 real certificates it visited between 98.5% and 100% of the solver's nodes.
 Four rules arrived after the first version (cuts, usable capacities, conflict groups, projections). Each could be
 implemented from its paragraph in the documents.
 
@@ -84,5 +84,5 @@ gave the same node count as the local check (44 s on 15 cores). Terminating the 
 - An optimum above the rounded-up LP is rare at this size, so those instances are constructed from two graphs whose
   chromatic number exceeds the rounded-up fractional one.
 
-No wrong answer appeared in 29,400 runs against brute force, in 253 fully verified runs of 15 to 124 items in up to 20
+No wrong answer appeared in 29,400 runs against brute force, in 1,244 fully verified runs of 15 to 124 items in up to 20
 dimensions, or on the 139 public instances with a known optimum (10 s and 2 workers each; 118 were proven).
