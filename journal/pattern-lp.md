@@ -30,8 +30,9 @@ Wrong guesses:
 - One narrow window looked free, since nearly all fitting partners are just above the needed price. The rare dearer ones
   are the best columns, and they were the ones lost.
 - Ascending order made the best pair improve in many small steps: 38 exact checks per move.
-- One table per 64-type window took 3.2 MB at 10,000 types and 53% of the time. One bit row per level, read at any byte
-  offset, takes 0.8 MB; the same work fell from 22 s to 15 s.
+- One table per 64-type window took 3.2 MB at 10,000 types and 53% of the time. One bit row per level takes 0.8 MB;
+  the same work fell from 22 s to 15 s. Reading rows as aligned words instead of at byte offsets took a window from 10.2 to
+  7.5 ns. The number of levels (64, 128, 256), row padding and loop unrolling each changed less than the noise.
 - Every walk took the same few overpriced types. Limiting the excess that one type may contribute to a pass changed
   `roadef_a2_2` after 0.25 s from 96.08 (best load worth 1.85) to 97.415 (1.002).
 
@@ -42,6 +43,9 @@ Wrong guesses:
 | Over-relaxation 1.5 | No gain: 246.751 against 246.758. Removed. |
 | Step 0.001 / 0.003 / 0.01 | 246.686 / 246.758 / 246.822 on `uniform-bind5-k04`, but `materna_small_1000_3` stalls at 110.96 with 0.001 and reaches 113.219 with 0.01. Each task now decays the step from 0.02 to 0.001. |
 | 12 updates from the first iteration / 2 to 4, growing, with 1-move walks at first | The best load peaks at 2.5 / 1.1 to 1.3 on `materna_small_1000_3`; the objective after 0.8 s is 112.74 / 113.20. |
+
+Copying the active columns contiguously, sorted by size and with their curvatures, took a solve from 3.0 to 1.8 ms. Hiding
+the short loops from the compiler's unroller gained nothing and was dropped.
 
 ## Nodes of the packing tree
 

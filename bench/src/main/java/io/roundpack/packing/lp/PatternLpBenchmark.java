@@ -26,7 +26,7 @@ import org.openjdk.jmh.annotations.Warmup;
 @Fork(1)
 public class PatternLpBenchmark {
     private static final int PASS_COUNT = 6;
-    private static final int WINDOW_COUNT = 2;
+    private static final int WINDOW_COUNT = 3;
 
     private final WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
     private final double[] prices;

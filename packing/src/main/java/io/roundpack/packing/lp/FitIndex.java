@@ -1,9 +1,6 @@
 package io.roundpack.packing.lp;
 
 import io.roundpack.packing.node.PackingNode;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 
@@ -19,13 +16,12 @@ final class FitIndex {
     private static final int LEVEL_SHIFT = 4;
     private static final int LEVEL_MASK = MAX_LANE_VALUE >> LEVEL_SHIFT;
     private static final int LEVEL_COUNT = LEVEL_MASK + 1;
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final int[] laneDimensions = new int[LANE_COUNT];
     private final double[] laneScales = new double[LANE_COUNT];
     private final long[] packedDemands;
     /** One row of bits for each lane and level: the ranks whose demand is at that level or lower. */
-    private final byte[] rows;
+    private final long[] rows;
 
     private final int rowLength;
 
@@ -42,8 +38,8 @@ final class FitIndex {
                 .sorted(Comparator.comparingDouble(dimension -> -totals[dimension]))
                 .toArray(Integer[]::new);
         packedDemands = new long[types.length];
-        rowLength = (types.length / 64 + 1) * Long.BYTES;
-        rows = new byte[LANE_COUNT * LEVEL_COUNT * rowLength];
+        rowLength = types.length / 64 + 1;
+        rows = new long[LANE_COUNT * LEVEL_COUNT * rowLength];
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             int dimension = dimensions[lane % dimensions.length];
             laneDimensions[lane] = dimension;
@@ -52,12 +48,10 @@ final class FitIndex {
             for (int rank = 0; rank < types.length; rank++) {
                 int value = (int) (node.getDemand(types[rank], dimension) * laneScales[lane]);
                 packedDemands[rank] |= (long) value << (lane * LANE_BITS);
-                rows[laneStart + (value >> LEVEL_SHIFT) * rowLength + rank / 8] |= (byte) (1 << (rank % 8));
+                rows[laneStart + (value >> LEVEL_SHIFT) * rowLength + rank / 64] |= 1L << rank;
             }
-            for (int offset = laneStart + rowLength;
-                    offset < laneStart + LEVEL_COUNT * rowLength;
-                    offset += Long.BYTES) {
-                WORDS.set(rows, offset, (long) WORDS.get(rows, offset) | (long) WORDS.get(rows, offset - rowLength));
+            for (int offset = laneStart + rowLength; offset < laneStart + LEVEL_COUNT * rowLength; offset++) {
+                rows[offset] |= rows[offset - rowLength];
             }
         }
     }
@@ -65,7 +59,7 @@ final class FitIndex {
     /** Removes the type at {@code rank} from all later results. */
     void removeType(int rank) {
         for (int level = 0; level < LEVEL_COUNT; level++) {
-            rows[level * rowLength + rank / 8] &= (byte) ~(1 << (rank % 8));
+            rows[level * rowLength + rank / 64] &= ~(1L << rank);
         }
     }
 
@@ -88,17 +82,43 @@ final class FitIndex {
         return (difference & GUARD_BITS) == GUARD_BITS;
     }
 
-    /** Returns which of the 64 ranks from {@code firstRank}, a multiple of 8, may fit {@code packedResidual}. */
+    /** Returns which of the 64 ranks from {@code firstRank}, a multiple of 64, may fit {@code packedResidual}. */
     long findCandidates(long packedResidual, int firstRank) {
-        return readRow(packedResidual, 0, firstRank)
-                & readRow(packedResidual, 1, firstRank)
-                & readRow(packedResidual, 2, firstRank)
-                & readRow(packedResidual, 3, firstRank)
-                & readRow(packedResidual, 4, firstRank);
+        int word = firstRank >> 6;
+        return rows[findRow(packedResidual, 0) + word]
+                & rows[findRow(packedResidual, 1) + word]
+                & rows[findRow(packedResidual, 2) + word]
+                & rows[findRow(packedResidual, 3) + word]
+                & rows[findRow(packedResidual, 4) + word];
     }
 
-    private long readRow(long packedResidual, int lane, int firstRank) {
+    /** Returns whether a rank below {@code endRank}, in the last {@code wordCount} words, may fit {@code packedResidual}. */
+    boolean hasCandidateBelow(long packedResidual, int endRank, int wordCount) {
+        int row0 = findRow(packedResidual, 0);
+        int row1 = findRow(packedResidual, 1);
+        int row2 = findRow(packedResidual, 2);
+        int row3 = findRow(packedResidual, 3);
+        int row4 = findRow(packedResidual, 4);
+        long mask = ~(-1L << endRank);
+        int firstWord = Math.max(0, (endRank >> 6) - wordCount + 1);
+        for (int word = endRank >> 6; word >= firstWord; word--, mask = -1L) {
+            long candidates = mask
+                    & rows[row0 + word]
+                    & rows[row1 + word]
+                    & rows[row2 + word]
+                    & rows[row3 + word]
+                    & rows[row4 + word];
+            for (; candidates != 0; candidates &= candidates - 1) {
+                if (isValid(subtractDemand(packedResidual, 64 * word + Long.numberOfTrailingZeros(candidates)))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private int findRow(long packedResidual, int lane) {
         int level = (int) (packedResidual >>> (lane * LANE_BITS + LEVEL_SHIFT)) & LEVEL_MASK;
-        return (long) WORDS.get(rows, (lane * LEVEL_COUNT + level) * rowLength + (firstRank >> 3));
+        return (lane * LEVEL_COUNT + level) * rowLength;
     }
 }

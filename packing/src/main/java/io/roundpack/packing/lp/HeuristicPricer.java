@@ -22,7 +22,7 @@ public final class HeuristicPricer {
     private static final double MAX_EXPECTED_EXCESS = 0.008;
 
     private static final double MAX_REPORTED_EXCESS_SHARE = 0.5;
-    private static final int MAX_WINDOW_COUNT = 4;
+    private static final int MAX_WINDOW_COUNT = 5;
     /** Tiny types complete a load in thousands of nearly equal ways. Loads of up to 3 entries are exempt. */
     private static final int MAX_COLLECTED_PER_MOVE = 48;
 
@@ -190,7 +190,7 @@ public final class HeuristicPricer {
         double maxGain = Math.max(minGain, 1 - load.getWorth()) + MAX_EXPECTED_EXCESS;
         int span =
                 ranked.countRanksAbove(minGain - price) - Math.max(firstRank, ranked.countRanksAbove(maxGain - price));
-        return Math.max(1, Math.min(MAX_WINDOW_COUNT, (span + 88) / 64));
+        return Math.max(2, Math.min(MAX_WINDOW_COUNT, (span + 112) / 64));
     }
 
     private int findPartner(int first, double minGain) {

@@ -60,8 +60,8 @@ final class RankedTypes {
 
     /**
      * Clears the lowest bits of {@code candidates}, the ranks from {@code firstRank} on, up to the first type that may
-     * have a partner with which it gains more than {@code minGain}. It tests only the cheapest such partners, about 64
-     * times {@code windowCount}: near optimal prices, no load is worth much more than 1.
+     * have a partner with which it gains more than {@code minGain}. It tests only the cheapest such partners, in {@code windowCount}
+     * windows of 64 ranks: near optimal prices, no load is worth much more than 1.
      */
     long skipUnpairable(long candidates, int firstRank, long packedResidual, double minGain, int windowCount) {
         int gainLevel = PRICE_LEVEL_COUNT + toPriceLevel(minGain, 2 * PRICE_LEVEL_COUNT) - 1;
@@ -69,29 +69,10 @@ final class RankedTypes {
             int rank = firstRank + Long.numberOfTrailingZeros(remaining);
             long remainder = index.subtractDemand(packedResidual, rank);
             int partnerCount = rankCounts[gainLevel - priceLevels[rank]];
-            int window = Math.max(0, (partnerCount & -8) - 56);
-            long partners = index.findCandidates(remainder, window) & ~(-1L << (partnerCount - window));
-            for (int count = 1; ; count++) {
-                if (partners != 0 && FitIndex.isValid(remainder) && hasFit(remainder, partners, window)) {
-                    return remaining;
-                }
-                if (count == windowCount) {
-                    break;
-                }
-                window = Math.max(0, window - 64);
-                partners = index.findCandidates(remainder, window);
+            if (FitIndex.isValid(remainder) && index.hasCandidateBelow(remainder, partnerCount, windowCount)) {
+                return remaining;
             }
         }
         return 0;
-    }
-
-    private boolean hasFit(long packedResidual, long candidates, int firstRank) {
-        for (long remaining = candidates; remaining != 0; remaining &= remaining - 1) {
-            if (FitIndex.isValid(
-                    index.subtractDemand(packedResidual, firstRank + Long.numberOfTrailingZeros(remaining)))) {
-                return true;
-            }
-        }
-        return false;
     }
 }
