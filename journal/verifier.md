@@ -14,9 +14,9 @@ root. Checking that literally costs rounds x ledger size, and needs the whole le
 sides go into a trie, complete sibling sets collapse into their parent, and the tries must be equal. Induction gives the
 global statement. Segments with an unchanged hash cancel without being read, and rounds are independent.
 
-Sorted lists of paths were rejected on paper: a depth-first frontier has one subtree per level, so comparing whole paths is
-quadratic in the depth, while a trie consumes the front coding directly. Because full verification searches each pricing
-tree again from its root, the coverage of pricing trees matters only to plain `verify`.
+Sorted lists of paths were rejected on paper: a depth-first frontier has one subtree per level, so comparing whole paths
+is quadratic in the depth, while a trie consumes the front coding directly. Because full verification searches each
+pricing tree again from its root, the coverage of pricing trees matters only to plain `verify`.
 
 | Ledger | Audit |
 |---|---|
@@ -25,16 +25,16 @@ tree again from its root, the coverage of pricing trees matters only to plain `v
 | Pricing tree, 400 slots, 109 rounds, 43,000 tasks, 4.8 MB, rounds in parallel | 3.5 s |
 
 Wrong guess: parallel rounds would help at this size. On a machine with no idle core they did not. They stay, because
-they are one call and a ledger can be a hundred times as large; the gain there is not measured. The single-thread profile
-is flat (no method above 7%), so it was not tuned. These ledgers come from budgets of 10 ms or less. They have the task and
-round counts of a long 400-worker run, but a real one closes more subtrees per task.
+they are one call and a ledger can be a hundred times as large; the gain there is not measured. The single-thread
+profile is flat (no method above 7%), so it was not tuned. These ledgers come from budgets of 10 ms or less. They have
+the task and round counts of a long 400-worker run, but a real one closes more subtrees per task.
 
 ## The knapsack
 
 **Problem.** A checker may use any sound pruning rules, but the solver picks its prices and multipliers so that *its*
 rules finish. A weaker checker would never terminate. So the verifier implements every documented rule, at 30 bits of
-precision where the solver's prices have 24. On 16 real certificates it visited between 98.5% and 100% of the solver's nodes.
-Four rules arrived after the first version (cuts, usable capacities, conflict groups, projections). Each could be
+precision where the solver's prices have 24. On 16 real certificates it visited between 98.5% and 100% of the solver's
+nodes. Four rules arrived after the first version (cuts, usable capacities, conflict groups, projections). Each could be
 implemented from its paragraph in the documents.
 
 Nanoseconds per node on a 69-million-node certificate of `new_class5` with 997 types and 11 multiplier vectors:
@@ -50,10 +50,10 @@ Nanoseconds per node on a 69-million-node certificate of `new_class5` with 997 t
 | The same with 256 buckets (kept) | | 146 |
 | The solver | | 104 |
 
-Wrong guess: few lanes are tight at a node, so lazy filtering should win. It ANDs fewer bitsets, but each
-depends on an unpredictable branch. It is in the commit "Add the ledger audit and the verifier's exact knapsack". The kept
-variant takes 1.6 times the solver's time on `panigrahy_class1` (48 vectors, 6 cuts). It also keeps exact 64-bit
-residuals at every node, which makes it simpler to trust, so the rest of the gap was left.
+Wrong guess: few lanes are tight at a node, so lazy filtering should win. It ANDs fewer bitsets, but each depends on an
+unpredictable branch. It is in the commit "Add the ledger audit and the verifier's exact knapsack". The kept variant
+takes 1.6 times the solver's time on `panigrahy_class1` (48 vectors, 6 cuts). It also keeps exact 64-bit residuals at
+every node, which makes it simpler to trust, so the rest of the gap was left.
 
 ## Dividing one pricing tree
 
@@ -67,8 +67,9 @@ With 64 shards, where the ideal share is 1.6%, the largest shard had 1.9% of the
 those of `new_class5`. Trees above 69 million nodes were not measured: once the solver chose prices that are cheap to
 prove, none of the 11 nights that were sampled needed more than 24 million.
 
-On a cluster, the 12,008 closed subtrees of the ledger above took 85 s on 6 workers with the leader killed after 25 s, and
-gave the same node count as the local check (44 s on 15 cores). Terminating the command left the workers idle within 2 s.
+On a cluster, the 12,008 closed subtrees of the ledger above took 85 s on 6 workers with the leader killed after 25 s,
+and gave the same node count as the local check (44 s on 15 cores). Terminating the command left the workers idle within
+2 s.
 
 ## Testing the solver from outside
 
