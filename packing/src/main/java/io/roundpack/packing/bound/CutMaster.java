@@ -25,7 +25,7 @@ public final class CutMaster {
     private static final int KEPT_COLUMNS_PER_TYPE = 12;
     private static final int MIN_KEPT_COLUMN_COUNT = 2000;
     /** Far longer than a step of the proximal master, which stalls where the objective is nearly flat. */
-    private static final double STEP_SIZE = 10;
+    private static final double STEP_SIZE = 3;
 
     private static final double GAP_TOLERANCE = 2e-5;
     private static final int MIN_PENALTY = 16;
