@@ -7,7 +7,7 @@ import java.util.Arrays;
  * The loops are element-wise, which the JIT compiler vectorizes with the same result at any vector width. Unlike the
  * Vector API, they are also fast enough before they are compiled.
  */
-final class ExchangeBlock {
+public final class ExchangeBlock {
 
     /** By dimension, then entry. */
     final float[][] demands;
@@ -20,7 +20,7 @@ final class ExchangeBlock {
 
     private final float surchargeSlope;
 
-    ExchangeBlock(int dimensionCount, int entryCount, float surchargeSlope) {
+    public ExchangeBlock(int dimensionCount, int entryCount, float surchargeSlope) {
         this.surchargeSlope = surchargeSlope;
         demands = new float[dimensionCount][entryCount];
         remainingExcesses = new float[dimensionCount][entryCount];
@@ -30,7 +30,7 @@ final class ExchangeBlock {
     }
 
     /** Adds to each score the cost of the entry's host in {@code dimension} after it receives {@code demand}. */
-    void addTargetCosts(int dimension, float demand, float[] scores) {
+    public void addTargetCosts(int dimension, float demand, float[] scores) {
         float[] excesses = remainingExcesses[dimension];
         float[] entryWeights = weights[dimension];
         for (int entry = 0; entry < excesses.length; entry++) {
@@ -40,7 +40,7 @@ final class ExchangeBlock {
     }
 
     /** Adds to each score the cost in {@code dimension} of a host at {@code excess} after it receives the entry. */
-    void addSourceCosts(int dimension, float excess, float weight, float[] scores) {
+    public void addSourceCosts(int dimension, float excess, float weight, float[] scores) {
         float[] entryDemands = demands[dimension];
         for (int entry = 0; entry < entryDemands.length; entry++) {
             scores[entry] += weight * OverloadObjective.computePenalty(entryDemands[entry] + excess, surchargeSlope);

@@ -50,6 +50,8 @@ final class HostSubsetIndex {
     private long tailWork;
 
     private long rebuildWork;
+    /** How much longer the same work takes once the index outgrows the L2 cache. */
+    private int slowdownPercent = 100;
 
     HostSubsetIndex(Assignment assignment, int[] itemValues, int slotsPerHost, SeededRandom random, WorkBudget budget) {
         this.assignment = assignment;
@@ -94,7 +96,7 @@ final class HostSubsetIndex {
             entryByPosition[tailEnd++] = host * slotsPerHost + slot;
         }
         index.setEntries(entries.sums, entryByPosition, tailEnd - count, tailEnd);
-        budget.charge(columnCount * (100 + 4L * count));
+        chargeWork(columnCount * (100 + 4L * count));
     }
 
     /** Replaces the content of {@code matches} with the entries that dominate the values at {@code offset}. */
@@ -107,18 +109,18 @@ final class HostSubsetIndex {
         collectMatches(queries, offset, from, to, matches);
         collectMatches(queries, offset, tailStart, tailEnd, matches);
         tailWork += (tailEnd - rebuiltTailEnd) / 96;
-        budget.charge(10L * columnCount + (Math.max(0, to - from) + tailEnd - tailStart) / 96);
+        chargeWork(10L * columnCount + (Math.max(0, to - from) + tailEnd - tailStart) / 96);
     }
 
     private void collectMatches(int[] queries, int offset, int from, int to, IntList matches) {
         for (int position = index.findNextCandidate(from, to);
                 position < to;
                 position = index.findNextCandidate(position + 1, to)) {
-            budget.charge(20);
+            chargeWork(30);
             int entry = entryByPosition[position];
             if (position < firstValidPositions[getHost(entry)]) {
                 index.removeEntry(position);
-                budget.charge(100);
+                chargeWork(100);
                 continue;
             }
             int signs = 0;
@@ -146,7 +148,7 @@ final class HostSubsetIndex {
         hostItems.shuffle(random);
         entries.startEnumeration(first);
         entryCounts[host] = entries.enumerateSubsets(hostItems, slotsPerHost);
-        budget.charge(columnCount * (3L * hostItems.size() + entryCounts[host]));
+        chargeWork(columnCount * (3L * hostItems.size() + entryCounts[host]));
     }
 
     private void rebuild(boolean recalibrate) {
@@ -161,15 +163,16 @@ final class HostSubsetIndex {
         Arrays.setAll(sample, unused -> liveEntries.getRandom(random));
         if (recalibrate) {
             index.calibrateLevels(entries.sums, sample);
-            budget.charge(8_000L * columnCount);
+            chargeWork(8_000L * columnCount);
         }
         sortEntries(findSurplusLimit(sample));
         Arrays.fill(firstValidPositions, 0);
         index.setEntries(entries.sums, entryByPosition, 0, tailEnd);
         rebuiltTailEnd = tailEnd;
         tailWork = 0;
+        slowdownPercent = (int) Math.max(115, Math.min(300, Math.sqrt(tailEnd * columnCount / 10.0)));
         rebuildWork = 10_000 + (10 + 3L * columnCount) * tailEnd;
-        budget.charge(rebuildWork);
+        chargeWork(rebuildWork);
     }
 
     /** Returns the bucket above which the surplus of volume over price makes an entry an outlier. */
@@ -216,6 +219,10 @@ final class HostSubsetIndex {
     private int getSortBucket(int entry, int surplusLimit) {
         int price = getPrice(entry);
         return getBucket(volumes[entry] - price) > surplusLimit ? BUCKET_COUNT : getBucket(price);
+    }
+
+    private void chargeWork(long units) {
+        budget.charge(units * slowdownPercent / 100);
     }
 
     private int getPrice(int entry) {

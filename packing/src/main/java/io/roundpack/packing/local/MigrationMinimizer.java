@@ -19,7 +19,7 @@ public final class MigrationMinimizer {
     private static final double[] SIZE_WEIGHTS = {0.5, 0, 3};
 
     private static final long BALANCING_WORK_PER_ITEM = 30_000;
-    private static final double SWEEP_LIMIT = 30;
+    private static final int SWEEP_LIMIT = 30;
 
     private final ScaledItems items;
     /** Maps an item of the instance to its index in {@code items}, by which all other arrays here are indexed. */
@@ -101,7 +101,7 @@ public final class MigrationMinimizer {
         for (boolean rematched = true; rematched && !budget.isExhausted(); ) {
             int[] selectedHosts = Arrays.stream(bestHosts).distinct().sorted().toArray();
             MigrationSearch search = new MigrationSearch(items, selectedHosts, bestHosts, currentHosts, vmCounts);
-            search.reduceMigrations((int) SWEEP_LIMIT, budget);
+            search.reduceMigrations(SWEEP_LIMIT, budget);
             rematched = offerResult(search);
         }
     }

@@ -9,14 +9,14 @@ import java.util.List;
 /** An overload search on a fixed selection of hosts that also pays for each item away from its current host. */
 final class MigrationSearch {
     /** Keeps a repair from simply undoing the move that it follows. */
-    private static final double RETURN_SURCHARGE = 3;
+    private static final int RETURN_SURCHARGE = 50;
 
-    private static final double REPAIR_STEP_LIMIT = 12;
+    private static final int REPAIR_STEP_LIMIT = 30;
 
     private final int[] selectedHosts;
     private final Assignment assignment;
     private final MigrationCosts costs;
-    private OverloadSearch search;
+
     private final SeededRandom random = new SeededRandom(0);
 
     /**
@@ -28,17 +28,12 @@ final class MigrationSearch {
         this.selectedHosts = selectedHosts;
         assignment = new Assignment(items, toSelectionIndexes(initialHosts), selectedHosts.length);
         costs = new MigrationCosts(toSelectionIndexes(currentHosts), vmCounts, selectedHosts.length);
-        search = new OverloadSearch(assignment, OverloadObjective.FEW_MIGRATIONS, costs, random);
     }
 
     boolean findFeasible(WorkBudget budget) {
-        if (search.findFeasible(budget.createSlice(budget.getRemaining() / 2))) {
-            return true;
-        }
-        boolean feasible =
-                new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, costs, random).findFeasible(budget);
-        search = new OverloadSearch(assignment, OverloadObjective.FEW_MIGRATIONS, costs, random);
-        return feasible;
+        return createSearch(OverloadObjective.FEW_MIGRATIONS)
+                        .findFeasible(budget.createSlice(budget.getRemaining() / 2))
+                || createSearch(OverloadObjective.FEASIBILITY).findFeasible(budget);
     }
 
     /**
@@ -46,6 +41,7 @@ final class MigrationSearch {
      * The assignment is feasible before and after. Stops early after {@code sweepLimit} sweeps without a gain.
      */
     void reduceMigrations(int sweepLimit, WorkBudget budget) {
+        OverloadSearch search = createSearch(OverloadObjective.SHORT_REPAIR);
         IntList migratedItems = new IntList();
         for (int sweepCount = 0; sweepCount < sweepLimit && !budget.isExhausted(); sweepCount++) {
             migratedItems.clear();
@@ -57,7 +53,7 @@ final class MigrationSearch {
             migratedItems.shuffle(random);
             while (!migratedItems.isEmpty() && !budget.isExhausted()) {
                 int item = migratedItems.removeLast();
-                if (canReturn(item) && tryReturn(item, budget)) {
+                if (canReturn(item) && tryReturn(item, search, budget)) {
                     sweepCount = 0;
                 }
             }
@@ -74,18 +70,22 @@ final class MigrationSearch {
         return assignment.toPatterns();
     }
 
+    private OverloadSearch createSearch(OverloadObjective objective) {
+        return new OverloadSearch(assignment, objective, costs, random);
+    }
+
     private boolean canReturn(int item) {
         return costs.getOrigin(item) != Assignment.NO_HOST && costs.getOrigin(item) != assignment.getHost(item);
     }
 
     /** Returns whether the migration cost fell. */
-    private boolean tryReturn(int item, WorkBudget budget) {
+    private boolean tryReturn(int item, OverloadSearch search, WorkBudget budget) {
         int[] previousHosts = assignment.copyHosts();
         budget.charge(2L * previousHosts.length);
-        costs.addCost(item, (int) RETURN_SURCHARGE);
+        costs.addCost(item, RETURN_SURCHARGE);
         search.moveItem(item, costs.getOrigin(item));
-        boolean feasible = search.repairViolations((long) REPAIR_STEP_LIMIT, budget);
-        costs.addCost(item, -(int) RETURN_SURCHARGE);
+        boolean feasible = search.repairViolations(REPAIR_STEP_LIMIT, budget);
+        costs.addCost(item, -RETURN_SURCHARGE);
         search.updateHost(costs.getOrigin(item));
         long costChange = 0;
         for (int other = 0; other < previousHosts.length; other++) {

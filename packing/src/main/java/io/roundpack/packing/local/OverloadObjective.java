@@ -13,6 +13,9 @@ record OverloadObjective(float surchargeSlope, float weightRetention, float migr
     /** Spends no move on concentrating overload, and lets weights last so that they act as the prices of capacity. */
     static final OverloadObjective FEW_MIGRATIONS = new OverloadObjective(0, 0.98f, ScaledItems.CAPACITY / 32f);
 
+    /** For short repairs of a feasible assignment, where lasting weights would prevent chains of moves. */
+    static final OverloadObjective SHORT_REPAIR = new OverloadObjective(0, 0.8f, ScaledItems.CAPACITY / 32f);
+
     private static final float SURCHARGE_RANGE = ScaledItems.CAPACITY / 2048f;
 
     /** Returns zero for an excess up to zero. It has no branch: {@code x + |x|} is twice the positive part of x. */

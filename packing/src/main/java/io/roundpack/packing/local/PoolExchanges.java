@@ -7,7 +7,7 @@ import io.roundpack.search.WorkBudget;
 final class PoolExchanges {
     private static final int MAXIMUM_PARTNER_COUNT = 3;
     /** A step doubles its number of queries from here until one of them gains. */
-    private static final double FIRST_QUERY_COUNT = 250;
+    private static final int FIRST_QUERY_COUNT = 250;
 
     private final Assignment assignment;
     private final ScaledItems items;
@@ -79,7 +79,7 @@ final class PoolExchanges {
         long initialAdditionCount = queries.getAdditionCount();
         bestGain = 0;
         int query = 0;
-        for (int limit = (int) FIRST_QUERY_COUNT; bestGain == 0; limit *= 2) {
+        for (int limit = FIRST_QUERY_COUNT; bestGain == 0; limit *= 2) {
             int queryCount = queries.enumerateSubsets(partners, Math.min(limit, queryLimit));
             for (; query < queryCount; query++) {
                 evaluateQuery(query, item);
