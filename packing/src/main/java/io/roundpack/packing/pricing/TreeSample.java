@@ -17,6 +17,8 @@ final class TreeSample {
     private static final int MIN_CHILD_COUNT = 16;
     /** A tree with this many nodes is out of reach, so its deeper levels are not sampled. */
     private static final double MAX_NODE_COUNT = 1e30;
+    /** Limits memory and work where loads hold hundreds of VMs, at the cost of an estimate that is too low. */
+    private static final int MAX_PATH_ENTRY_COUNT = 4_000_000;
 
     /** A node that stands for {@code weight} nodes of the tree. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
@@ -48,6 +50,7 @@ final class TreeSample {
     private final List<Node> nodes = new ArrayList<>();
     private double nodeCount;
     private double work;
+    private long pathEntryCount;
 
     TreeSample(
             Knapsack knapsack,
@@ -61,7 +64,7 @@ final class TreeSample {
         this.threshold = threshold;
         stack.reset(threshold);
         List<Parent> level = List.of(new Parent(new Node(new int[0], 1), threshold, stack.listChildren()));
-        while (!level.isEmpty() && nodeCount < MAX_NODE_COUNT) {
+        while (!level.isEmpty() && nodeCount < MAX_NODE_COUNT && pathEntryCount < MAX_PATH_ENTRY_COUNT) {
             int maxChildCount = Math.max(MIN_CHILD_COUNT, CHILDREN_PER_SAMPLE * stratumSize / level.size());
             level = level.stream()
                     .map(parent -> parent.limitChildren(maxChildCount, random))
@@ -145,6 +148,7 @@ final class TreeSample {
         if (isOpen && !stack.isAboveThreshold()) {
             nodeCount += node.weight;
             nodes.add(node);
+            pathEntryCount += node.path.length;
             int[] children = stack.listChildren();
             budget.charge(100L + children.length);
             sampled.add(new Parent(node, threshold - stack.getWorth(), children));
