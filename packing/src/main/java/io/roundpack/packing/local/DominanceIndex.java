@@ -12,6 +12,8 @@ import jdk.incubator.vector.VectorSpecies;
  */
 public final class DominanceIndex {
     private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+    /** With two lanes the vector loop is slower than the scalar one. */
+    private static final boolean IS_VECTORIZED = SPECIES.length() >= 4;
     /** The vector loop intersects this many columns, the last ones. Any others only filter its results. */
     private static final int KERNEL_COLUMN_COUNT = 6;
 
@@ -99,8 +101,10 @@ public final class DominanceIndex {
     public int findNextCandidate(int from, int to) {
         int toWord = (to + 63) >> 6;
         for (int word = from >> 6; word < toWord; ) {
-            word = skipEmptyVectors(word, toWord);
-            for (int endWord = Math.min(toWord, word + SPECIES.length()); word < endWord; word++) {
+            word = IS_VECTORIZED ? skipEmptyVectors(word, toWord) : word;
+            for (int endWord = IS_VECTORIZED ? Math.min(toWord, word + SPECIES.length()) : toWord;
+                    word < endWord;
+                    word++) {
                 long bits = intersectWords(word) & (word == from >> 6 ? -1L << from : -1L);
                 if (bits != 0) {
                     return Math.min(to, word * Long.SIZE + Long.numberOfTrailingZeros(bits));

@@ -14,6 +14,9 @@ public final class FirstFitDecreasing {
     /** Indexed by {@code host * dimensionCount + dimension}. */
     private final long[] residuals;
 
+    /** By host, the sum of its relative residuals, rounded up. It rejects most hosts with one comparison. */
+    private final double[] freeSizes;
+
     private final List<IntList> hosts = new ArrayList<>();
 
     private FirstFitDecreasing(PackingNode node) {
@@ -21,6 +24,7 @@ public final class FirstFitDecreasing {
         dimensionCount = node.getDimensionCount();
         unplacedCounts = node.copyCounts();
         residuals = new long[node.countItems() * dimensionCount];
+        freeSizes = new double[node.countItems()];
     }
 
     /** Returns a feasible placement of every copy of every type. */
@@ -55,11 +59,8 @@ public final class FirstFitDecreasing {
         // Primitive keys: a comparator costs tens of milliseconds in a cold JVM.
         long[] keys = new long[node.getTypeCount()];
         for (int type = 0; type < keys.length; type++) {
-            double size = 0;
-            for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
-                size += node.getRelativeDemand(type, dimension);
-            }
-            keys[type] = ((long) -Float.floatToIntBits((float) size) << Integer.SIZE) | type;
+
+            keys[type] = ((long) -Float.floatToIntBits((float) computeSize(node, type)) << Integer.SIZE) | type;
         }
         Arrays.sort(keys);
         int[] types = new int[keys.length];
@@ -67,6 +68,14 @@ public final class FirstFitDecreasing {
             types[index] = (int) keys[index];
         }
         return types;
+    }
+
+    private static double computeSize(PackingNode node, int type) {
+        double size = 0;
+        for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
+            size += node.getRelativeDemand(type, dimension);
+        }
+        return size;
     }
 
     private void addFeasiblePart(Pattern load) {
@@ -84,8 +93,12 @@ public final class FirstFitDecreasing {
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             demands[dimension] = node.getDemand(type, dimension);
         }
+        double size = computeSize(node, type);
         int hostCount = hosts.size();
         for (int host = fromHost; host < hostCount; host++) {
+            if (freeSizes[host] < size) {
+                continue;
+            }
             // Without a branch per dimension: which dimension rejects a host is unpredictable.
             long signs = 0;
             for (int dimension = 0; dimension < demands.length; dimension++) {
@@ -110,6 +123,7 @@ public final class FirstFitDecreasing {
     private void addCopy(int type, int host) {
         if (host == hosts.size()) {
             hosts.add(new IntList());
+            freeSizes[host] = dimensionCount * (1 + 1e-6);
             for (int dimension = 0; dimension < dimensionCount; dimension++) {
                 residuals[host * dimensionCount + dimension] = node.getCapacity(dimension);
             }
@@ -117,6 +131,7 @@ public final class FirstFitDecreasing {
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             residuals[host * dimensionCount + dimension] -= node.getDemand(type, dimension);
         }
+        freeSizes[host] -= computeSize(node, type);
         hosts.get(host).add(type);
         unplacedCounts[type]--;
     }

@@ -63,9 +63,7 @@ public final class LocalSearch {
     private Optional<List<Pattern>> search() {
         int initialUpperBound = upperBound;
 
-        if (upperBound > lowerBound) {
-            runOverloadSearch(loads, upperBound - 1, budget.createSlice(FIRST_WORK_PER_ITEM * items.itemCount));
-        }
+        runOverloadSearch(loads, budget.createSlice(FIRST_WORK_PER_ITEM * items.itemCount));
         for (double work = FIRST_PASS_WORK_PER_ITEM * items.itemCount;
                 upperBound > lowerBound && !budget.isExhausted();
                 work *= PASS_GROWTH) {
@@ -79,13 +77,22 @@ public final class LocalSearch {
                     random,
                     passBudget.createSlice(1 + (long) ((1 - OVERLOAD_SHARE) * passWork)));
             List<Pattern> partial = poolSearch.runPass();
-            runOverloadSearch(partial, Math.max(lowerBound, Math.min(upperBound - 1, partial.size() + 1)), passBudget);
+            List<Pattern> completed = FirstFitDecreasing.repair(items.node, partial);
+            if (completed.size() < upperBound) {
+                loads = completed;
+                upperBound = completed.size();
+            }
+            runOverloadSearch(partial, passBudget);
         }
         return upperBound < initialUpperBound ? Optional.of(loads) : Optional.empty();
     }
 
-    /** Completes {@code partial} on {@code hostCount} hosts, then removes one host after another. */
-    private void runOverloadSearch(List<Pattern> partial, int hostCount, WorkBudget slice) {
+    /** Completes {@code partial} on one host fewer than the best placement has, then removes one host after another. */
+    private void runOverloadSearch(List<Pattern> partial, WorkBudget slice) {
+        int hostCount = upperBound - 1;
+        if (hostCount < lowerBound) {
+            return;
+        }
         Assignment assignment = new Assignment(items, partial, Math.max(hostCount, partial.size()));
         while (assignment.getHostCount() > hostCount) {
             assignment.removeCheapestHost(items.squaredNorms);

@@ -213,8 +213,10 @@ final class OverloadSearch {
         }
     }
 
-    /** Charges the outgoing items that leave their origin, and credits the items on both sides that return to theirs.
-     * Returns false, leaving the scores incomplete, if the charge is too high for an improvement to be likely. */
+    /**
+     * Charges the outgoing items that leave their origin, and credits the items on both sides that return to theirs.
+     * Returns false, leaving the scores incomplete, if the charge is too high for an improvement to be likely.
+     */
     private boolean addMigrationCosts(MigrationCosts costs, int outgoingEntry, int blockIndex) {
         int host = outgoingEntry / slotsPerHost;
         entries.collectMembers(outgoingEntry, assignment.getItems(host), outgoing);

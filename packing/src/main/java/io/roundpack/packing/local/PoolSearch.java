@@ -32,7 +32,7 @@ final class PoolSearch {
     private static final double QUERY_EFFORT_EXPONENT = 0.3;
     /** Enough for every subset of eight items. */
     private static final int MAXIMUM_SLOTS_PER_HOST = 256;
-    /** Limits the index to about 100 MB. */
+    /** Limits the index to about 150 MB. */
     private static final int MAXIMUM_INDEX_VALUE_COUNT = 6_000_000;
     /** The work between two rebuilds of the index, as a multiple of the work of a rebuild. */
     private static final double REINDEX_RATIO = 15;
