@@ -47,9 +47,7 @@ public record PlanningOptions(
         /** Each slot has several tasks of decreasing budget. Otherwise it has one. */
         TASK_WAVES,
         /** A task closes the smallest subtrees that its last search returned. Otherwise they enter the frontier. */
-        CLOSING_SMALL_SUBTREES,
-        /** Subtrees are dealt in the order of their estimated size. Otherwise they are only shuffled. */
-        SIZE_ESTIMATES
+        CLOSING_SMALL_SUBTREES
     }
 
     public PlanningOptions {

@@ -24,7 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.SplittableRandom;
+import java.util.Random;
 
 /** Plans one round as a pure function of the run's spec, the committed state and the problem's request. */
 public final class RoundPlanner {
@@ -47,7 +47,9 @@ public final class RoundPlanner {
     private final PlanningOptions options;
     private final RoundState state;
     private final RoundRequest request;
-    private final SplittableRandom random;
+    /** Its specification fixes the algorithm, so every JDK makes the same plan. */
+    private final Random random;
+
     private final boolean nearByteLimit;
     private final List<RoundPlan.Input> inputs = new ArrayList<>();
     private final List<Draft> drafts = new ArrayList<>();
@@ -60,7 +62,7 @@ public final class RoundPlanner {
         this.options = options;
         this.state = state;
         this.request = request;
-        this.random = new SplittableRandom(Hashing.murmur3_128()
+        this.random = new Random(Hashing.murmur3_128()
                 .newHasher()
                 .putLong(runSeed)
                 .putInt(state.round())
@@ -205,8 +207,7 @@ public final class RoundPlanner {
             drafts.add(new Draft(
                     createTreeInput(treeId, budget, widens ? windowSize / window.size() : 0), new ArrayList<>()));
         }
-        int[] tasks = SubtreeDealer.assignTasks(
-                window, taskCount, options.isEnabled(PlanningOptions.Policy.SIZE_ESTIMATES), random);
+        int[] tasks = SubtreeDealer.assignTasks(window.size(), taskCount, random);
         for (int index = 0; index < tasks.length; index++) {
             drafts.get(firstDraft + tasks[index]).inputIndexes().add(inputs.size());
             inputs.add(window.get(index));

@@ -5,10 +5,11 @@ import io.roundpack.engine.state.Frontier;
 import io.roundpack.engine.tree.NodeRange;
 import io.roundpack.engine.tree.OpenRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Random;
+import java.util.stream.IntStream;
 
 /** Selects the subtrees of one tree for a round, splits their sibling ranges and deals them to tasks. */
 final class SubtreeDealer {
@@ -79,20 +80,11 @@ final class SubtreeDealer {
         }
     }
 
-    /** Returns the task of each subtree. Each of the first {@code min(taskCount, window.size())} tasks gets one. */
-    static int[] assignTasks(List<RoundPlan.Input> window, int taskCount, boolean bySize, SplittableRandom random) {
-        // The sort key is (size rank, random number, index).
-        long[] keys = new long[window.size()];
-        for (int index = 0; index < keys.length; index++) {
-            long rank =
-                    bySize ? OpenRange.MAX_SIZE_RANK - window.get(index).open().getSizeRank() : 0;
-            keys[index] = rank << 52 | (random.nextLong() >>> 44) << 32 | index;
-        }
-        Arrays.parallelSort(keys);
-        int[] tasks = new int[keys.length];
-        for (int position = 0; position < keys.length; position++) {
-            tasks[(int) keys[position]] = position % taskCount;
-        }
+    /** Returns the task of each subtree: equal shares, shuffled, because neighbours have similar sizes. */
+    static int[] assignTasks(int subtreeCount, int taskCount, Random random) {
+        int[] tasks =
+                IntStream.range(0, subtreeCount).map(index -> index % taskCount).toArray();
+        Collections.shuffle(Ints.asList(tasks), random);
         return tasks;
     }
 }
