@@ -1,12 +1,9 @@
 package io.roundpack.output;
 
-import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.output.ResultFiles.StoredStop;
 import io.roundpack.output.proto.RunFile;
-import io.roundpack.store.DirectoryRunStore;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -30,11 +27,7 @@ public record DirectoryStatus(
         RunFile runFile = OutputDirectory.readRunFile(directory);
         // Read first: a command that ends meanwhile must not appear to have died.
         boolean locked = DirectoryLock.isLocked(directory);
-        // rounds.jsonl is created after the store, so a missing store is an error only if that file exists.
-        Optional<RoundReport> lastRound = Files.exists(directory.resolve(RoundLog.FILE_NAME))
-                ? new CommittedRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)))
-                        .readLastReport()
-                : Optional.empty();
+        Optional<RoundReport> lastRound = StoredRounds.readLastRound(directory);
         Optional<StoredStop> stored = locked ? Optional.empty() : ResultFiles.readStop(directory, lastRound);
         return new DirectoryStatus(
                 runFile,

@@ -31,6 +31,8 @@ public final class OutputDirectory implements Closeable {
         try {
             if (isNew) {
                 checkNoRunFiles(path);
+            } else {
+                var unused = StoredRounds.readLastRound(path);
             }
             AtomicFiles.writeFile(path.resolve(RUN_FILE_NAME), ChecksummedFiles.encodeMessage(runFile));
             store = DirectoryRunStore.open(path.resolve(STORE_NAME));

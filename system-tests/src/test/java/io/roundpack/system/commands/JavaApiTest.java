@@ -14,7 +14,9 @@ import io.roundpack.output.Stop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class JavaApiTest extends CommandTestBase {
@@ -57,6 +59,19 @@ class JavaApiTest extends CommandTestBase {
                     .as("the last round after a limit that was reached")
                     .isEqualTo(1);
         }
+    }
+
+    @Test
+    void aStoreThatLostItsLastRoundIsReportedAndTheResultIsKept() throws IOException, InterruptedException {
+        try (Run run = createRun(new SolveOptions().setMaxRounds(1))) {
+            run.solve(round -> {});
+        }
+        Files.delete(Collections.max(MoreFiles.listFiles(output.directory().resolve("store/log"))));
+        Map<Path, String> files = hashFiles(output.directory());
+
+        assertThatThrownBy(() -> Run.open(output.directory(), new SolveOptions()))
+                .hasMessageContaining("rounds 1 to 1 are missing");
+        assertThat(hashFiles(output.directory())).isEqualTo(files);
     }
 
     private Run createRun(SolveOptions options) throws IOException {

@@ -1,0 +1,46 @@
+package io.roundpack.output;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.CharMatcher;
+import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.store.DirectoryRunStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A store that has lost its last log entries looks like a valid, shorter one. Only the other files can tell. */
+final class StoredRounds {
+    private StoredRounds() {}
+
+    /** Returns the last committed round, and throws if the store lacks one that {@code directory} has reported. */
+    static Optional<RoundReport> readLastRound(Path directory) throws IOException {
+        // Read first: a running command commits a round before it reports it.
+        int reportedCount = countReportedRounds(directory);
+        if (reportedCount == 0 && Files.notExists(directory.resolve(RoundLog.FILE_NAME))) {
+            // rounds.jsonl is created after the store, which may therefore be incomplete.
+            return Optional.empty();
+        }
+        Path store = directory.resolve(OutputDirectory.STORE_NAME);
+        Optional<RoundReport> lastRound = new CommittedRun(DirectoryRunStore.openReadOnly(store)).readLastReport();
+        int storedCount = lastRound.map(report -> report.round() + 1).orElse(0);
+        if (storedCount < reportedCount) {
+            throw new IOException("The log entries of rounds " + storedCount + " to " + (reportedCount - 1)
+                    + " are missing from " + store + ". Restore them, or fetch the run into another directory."
+                    + " No data has changed.");
+        }
+        return lastRound;
+    }
+
+    private static int countReportedRounds(Path directory) throws IOException {
+        Path roundsFile = directory.resolve(RoundLog.FILE_NAME);
+        Path resultFile = directory.resolve(ResultFiles.RESULT_FILE_NAME);
+        int lineCount =
+                Files.exists(roundsFile) ? CharMatcher.is('\n').countIn(Files.readString(roundsFile, ISO_8859_1)) : 0;
+        return Files.exists(resultFile) && Json.readObject(resultFile).get("rounds") instanceof Integer lastRound
+                ? Math.max(lineCount, lastRound + 1)
+                : lineCount;
+    }
+}
