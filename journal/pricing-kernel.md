@@ -23,4 +23,4 @@ vector width, and their profile is flat. AVX2 is as fast as AVX-512. We now susp
 mispredicted branches, but this machine has no hardware counters to confirm it. The batched search is in the commit "Search pricing
 trees in batches of nodes". The target of half the load roofline is missed by a wide margin; docs/pricing.md has the figures.
 
-Shrinking the tree gained between 60 times and 29 orders of magnitude (pricing-tree-size.md), so the effort went there.
+Shrinking the tree gained up to 29 orders of magnitude (pricing-tree-size.md), so the effort went there.
