@@ -91,3 +91,16 @@ No rule wins everywhere, so every third staged dive uses the LP alone. The prefe
 Two more failures came from generated fleets. With many almost free VMs the sample fills with variants of a few loads and
 the estimate diverges; the run then stays with LP stages. With many equally good covers the entropy never falls, and the
 temperature dropped to 1e-10, which emptied the sample; it now has a floor.
+
+## Tuning the backtracking dive
+
+Successful dives in 12 s of work on each of five nights with 2.4 to 3.5 VMs per host, summed:
+
+| Change | Successes |
+|---|---|
+| 4 pricing moves, step 0.006 | 9 |
+| 1 move and less local search | 18 |
+| From there, by itself: fixing 3% per step instead of 7% / less noise / twice the iterations | 9 / 16 / 11 |
+| From there, by itself: step 0.02 / 0.05 | 25 / 37 |
+
+Many fast, rough dives beat few careful ones. One move is exhaustive for loads of three.

@@ -12,11 +12,11 @@ import java.util.List;
 /** Randomized LP dives within one task. After a dead end it backtracks and tries local search on the remainder. */
 public final class BacktrackingDive {
     private static final double FIXED_SHARE = 0.07;
-    private static final double STEP_SIZE = 0.006;
+    private static final double MAX_STEP_SIZE = 0.05;
     private static final int ITERATION_COUNT = 4;
-    private static final int MOVE_COUNT = 4;
+
     private static final double ESTIMATE_ERROR = 0.01;
-    private static final double COMPLETION_WORK_RATIO = 0.3;
+
     private static final int STEP_WORK = 20_000;
 
     private BacktrackingDive() {}
@@ -28,12 +28,13 @@ public final class BacktrackingDive {
 
     static void search(DiveNode start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
         Deque<DiveNode> path = new ArrayDeque<>(List.of(start));
+        double localSearchRatio = start.estimateLoadSize() < 4 ? 0.05 : 0.3;
         long diveStart = budget.getUsed();
         while (!budget.isExhausted() && start.mayImprove(incumbent)) {
             budget.charge(STEP_WORK);
             DiveNode node = path.getFirst()
                     .fixBestColumns(FIXED_SHARE, random)
-                    .solve(STEP_SIZE, ITERATION_COUNT, MOVE_COUNT, random, budget);
+                    .solve(MAX_STEP_SIZE, ITERATION_COUNT, random, budget);
             if (node.residual.getTypeCount() == 0) {
                 incumbent.offer(node.fixedHosts);
             } else if (node.estimateHostCount() < incumbent.getHostCount() - 1 + ESTIMATE_ERROR) {
@@ -48,7 +49,7 @@ public final class BacktrackingDive {
                 path.pop();
             }
             if (start.mayImprove(incumbent)) {
-                WorkBudget slice = budget.createSlice((long) (COMPLETION_WORK_RATIO * (budget.getUsed() - diveStart)));
+                WorkBudget slice = budget.createSlice((long) (localSearchRatio * (budget.getUsed() - diveStart)));
                 path.getFirst()
                         .completeByLocalSearch(path.getFirst().solution.roundColumns(), incumbent, random, slice);
             }

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 /** An immutable partial placement with the LP of the items that it leaves. */
 final class DiveNode {
     private static final int COLUMNS_PER_TYPE = 8;
+    private static final int MAX_MOVE_COUNT = 4;
     private static final int COLUMN_COPY_WORK = 300;
     private static final double VALUE_NOISE = 0.2;
     /** Heuristic pricing leaves the LP value too high, by up to about this many hosts. */
@@ -139,14 +140,16 @@ final class DiveNode {
     }
 
     /** Runs column generation until {@code budget} is exhausted, from one to {@code iterationCount} iterations. */
-    DiveNode solve(double stepSize, int iterationCount, int moveCount, SeededRandom random, WorkBudget budget) {
+    DiveNode solve(double maxStepSize, int iterationCount, SeededRandom random, WorkBudget budget) {
         if (residual.getTypeCount() == 0) {
             return this;
         }
         ColumnGeneration lp = new ColumnGeneration(residual, solution, random);
+        // One move tries all loads of up to three entries. Larger loads need longer walks and steadier prices.
+        int moveCount = (int) Math.max(1, Math.min(MAX_MOVE_COUNT, 2 * estimateLoadSize() - 5));
         int iteration = 0;
         do {
-            lp.iterate(stepSize, moveCount, budget);
+            lp.iterate(maxStepSize / moveCount, moveCount, budget);
         } while (++iteration < iterationCount && !budget.isExhausted());
         budget.charge((long) COLUMN_COPY_WORK * solution.getColumns().size());
         return withSolution(lp.createSnapshot(COLUMNS_PER_TYPE));

@@ -23,8 +23,7 @@ public final class StagedDive {
     private static final double MAX_BEAM_LOAD_SIZE = 7.5;
     private static final int MAX_BACKTRACKING_TYPE_COUNT = 500;
     private static final int LP_STEP_COUNT = 8;
-    private static final double LP_STEP_SIZE = 0.004;
-    private static final int LP_MOVE_COUNT = 4;
+    private static final double MAX_STEP_SIZE = 0.015;
 
     private StagedDive() {}
 
@@ -82,7 +81,7 @@ public final class StagedDive {
         for (int step = 0; step < LP_STEP_COUNT && node.residual.getTypeCount() > 0; step++) {
             node = node.fixBestColumns(1 - StrictMath.pow(CHECKPOINT_RATIO, 1.0 / LP_STEP_COUNT), random);
             WorkBudget stepBudget = budget.createSlice(budget.getRemaining() / (LP_STEP_COUNT - step));
-            node = node.solve(LP_STEP_SIZE, Integer.MAX_VALUE, LP_MOVE_COUNT, random, stepBudget);
+            node = node.solve(MAX_STEP_SIZE, Integer.MAX_VALUE, random, stepBudget);
         }
         return node;
     }

@@ -25,7 +25,6 @@ public final class RoundPlanner {
     /** Each failed staged dive lengthens the rounds up to this limit; a killed task restarts from zero. */
     private static final long MAX_GROWN_BUDGET = 6 * WorkBudget.UNITS_PER_SECOND;
 
-    private static final double MAX_SMALL_LOAD_SIZE = 7.5;
     /** The packing tree solves so few types faster than the heuristics start. */
     private static final int MAX_TINY_TYPE_COUNT = 40;
     /** With more types, a node of the packing tree is too slow for more than a token share of the slots. */
@@ -116,8 +115,7 @@ public final class RoundPlanner {
         if (boundShare == 1) {
             return buildRequest(limits.suggestedBudget());
         }
-        boolean hasSmallLoads = root.countItems() <= MAX_SMALL_LOAD_SIZE * hostCount;
-        fillSlots(hasSmallLoads ? SlotMix.SMALL_LOADS : SlotMix.LARGE_LOADS, slotCount, 11 * round);
+        fillSlots(SlotMix.forLoadSize((double) root.countItems() / hostCount), slotCount, 11 * round);
         return buildRequest(budget);
     }
 
