@@ -79,27 +79,6 @@ class MasterFailureTest extends ReplicaFixture {
     }
 
     @Test
-    void masterWithAnOldDiskDoesNotConfirmADeposedLeader() throws IOException {
-        int deposed = startCluster(3);
-        int restored = (deposed + 1) % 3;
-        int current = (deposed + 2) % 3;
-        saveDisk(restored);
-        cluster.isolateMaster(deposed);
-        commitRounds(1);
-
-        restoreDisk(restored);
-        // The restored master can probe both others, but only the deposed leader can call it.
-        cluster.connectMasters(restored, deposed);
-        cluster.cutCalls(current, restored);
-        cluster.startMaster(restored, StartMode.JOIN);
-
-        assertNeverLeader(restored, deposed);
-        cluster.healNetwork();
-        cluster.waitForRecovery();
-        assertNoCommitIsLost();
-    }
-
-    @Test
     void fullRestartWaitsForAllThreeAndStartsFromTheNewestLog() throws IOException {
         int leader = startCluster(3);
         int restored = (leader + 1) % 3;

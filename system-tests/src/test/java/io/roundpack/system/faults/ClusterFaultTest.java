@@ -30,12 +30,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Three master processes and two worker processes, under faults that land while runs are searching. */
+@Execution(ExecutionMode.CONCURRENT)
 class ClusterFaultTest {
     private static final int MASTER_COUNT = 3;
     private static final Duration DISTANT_DEADLINE = Duration.ofMinutes(30);
     private static final Set<Phase> PHASES = EnumSet.complementOf(EnumSet.of(Phase.COMBINE));
+    /** These masters are too short-lived to repay the optimizing compiler. */
+    private static final List<String> MASTER_OPTIONS = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     private Path directory;
@@ -174,7 +179,7 @@ class ClusterFaultTest {
     private void startAllNodes(int workerCount) {
         IntStream.range(0, MASTER_COUNT).forEach(this::startMaster);
         while (workers.size() < workerCount) {
-            workers.add(startNode("worker", "--slots=1"));
+            workers.add(startNode(JavaCommand.WORKER_OPTIONS, "worker", "--slots=1"));
         }
         cluster.waitUntilHealthy(workerCount);
     }
@@ -190,15 +195,16 @@ class ClusterFaultTest {
         masters.put(
                 index,
                 startNode(
+                        MASTER_OPTIONS,
                         "master",
                         "--index=" + index,
                         "--data=" + cluster.getDataDirectory(index),
                         "--launch-delay=PT0.3S"));
     }
 
-    private RoundpackProcess startNode(String... arguments) {
+    private RoundpackProcess startNode(List<String> jvmOptions, String... arguments) {
         return harness.startProcess(
-                JavaCommand.createCommand(FaultyNode.class, JavaCommand.WORKER_OPTIONS),
+                JavaCommand.createCommand(FaultyNode.class, jvmOptions),
                 cluster.getClusterOption(),
                 "--credentials=" + cluster.getBackend().credentialsDirectory(),
                 "--switches=" + switches.directory(),
