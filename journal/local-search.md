@@ -84,6 +84,11 @@ but real scans are one to three vectors long.
 The overload search uses plain float loops that the compiler vectorizes, since an easy night ends before Vector API code is compiled: a cold
 JVM closes one in 0.07 to 0.13 s.
 
+## First fit
+
+Round 0 has no work budget, and first fit took 2.6 s at 20,000 VMs with 50 resources. Scanning only the newest hosts takes 0.3 s there and uses 4% more
+hosts, which the local search recovers. The limit does not apply at 10,000 VMs with five resources, where a cold JVM takes 0.1 s.
+
 ## Not solved
 
 - `materna_large_1000_0` and `_2` stall at 32.58 and 32.39 hosts under every setting. In the first, one VM takes 99% of a resource, and its host

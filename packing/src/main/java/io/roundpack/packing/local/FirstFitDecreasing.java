@@ -6,9 +6,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** First fit by decreasing sum of relative demands. */
+/** First fit by decreasing sum of relative demands. On a huge instance it considers only the newest hosts. */
 public final class FirstFitDecreasing {
+    /** About a second. No budget applies to round 0, yet it must end well before any deadline. */
+    private static final int COMPARISON_LIMIT = 500_000_000;
+
     private final PackingNode node;
+    private final int scannedHostLimit;
     private final int dimensionCount;
     private final int[] unplacedCounts;
     /** Indexed by {@code host * dimensionCount + dimension}. */
@@ -23,6 +27,7 @@ public final class FirstFitDecreasing {
         this.node = node;
         dimensionCount = node.getDimensionCount();
         unplacedCounts = node.copyCounts();
+        scannedHostLimit = 1 + COMPARISON_LIMIT / dimensionCount / Math.max(1, node.getTypeCount());
         residuals = new long[node.countItems() * dimensionCount];
         freeSizes = new double[node.countItems()];
     }
@@ -95,7 +100,7 @@ public final class FirstFitDecreasing {
         }
         double size = computeSize(node, type);
         int hostCount = hosts.size();
-        for (int host = fromHost; host < hostCount; host++) {
+        for (int host = Math.max(fromHost, hostCount - scannedHostLimit); host < hostCount; host++) {
             if (freeSizes[host] < size) {
                 continue;
             }
