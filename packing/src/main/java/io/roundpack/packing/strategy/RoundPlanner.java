@@ -63,7 +63,7 @@ public final class RoundPlanner {
             return planSearch(Math.max(budget, Math.min(MAX_GROWN_BUDGET, budget * (1 + hints.getStagedDiveCount()))));
         }
         // Most nights are easy, so the first rounds use few workers unless launches cost more than that saves.
-        int slotCount = limits.minBudget() > DIVE_BUDGET * WorkBudget.UNITS_PER_SECOND
+        int slotCount = hasSlowLaunches()
                 ? limits.slotCount()
                 : Math.min(limits.slotCount(), 2 << Math.min(6, 2 * (limits.round() - 1)));
         if (root.getTypeCount() <= MAX_TINY_TYPE_COUNT
@@ -91,10 +91,11 @@ public final class RoundPlanner {
                 .mapToInt(BoundTree::bound)
                 .max()
                 .orElse(0);
+        boolean looksOptimal = lp.getObjective() > hostCount - 1;
         double boundShare = 0.5;
         if (claimedBound >= hostCount) {
             boundShare = 1;
-        } else if (lp.getObjective() > hostCount - 1) {
+        } else if (looksOptimal) {
             boundShare = 0.8;
         }
         BoundStrategy.Demand demand =
@@ -105,6 +106,10 @@ public final class RoundPlanner {
                 .forEach(prover -> heuristics.add(
                         Heuristic.newBuilder().setBound(prover).build().toByteString()));
         long budget = heuristics.isEmpty() ? heuristicBudget : Math.max(heuristicBudget, demand.minBudget());
+        if (looksOptimal && round == 0 && !heuristics.isEmpty() && !hasSlowLaunches()) {
+            // The provers probably suffice, and the round then need not wait for any heuristic.
+            return buildRequest(budget);
+        }
         if (claimedBound > 0) {
             boundTreeSlotCount = Math.min(demand.treeSlotCount(), boundSlotCount - heuristics.size());
         } else {
@@ -117,6 +122,10 @@ public final class RoundPlanner {
         }
         fillSlots(SlotMix.forLoadSize((double) root.countItems() / hostCount), slotCount, 11 * round);
         return buildRequest(budget);
+    }
+
+    private boolean hasSlowLaunches() {
+        return limits.minBudget() > DIVE_BUDGET * WorkBudget.UNITS_PER_SECOND;
     }
 
     /** Returns one second at 1,000 VMs. */
