@@ -33,6 +33,8 @@ Wrong guesses:
 - One table per 64-type window took 3.2 MB at 10,000 types and 53% of the time. One bit row per level takes 0.8 MB;
   the same work fell from 22 s to 15 s. Reading rows as aligned words instead of at byte offsets took a window from 10.2 to
   7.5 ns. The number of levels (64, 128, 256), row padding and loop unrolling each changed less than the noise.
+- On fleets of replica groups the LP falls slowly, so we suspected that walks miss loads with many copies. Giving exact
+  enumeration as much work as the walks changed nothing (212.10 against 212.09 after 1 s; the limit is 211.94). Dropped.
 - Every walk took the same few overpriced types. Limiting the excess that one type may contribute to a pass changed
   `roadef_a2_2` after 0.25 s from 96.08 (best load worth 1.85) to 97.415 (1.002).
 
