@@ -138,6 +138,12 @@ final class PackReplicator {
             leader.getState().checkWriter(runNumber, pack.id().epoch());
             if (!Thread.currentThread().isInterrupted()) {
                 localWrite.completeExceptionally(e);
+                try {
+                    // The watchdog has then acted, so the caller cannot restart its driver on this master.
+                    Quorum.awaitMajority(uploads, reply -> true, "store pack " + pack.id());
+                } catch (IOException peerError) {
+                    e.addSuppressed(peerError);
+                }
             }
             throw e;
         } finally {
