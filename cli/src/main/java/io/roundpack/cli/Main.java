@@ -25,7 +25,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -70,31 +69,22 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        CompletableFuture<Void> logging = startInitialization(List.of(arguments));
-        CommandLine commandLine = createCommandLine(arguments);
-        logging.join();
-        int exitStatus = commandLine.execute(arguments);
+        Logging.redirectLog(OutputStream.nullOutputStream());
+        startWarmUp(List.of(arguments));
+        int exitStatus = createCommandLine(arguments).execute(arguments);
         Transport.shutDown();
         System.exit(exitStatus);
     }
 
-    /**
-     * Starts loading what the command will probably need, because building its parser is itself slow. Returns the set-up
-     * of logging, which has to precede the first use of a logger.
-     */
-    private static CompletableFuture<Void> startInitialization(List<String> arguments) {
+    /** Guesses from the unparsed arguments what the command will need, because parsing them is itself slow. */
+    private static void startWarmUp(List<String> arguments) {
         boolean usesCluster = arguments.stream().anyMatch(argument -> argument.startsWith("--cluster"));
-        boolean writesResult =
-                !arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0));
-        if (usesCluster || writesResult) {
+        if (!arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0))) {
+            WarmUp.startOutput();
+            WarmUp.startTransport(usesCluster);
+        } else if (usesCluster) {
             WarmUp.startTransport(usesCluster);
         }
-        return CompletableFuture.runAsync(() -> {
-            Logging.redirectLog(OutputStream.nullOutputStream());
-            if (writesResult) {
-                WarmUp.startOutput();
-            }
-        });
     }
 
     /** Returns a parser for {@code arguments}. It has only the subcommand that they name: each costs start-up time. */

@@ -20,8 +20,6 @@ import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
-import io.grpc.netty.shaded.io.netty.util.internal.logging.InternalLoggerFactory;
-import io.grpc.netty.shaded.io.netty.util.internal.logging.JdkLoggerFactory;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
@@ -33,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** The network threads that all servers and channels of a process share. See journal/cold-start.md. */
 public final class Transport {
     private static @Nullable EventLoopGroup eventLoops;
-
-    static {
-        // The same logging as gRPC's. Netty would otherwise wait for the initialization of SLF4J.
-        InternalLoggerFactory.setDefaultFactory(JdkLoggerFactory.INSTANCE);
-    }
 
     private Transport() {}
 
