@@ -9,8 +9,6 @@ public final class LocalWorkerMain {
 
     public static void main(String[] arguments) throws IOException {
         Logging.redirectLog(System.err);
-        WarmUp.startTransport(/* usesTls= */ false);
-        WarmUp.startSearch();
         LocalWorkerProcess.runWorker(TaskCode::createTaskFunction);
     }
 }

@@ -53,13 +53,8 @@ public final class WarmUp {
         }
     }
 
-    /** Loads the driver and the task code. */
+    /** Loads and compiles the driver and the task code, for a node's first run and for a follower that becomes the leader. */
     public static void startSearch() {
-        startThread("search", () -> solveWorkload(createWorkload(SMALL_VM_COUNT), SMALL_BUDGET));
-    }
-
-    /** Also compiles the hot methods, for a node's first run and for a follower that becomes the leader. */
-    public static void startLongSearch() {
         startThread("search", () -> solveWorkload(createWorkload(LARGE_VM_COUNT), LARGE_BUDGET));
     }
 

@@ -12,7 +12,7 @@ final class NodeLifecycle {
 
     NodeLifecycle() {
         Logging.redirectLog(System.err);
-        WarmUp.startLongSearch();
+        WarmUp.startSearch();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) ->
                 LoggerFactory.getLogger(NodeLifecycle.class).error("Uncaught exception", failure));
         Signals.handleSignal("TERM", stopRequest::countDown);
