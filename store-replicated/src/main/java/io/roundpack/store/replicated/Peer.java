@@ -189,6 +189,7 @@ final class Peer implements AutoCloseable {
         return "master " + address;
     }
 
+    @SuppressWarnings("CollectionUndefinedEquality") // The futures of gRPC compare by identity.
     private <T> ListenableFuture<T> trackTransfer(ListenableFuture<T> transfer) {
         pendingTransfers.add(transfer);
         transfer.addListener(() -> pendingTransfers.remove(transfer), MoreExecutors.directExecutor());
