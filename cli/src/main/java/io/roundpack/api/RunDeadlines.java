@@ -25,6 +25,9 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline planning, Deadlin
     private static final long MAX_RESERVE_MILLIS = 10_000;
     private static final int RESERVE_DIVISOR = 50;
     private static final int VMS_PER_RESERVE_MILLISECOND = 10;
+    // A caller of the Java API has no start-up to measure, and its output code is still cold.
+    private static final long ASSUMED_START_UP_MILLIS = 2500;
+    private static final int ASSUMED_START_UP_DIVISOR = 6;
 
     /** A user who pressed Ctrl-C is waiting. */
     private static final Duration INTERRUPTED_PLANNING_TIME = Duration.ofSeconds(2);
@@ -34,7 +37,9 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline planning, Deadlin
     /** {@code startUpTime} measures how slow this machine is at present. The result takes less time than that. */
     static RunDeadlines create(long deadlineUnixMillis, Workload workload, Duration startUpTime) {
         long remainingMillis = deadlineUnixMillis - System.currentTimeMillis();
-        long slownessMillis = Math.min(startUpTime.toMillis(), remainingMillis / 2);
+        long slownessMillis = Math.max(
+                Math.min(startUpTime.toMillis(), remainingMillis / 2),
+                Math.min(ASSUMED_START_UP_MILLIS, remainingMillis / ASSUMED_START_UP_DIVISOR));
         long reserveMillis = Longs.constrainToRange(
                         Math.max(slownessMillis, remainingMillis / RESERVE_DIVISOR),
                         MIN_RESERVE_MILLIS,

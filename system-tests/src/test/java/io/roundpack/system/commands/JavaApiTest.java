@@ -12,6 +12,7 @@ import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
