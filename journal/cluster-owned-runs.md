@@ -28,6 +28,9 @@ Trying masters in turn, with or without a leader hint, costs every command a ful
 machine. The client probes all masters at once and takes the first that says it leads. A watch returns within 0.5 s even with
 nothing new, so a 3 s timeout detects a paused leader without waiting for TCP.
 
+At first a client knew only the addresses that it was given, and one follower's address made a healthy cluster look
+leaderless. Each status response now lists all masters.
+
 ## Signals
 
 Ctrl-C should free 400 shared workers, and a reboot of the client's machine should not. A shutdown hook cannot tell the two

@@ -18,9 +18,10 @@ a normal run it ends first and its last, shortened round counts.
 | Reserve | Result |
 |---|---|
 | 0.8 s + 0.1 ms per VM, or 2% of the deadline up to 10 s | Missed a 10 s deadline by 0.52 s with every worker stopped, on 15 cores at a load average of 30 to 50 |
-| At least the command's own start-up time, up to half of the remaining time (chosen) | Met the deadline in the same test at the same load |
+| At least the command's own start-up time, up to half of the remaining time | Met the deadline in the same test at the same load. A caller of the Java API, which has no start-up to measure, missed a 15 s deadline by 0.18 s |
+| Also at least a sixth of the deadline, up to 2.5 s (chosen) | Covers that caller, whose cold finish took 0.68 s |
 
-A larger constant would cost an idle machine a fifth of a 10 s run and still fail on a slower one. The start-up (JVM, option
+Any constant alone fails on a slow enough machine. The start-up (JVM, option
 parsing, reading the input, syncing the first files) is the same kind of work as the finish and more of it, so it is a free
 measurement of this machine, this disk and this input size. The same change also made the two fixes below, and the warm-up
 in [cold-start.md](cold-start.md) loads the writers early. The test was not repeated for each of them alone.

@@ -100,7 +100,8 @@ public final class Run implements Closeable {
         return createWithClient(backend, client -> {
             int workerCount = Runtime.getRuntime().availableProcessors();
             Duration launchCost = backend.getLaunchCost();
-            if (client != null) {
+            Backend storedBackend = backend;
+            if (client != null && backend instanceof Backend.Cluster cluster) {
                 // Before the directory exists, so that a wrong address or wrong credentials leave nothing behind.
                 LeaderStatus leader =
                         client.getLeaderStatus(RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
@@ -108,10 +109,11 @@ public final class Run implements Closeable {
                 checkCodeVersion("cluster", leader.getCodeVersion());
                 workerCount = leader.getWorkerCount() > 0 ? leader.getWorkerCount() : workerCount;
                 launchCost = Duration.ofMillis(leader.getLaunchDelayMillis());
+                storedBackend = new Backend.Cluster(client.getMasters(), cluster.credentialsDirectory());
             }
             RunFile runFile = RunFiles.createRunFile(
                     RunFiles.createDefinition(workload, options, options.workerCount.orElse(workerCount), launchCost),
-                    backend,
+                    storedBackend,
                     deadlineMillis,
                     options.maxRounds.orElse(Integer.MAX_VALUE));
             OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);

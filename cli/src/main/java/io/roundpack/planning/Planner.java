@@ -72,7 +72,7 @@ public final class Planner {
         } catch (TimeoutException | ExecutionException e) {
             LoggerFactory.getLogger(Planner.class)
                     .warn(
-                            "The migration search ended with {}; the plan only renames hosts.",
+                            "The search for a better plan ended with {}, so the plan keeps the host loads of the incumbent.",
                             Throwables.getRootCause(e).getClass().getName());
             searchedPlan.cancel(true);
             return renamedPlan;

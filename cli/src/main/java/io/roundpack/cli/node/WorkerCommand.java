@@ -10,6 +10,7 @@ import io.roundpack.cli.ClusterOptions;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.WorkerTaskFunction;
+import io.roundpack.service.client.ClusterClient;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Option;
         footer = {"  roundpack worker", "  roundpack worker --cluster m1:7400,m2:7400,m3:7400 --slots 16"})
 public final class WorkerCommand implements Callable<Integer> {
     private static final int KILLED_EXIT_STATUS = 137;
+    private static final int MAX_MASTER_COUNT = 3;
 
     @Mixin
     private ClusterOptions clusterOptions;
@@ -77,7 +79,7 @@ public final class WorkerCommand implements Callable<Integer> {
         WorkerOptions options = new WorkerOptions(
                 Objects.requireNonNullElse(
                         name, host + "-" + ProcessHandle.current().pid()),
-                cluster.masters(),
+                findAllMasters(cluster),
                 slotCount,
                 Optional.of(new PeerAddress(
                         Objects.requireNonNullElse(bindAddress, HostAndPort.fromParts(host, 0)), host)));
@@ -91,6 +93,16 @@ public final class WorkerCommand implements Callable<Integer> {
             lifecycle.awaitStopRequest();
         }
         return ExitCode.OK;
+    }
+
+    /** A worker that lacks the address of a master would be idle while that one leads. */
+    private static List<HostAndPort> findAllMasters(Backend.Cluster cluster) throws IOException {
+        if (cluster.masters().size() >= MAX_MASTER_COUNT) {
+            return cluster.masters();
+        }
+        try (ClusterClient client = cluster.openClient()) {
+            return List.copyOf(client.getSnapshot().masters().keySet());
+        }
     }
 
     private String findOwnAddress(List<HostAndPort> masters) throws IOException {

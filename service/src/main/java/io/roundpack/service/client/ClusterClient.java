@@ -51,15 +51,20 @@ public final class ClusterClient implements AutoCloseable {
         connection = new LeaderConnection(masters, credentials);
     }
 
+    /** Returns the given masters or, once one of them has responded, all masters of the cluster. */
+    public List<HostAndPort> getMasters() {
+        return connection.getMasters();
+    }
+
     /** Asks every master once, concurrently. */
     public ClusterSnapshot getSnapshot() {
         Map<HostAndPort, MasterStatus> masters = new LinkedHashMap<>();
         connection
-                .callEachMaster(stub -> stub.getMasterStatus(Empty.getDefaultInstance()))
+                .requestEachStatus()
                 .forEach((address, response) -> masters.put(
                         address,
                         response.exceptionally(ClusterClient::describeFailure).join()));
-        return new ClusterSnapshot(masters);
+        return masters.keySet().containsAll(getMasters()) ? new ClusterSnapshot(masters) : getSnapshot();
     }
 
     /** Gives up at {@code deadline} if that is before the usual timeout. */

@@ -11,7 +11,7 @@ import java.util.Set;
 
 /** What each master says about itself. One that did not respond has the role {@code unreachable}. */
 public record ClusterSnapshot(Map<HostAndPort, MasterStatus> masters) {
-    private static final String LEADER_ROLE = "leader";
+    static final String LEADER_ROLE = "leader";
     private static final Set<String> CAUGHT_UP_ROLES = Set.of(LEADER_ROLE, "follower");
 
     /** The state of the masters. */

@@ -1,9 +1,12 @@
 package io.roundpack.service.client;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.Empty;
@@ -13,17 +16,18 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
+import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.RunServiceGrpc;
 import io.roundpack.service.proto.RunServiceGrpc.RunServiceBlockingStub;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.cert.CertificateException;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,19 +55,22 @@ final class LeaderConnection implements AutoCloseable {
             Status.Code.UNAUTHENTICATED,
             Status.Code.UNIMPLEMENTED);
 
-    private final List<HostAndPort> masters;
-    private final List<ManagedChannel> channels;
+    private final Credentials credentials;
+    private final Map<HostAndPort, ManagedChannel> channels = new ConcurrentHashMap<>();
     private final ExecutorService probeExecutor = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setDaemon(true)
             .setNameFormat("leader-probe-%d")
             .build());
+    private volatile List<HostAndPort> masters;
     private volatile @Nullable ManagedChannel leader;
 
     LeaderConnection(List<HostAndPort> masters, Credentials credentials) {
         this.masters = List.copyOf(masters);
-        this.channels = masters.stream()
-                .map(address -> Rpc.openChannel(address, credentials))
-                .toList();
+        this.credentials = credentials;
+    }
+
+    List<HostAndPort> getMasters() {
+        return masters;
     }
 
     <T> T callLeader(Deadline deadline, Function<RunServiceBlockingStub, T> call) throws IOException {
@@ -80,7 +87,6 @@ final class LeaderConnection implements AutoCloseable {
                     }
                     checkRetryable(e, deadline);
                     Thread.sleep(RETRY_DELAY_MILLIS);
-                    channels.forEach(ManagedChannel::resetConnectBackoff);
                 }
             }
         } catch (InterruptedException e) {
@@ -89,17 +95,11 @@ final class LeaderConnection implements AutoCloseable {
         }
     }
 
-    <T> Map<HostAndPort, CompletableFuture<T>> callEachMaster(Function<RunServiceBlockingStub, T> call) {
-        Map<HostAndPort, CompletableFuture<T>> responses = new LinkedHashMap<>();
-        for (int index = 0; index < masters.size(); index++) {
-            ManagedChannel channel = channels.get(index);
-            channel.resetConnectBackoff();
-            responses.put(
-                    masters.get(index),
-                    CompletableFuture.supplyAsync(
-                            () -> call.apply(createStub(channel, SINGLE_CALL_TIMEOUT_MILLIS)), probeExecutor));
-        }
-        return responses;
+    Map<HostAndPort, CompletableFuture<MasterStatus>> requestEachStatus() {
+        return Maps.toMap(
+                masters,
+                master -> CompletableFuture.supplyAsync(
+                        () -> requestStatus(master, SINGLE_CALL_TIMEOUT_MILLIS), probeExecutor));
     }
 
     static String describeCause(Throwable failure) {
@@ -112,27 +112,48 @@ final class LeaderConnection implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         probeExecutor.shutdownNow();
-        channels.forEach(ManagedChannel::shutdownNow);
+        channels.values().forEach(ManagedChannel::shutdownNow);
     }
 
     /** Probes all masters at once, so that a dead one delays nothing. */
     private ManagedChannel findLeader() throws ExecutionException, InterruptedException {
-        ManagedChannel channel = channels.size() == 1 ? channels.get(0) : leader;
+        ManagedChannel channel = leader;
         if (channel == null) {
-            channel = probeExecutor.invokeAny(
-                    channels.stream().map(LeaderConnection::createProbe).toList());
+            channel = probeExecutor.invokeAny(Lists.transform(masters, this::createProbe));
         }
         leader = channel;
         return channel;
     }
 
-    private static Callable<ManagedChannel> createProbe(ManagedChannel channel) {
+    private Callable<ManagedChannel> createProbe(HostAndPort master) {
         return () -> {
-            var unused = createStub(channel, PROBE_TIMEOUT_MILLIS).getLeaderStatus(Empty.getDefaultInstance());
-            return channel;
+            MasterStatus status = requestStatus(master, PROBE_TIMEOUT_MILLIS);
+            if (!status.getRole().equals(ClusterSnapshot.LEADER_ROLE)) {
+                throw new IOException(
+                        (master + " has the role " + status.getRole() + ". " + status.getProblem()).strip());
+            }
+            return getChannel(master);
         };
+    }
+
+    /** Also completes the list of masters if the caller gave only some of them. */
+    private MasterStatus requestStatus(HostAndPort master, long timeoutMillis) {
+        ManagedChannel channel = getChannel(master);
+        channel.resetConnectBackoff();
+        MasterStatus status = createStub(channel, timeoutMillis).getMasterStatus(Empty.getDefaultInstance());
+        if (status.getMasterAddressesCount() > masters.size()) {
+            masters = status.getMasterAddressesList().stream()
+                    .map(HostAndPort::fromString)
+                    .toList();
+        }
+        return status;
+    }
+
+    private synchronized ManagedChannel getChannel(HostAndPort master) {
+        checkState(!probeExecutor.isShutdown(), "The connection is closed.");
+        return channels.computeIfAbsent(master, address -> Rpc.openChannel(address, credentials));
     }
 
     private static RunServiceBlockingStub createStub(ManagedChannel channel, long timeoutMillis) {

@@ -62,8 +62,7 @@ public final class MasterNode implements Closeable {
             services.add(new RunService(
                     supervisor,
                     new RunQueries(context, supervisor),
-                    new StatusReporter(
-                            replica, batchMaster, supervisor, function.getCodeVersion(), options.scheduler()),
+                    new StatusReporter(replica, batchMaster, supervisor, function.getCodeVersion(), options),
                     new ClientJobs(batchMaster)));
             Server server = Rpc.startServer(options.bindAddress(), credentials, services);
             resources.register(server::shutdownNow);

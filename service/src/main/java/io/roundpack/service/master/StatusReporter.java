@@ -1,10 +1,10 @@
 package io.roundpack.service.master;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
 import io.roundpack.batch.cluster.master.BatchMaster;
-import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerStatus;
-import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.WorkerGroup;
@@ -19,7 +19,7 @@ record StatusReporter(
         BatchMaster batchMaster,
         RunSupervisor supervisor,
         String codeVersion,
-        SchedulerOptions scheduler) {
+        MasterNode.Options options) {
 
     MasterStatus getMasterStatus() {
         Map<String, WorkerGroup.Builder> groups = new TreeMap<>();
@@ -39,6 +39,7 @@ record StatusReporter(
                 .setTerm(replicaStatus.term())
                 .setAppliedIndex(replicaStatus.appliedIndex())
                 .setFetchedPackCount(replicaStatus.fetchedPackCount())
+                .addAllMasterAddresses(Lists.transform(options.replica().masterAddresses(), HostAndPort::toString))
                 .setActiveRunCount(supervisor.countActiveRuns());
         groups.values().forEach(status::addWorkerGroups);
         return status.build();
@@ -48,11 +49,10 @@ record StatusReporter(
         return LeaderStatus.newBuilder()
                 .setCodeVersion(codeVersion)
                 .setWorkerCount(batchMaster.getStatus().workers().stream()
-                        .filter(worker -> worker.health() == WorkerHealth.AVAILABLE
-                                && worker.codeVersion().equals(codeVersion))
+                        .filter(worker -> worker.codeVersion().equals(codeVersion))
                         .mapToInt(WorkerStatus::slotCount)
                         .sum())
-                .setLaunchDelayMillis(scheduler.launchDelay().toMillis())
+                .setLaunchDelayMillis(options.scheduler().launchDelay().toMillis())
                 .build();
     }
 }

@@ -23,7 +23,11 @@ class RollingUpgradeTest extends CommandTestBase {
         cluster.startMasters();
         RoundpackProcess worker = cluster.startWorker(1);
         cluster.waitUntilHealthy(1);
-        RoundpackProcess solve = startSolve(output, cluster.getClusterOption());
+        // The client has to learn the other masters from one follower.
+        RoundpackProcess solve = startSolve(
+                output,
+                "--cluster",
+                cluster.getBackend().masters().get(listFollowersThenLeader().get(0)));
         output.waitForRound(1);
 
         // A release with the same code version is deployed during a run.

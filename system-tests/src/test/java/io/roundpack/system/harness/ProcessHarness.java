@@ -59,6 +59,9 @@ public final class ProcessHarness implements AutoCloseable {
                 .directory(directory.toFile())
                 .redirectOutput(stdoutFile.toFile())
                 .redirectError(stderrFile.toFile());
+        if (isInterruptIgnored()) {
+            builder.command().addAll(0, List.of("env", "--default-signal=INT"));
+        }
         builder.environment().put("ROUNDPACK_HOME", directory.resolve("home").toString());
         try {
             RoundpackProcess process = new RoundpackProcess(words, builder.start(), stdoutFile, stderrFile);
@@ -79,6 +82,16 @@ public final class ProcessHarness implements AutoCloseable {
         int compilationLevel = arguments[0].equals("worker") ? 4 : 1;
         return JavaCommand.createCommand(
                 Main.class, List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=" + compilationLevel));
+    }
+
+    /** A script's background job ignores SIGINT. Its descendants inherit that, and a JVM then installs no handler. */
+    private static boolean isInterruptIgnored() {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
+            // SIGINT is bit 1 of the hexadecimal mask.
+            return lines.anyMatch(line -> line.matches("SigIgn:.*[2367abef]"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Stream<String> flattenArguments(List<?> arguments) {
