@@ -39,10 +39,10 @@ Subtree coverage was checked only by `verify`.
 | | Finding | State |
 |---|---|---|
 | 1 | With the last entries of `store/log` deleted, a local `resume` read a shorter log and replaced a result of 211 hosts by round 0's 246, with exit status 0 | Fixed by ce339f8 and checked again: exit status 1, and the result is kept |
-| 2 | The first example in operations.md gives `--cluster` one address of three. If that master is a follower, `solve` waits until its deadline and exits with status 1, although the cluster is healthy | Open at c32e714 |
+| 2 | The first example in operations.md gives `--cluster` one address of three. If that master is a follower, `solve` waits until its deadline and exits with status 1, although the cluster is healthy | Fixed, and checked again at 04a222a with each of the three addresses |
 | 3 | Five results were late at a load average near 65: 29.4 s of 15 s (20,000 VMs x 50 resources), 12.1 s and 10.2 s of 10 s, 3.2 s of 3 s, and 3.1 s of 1 s. Start-up and round 0 cannot be interrupted | All five were on time at db0b31e, after ed6f486 bounded first fit. The load was also lower, so the cause is not isolated |
 | 4 | `./run-tests` failed in a fresh clone of ed6f486 on a missing import in `system-tests`; the other 17 modules passed | Fixed: the 129 system tests pass at c32e714 |
-| 5 | `ROUNDPACK_JAVA_OPTIONS` does not reach local workers, so the vector width runs also set `JAVA_TOOL_OPTIONS` | Documented, according to its owner |
+| 5 | `ROUNDPACK_JAVA_OPTIONS` does not reach local workers, so the vector width runs also set `JAVA_TOOL_OPTIONS` | Documented in commands.md |
 | 6 | batch-framework.md links to scaling.md, which does not exist | Open at c32e714 |
 
 Not violations:
