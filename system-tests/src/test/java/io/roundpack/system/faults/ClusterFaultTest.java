@@ -122,8 +122,10 @@ class ClusterFaultTest {
 
     @Test
     void outageAcrossTheDeadlineReturnsTheLastAnnouncedRound() throws Exception {
-        startRuns(1, Duration.ofSeconds(15));
-        RecordedRun run = runs.get(0);
+        // The first run warms every process up, so that the outage starts well before the second one's deadline.
+        startRuns(1, DISTANT_DEADLINE);
+        startRuns(2, Duration.ofSeconds(15));
+        RecordedRun run = runs.get(1);
 
         killAllNodes();
 
