@@ -60,7 +60,10 @@ final class RunPresenter {
         AtomicFiles.createFile(logFile, ByteString.EMPTY);
         Logging.redirectLog(new FileOutputStream(logFile.toFile(), /* append= */ true));
         // Only Ctrl-C stops a cluster's run. A shutdown of this machine or a closed terminal must not.
-        Signals.handleSignal("INT", run::cancel);
+        Signals.handleSignal("INT", () -> {
+            run.cancel();
+            printLine("Stopping, and writing the best result so far.");
+        });
         Signals.handleSignal("TERM", run::detach);
         Signals.handleSignal("HUP", run::detach);
         printLine("Run " + run.getId());

@@ -55,7 +55,7 @@ public final class ProcessHarness implements AutoCloseable {
         Path stdoutFile = directory.resolve("process-" + processes.size() + ".stdout");
         Path stderrFile = directory.resolve("process-" + processes.size() + ".stderr");
         ProcessBuilder builder = new ProcessBuilder(
-                        Stream.concat(launcher.stream(), words.stream()).toList())
+                        Stream.concat(launcher.stream(), words.stream()).toArray(String[]::new))
                 .directory(directory.toFile())
                 .redirectOutput(stdoutFile.toFile())
                 .redirectError(stderrFile.toFile());
