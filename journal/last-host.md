@@ -86,7 +86,7 @@ Estimate minus root LP at about 230 remaining VMs, one seed per cell (two for th
 | LP | 0.21 | 0.59 | 0.34 | 0.49 | 0.75 |
 | LP, preferring loads of large VMs | 0.35 | 0.71 | diverged | 0.43 | 0.57 |
 
-No rule wins everywhere, so every third staged dive uses the LP alone. The preference for large VMs was dropped.
+No rule wins everywhere, so for a while every third staged dive used the LP alone. The preference for large VMs was dropped.
 
 Two more failures came from generated fleets. With many almost free VMs the sample fills with variants of a few loads and
 the estimate diverges; the run then stays with LP stages. With many equally good covers the entropy never falls, and the
@@ -104,3 +104,19 @@ Successful dives in 12 s of work on each of five nights with 2.4 to 3.5 VMs per 
 | From there, by itself: step 0.02 / 0.05 | 25 / 37 |
 
 Many fast, rough dives beat few careful ones. One move is exhaustive for loads of three.
+
+## Why 128 workers were no faster than one
+
+On real machines the time to the optimum did not fall with the worker count: `new_class3` took 26-214 s on one worker and
+84-92 s on 32, and `measured-bind5-k05` stayed open in eight of nine runs. Printing every task's estimate showed two causes.
+
+- **No diversity.** On `new_class3`, 13 tasks reported the same estimate to three digits at every checkpoint. Noise on the
+  scores does not help: a beam averages it out. Each search now scales every load's weight by a fixed random factor of up to
+  e, and late stages get less work each so that there are more of them. The estimates then spread over 0.03, and 22
+  simulated slots closed the night in the first search round instead of failing the whole dive.
+- **Nothing pooled.** On `measured-bind5-k05` every task sampled its own small part of the loads, and all but one sample were
+  thrown away. Each checkpoint now gets a round in which tasks only sample and the merge unites their loads. The estimate
+  minus the target at 616 remaining VMs fell from +0.179 to -0.056, and at 230 from +0.067 to -0.105.
+
+The LP-only third dives were removed at the same time: they delayed these nights by 18 s each, and the backtracking dive
+now has half of the slots where the LP is the better guide.

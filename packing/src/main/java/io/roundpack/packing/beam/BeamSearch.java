@@ -17,8 +17,8 @@ public final class BeamSearch {
     private static final int INITIAL_PROPAGATION_COUNT = 6;
     private static final int ACTIVE_SWEEP_COUNT = 6;
     private static final int MAX_MESSAGES_PER_LEVEL = 12_000_000;
-    /** Without it, tasks that sample the same loads all follow the same path. */
-    private static final double SCORE_NOISE = 0.25;
+    /** Each search scales the weights by random factors; otherwise all searches converge on the same cover. */
+    private static final double MAX_LOG_WEIGHT_NOISE = 1.0;
 
     private static final int STATE_WORK = 1500;
 
@@ -36,7 +36,7 @@ public final class BeamSearch {
     private record Extension(State parent, int load, double predictedScore) {}
 
     private final LoadGraph graph;
-    private final SeededRandom random;
+
     private final Beliefs.Workspace workspace;
     private final long[] itemHashes;
     private final double[] polarizations;
@@ -44,8 +44,7 @@ public final class BeamSearch {
     private State best;
 
     public BeamSearch(SmoothedLp lp, SeededRandom random, WorkBudget budget) {
-        graph = lp.getGraph();
-        this.random = random;
+        graph = lp.getGraph().perturbWeights(MAX_LOG_WEIGHT_NOISE * random.nextDouble(), random);
         workspace = new Beliefs.Workspace(graph);
         itemHashes = new long[graph.itemCount];
         Arrays.setAll(itemHashes, item -> random.nextLong());
@@ -97,7 +96,7 @@ public final class BeamSearch {
                 parent.uncoveredCount() - graph.loads.get(extension.load()).size(),
                 hash,
                 logWeight,
-                logWeight + beliefs.computeLogWeight(budget) + SCORE_NOISE * random.nextDouble());
+                logWeight + beliefs.computeLogWeight(budget));
     }
 
     /** Branches on the item whose load is most certain. The workspace must hold the odds of {@code state}. */

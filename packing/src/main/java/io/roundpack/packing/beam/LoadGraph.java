@@ -1,6 +1,8 @@
 package io.roundpack.packing.beam;
 
 import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -34,5 +36,20 @@ final class LoadGraph {
             offsets[load + 1] = offsets[load] + pattern.size();
             weights[load] = StrictMath.exp(Math.max(-MAX_EXPONENT, Math.min(MAX_EXPONENT, (worth - 1) / temperature)));
         }
+    }
+
+    private LoadGraph(LoadGraph source, double[] weights) {
+        itemCount = source.itemCount;
+        loads = source.loads;
+        offsets = source.offsets;
+        entries = source.entries;
+        this.weights = weights;
+    }
+
+    /** Returns the graph with the logarithm of each weight changed by up to {@code maxChange} either way. */
+    LoadGraph perturbWeights(double maxChange, SeededRandom random) {
+        double[] perturbed = new double[weights.length];
+        Arrays.setAll(perturbed, load -> weights[load] * StrictMath.exp(maxChange * (2 * random.nextDouble() - 1)));
+        return new LoadGraph(this, perturbed);
     }
 }

@@ -19,7 +19,9 @@ final class BeamDive {
     private static final double SURVIVING_SHARE = 0.38;
 
     private static final double BEAM_WORK_SHARE = 0.2;
-    private static final long MAX_WORK_PER_ITEM = 3_000_000;
+    /** Multiplied by the square of the stages per checkpoint, since larger loads need more sampling. */
+    private static final long MAX_WORK_PER_ITEM = 700_000;
+
     private static final int MAX_FINAL_ITEM_COUNT = 125;
     private static final int MIN_STAGE_HOST_COUNT = 14;
     /** Placements are found up to this many temperatures below the free energy, which ignores their integrality. */
@@ -65,10 +67,9 @@ final class BeamDive {
         stagesPerCheckpoint = Math.max(1, (int) Math.round(stageCount));
         stageRatio = StrictMath.pow(checkpointRatio, 1.0 / stagesPerCheckpoint);
         double stageItemCount = start.residual.countItems() * (1 - checkpointRatio * stageRatio) / (1 - stageRatio);
-        workPerItem = Math.min(MAX_WORK_PER_ITEM, (long) (0.9 * budget.getRemaining() / stageItemCount));
-        base = temperature > 0
-                ? solveStage(start, temperature, 1.5 * temperature, STAGE_ITERATION_COUNT)
-                : solveStage(start, INITIAL_TEMPERATURE, MAX_INITIAL_TEMPERATURE, 2 * STAGE_ITERATION_COUNT);
+        workPerItem = Math.min(MAX_WORK_PER_ITEM * stagesPerCheckpoint * stagesPerCheckpoint, (long)
+                (0.9 * budget.getRemaining() / stageItemCount));
+        base = solveStage(start, temperature);
     }
 
     /** Dives until the budget is exhausted, and returns the best stage at the next checkpoint. */
@@ -98,13 +99,20 @@ final class BeamDive {
                 < incumbent.getHostCount() - 1 + ESTIMATE_TOLERANCE * stage.lp().getTemperature();
     }
 
-    private Stage solveStage(DiveNode node, double temperature, double maxTemperature, int iterationCount) {
-        SmoothedLp lp = new SmoothedLp(node.residual, node.solution, temperature, random);
+    private Stage solveStage(DiveNode node, double temperature) {
         long samplingWork = (long) ((1 - BEAM_WORK_SHARE) * workPerItem * node.residual.getTypeCount());
-        for (int iteration = 0; iteration < iterationCount; iteration++) {
-            lp.iterate(samplingWork / iterationCount, maxTemperature, budget);
-        }
+        return sampleLoads(node, temperature, samplingWork, random, budget);
+    }
 
+    /** Solves the smoothed LP of {@code node}; {@code temperature} is that of its prices, or 0 for LP prices. */
+    static Stage sampleLoads(DiveNode node, double temperature, long work, SeededRandom random, WorkBudget budget) {
+        boolean isCold = temperature == 0;
+        SmoothedLp lp =
+                new SmoothedLp(node.residual, node.solution, isCold ? INITIAL_TEMPERATURE : temperature, random);
+        int iterationCount = isCold ? 2 * STAGE_ITERATION_COUNT : STAGE_ITERATION_COUNT;
+        for (int iteration = 0; iteration < iterationCount; iteration++) {
+            lp.iterate(work / iterationCount, isCold ? MAX_INITIAL_TEMPERATURE : 1.5 * temperature, budget);
+        }
         return new Stage(node.withSolution(lp.createSnapshot()), lp);
     }
 
@@ -137,6 +145,6 @@ final class BeamDive {
             return null;
         }
         double temperature = stage.lp().getTemperature() * Math.sqrt((double) itemCount / remainingCount);
-        return solveStage(node.fixHosts(fixedLoads), temperature, 1.5 * temperature, STAGE_ITERATION_COUNT);
+        return solveStage(node.fixHosts(fixedLoads), temperature);
     }
 }

@@ -21,9 +21,19 @@ public final class StagedDive {
     private static final int MAX_BEAM_ITEM_COUNT = 1600;
     private static final int MAX_BEAM_COPIES_PER_TYPE = 3;
     private static final double MAX_BEAM_LOAD_SIZE = 7.5;
+    /** One task cannot sample the loads of a node whose item count to the power (load size - 2) exceeds this. */
+    private static final double MAX_SAMPLED_PREFIX_COUNT = 1e6;
+
     private static final int MAX_BACKTRACKING_TYPE_COUNT = 500;
     private static final int LP_STEP_COUNT = 8;
     private static final double MAX_STEP_SIZE = 0.015;
+
+    /**
+     * How thorough a dive is.
+     *
+     * @param samplingRoundCount the rounds at each checkpoint in which the tasks only sample loads, for the merge to pool
+     */
+    public record Options(boolean allowsBeam, int samplingRoundCount) {}
 
     private StagedDive() {}
 
@@ -36,7 +46,7 @@ public final class StagedDive {
             PackingNode root,
             WarmStart rootStart,
             DiveCheckpoint checkpoint,
-            boolean allowsBeam,
+            Options options,
             Incumbent incumbent,
             SeededRandom random,
             WorkBudget budget) {
@@ -49,7 +59,22 @@ public final class StagedDive {
             node = (checkpoint.getTemperature() > 0 ? node.splitTypes(random) : node)
                     .withSolution(WarmStartRecords.toWarmStart(checkpoint.getWarmStart()));
         }
-        if (checkpoint.getTemperature() > 0 || (allowsBeam && suitsBeam(node))) {
+        if (checkpoint.getTemperature() > 0 || (options.allowsBeam() && suitsBeam(node))) {
+            if (checkpoint.getSamplingRoundCount() < options.samplingRoundCount() && hasManyLoads(node)) {
+                BeamDive.Stage stage = BeamDive.sampleLoads(
+                        node.splitTypes(random), checkpoint.getTemperature(), budget.getRemaining(), random, budget);
+                WarmStart newLoads = stage.node()
+                        .solution
+                        .removeColumns(WarmStartRecords.toPatterns(
+                                checkpoint.getWarmStart().getColumns()));
+                return toCheckpoint(
+                                stage.node().withSolution(newLoads),
+                                stage.lp().getTemperature(),
+                                stage.estimateHostCount())
+                        .map(sampled -> sampled.toBuilder()
+                                .setSamplingRoundCount(checkpoint.getSamplingRoundCount() + 1)
+                                .build());
+            }
             return new BeamDive(
                             node.splitTypes(random),
                             checkpoint.getTemperature(),
@@ -68,6 +93,12 @@ public final class StagedDive {
         DiveNode next = advanceByLp(node, random, budget);
         next.completeByFirstFit(next.solution.roundColumns(), incumbent);
         return toCheckpoint(next, 0, next.estimateHostCount());
+    }
+
+    private static boolean hasManyLoads(DiveNode node) {
+        int itemCount = node.residual.countItems();
+        return itemCount > 3 * MIN_CHECKPOINT_ITEM_COUNT
+                && StrictMath.pow(itemCount, node.estimateLoadSize() - 2) > MAX_SAMPLED_PREFIX_COUNT;
     }
 
     /** Equal copies fill the load sample with symmetric loads, and large loads are too many to sample. */

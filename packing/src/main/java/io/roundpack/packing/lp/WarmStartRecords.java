@@ -55,6 +55,23 @@ public final class WarmStartRecords {
         return record.setColumns(toPatternList(patterns)).build();
     }
 
+    /** Returns the weighted mean of the prices and values of {@code records}, with their best {@code columnCount} columns. */
+    public static WarmStartRecord average(List<WarmStartRecord> records, List<Integer> weights, int columnCount) {
+        double totalWeight = weights.stream().mapToInt(Integer::intValue).sum();
+        double[] prices = new double[records.get(0).getPricesCount()];
+        List<WarmStart.Column> columns = new ArrayList<>();
+        for (int index = 0; index < records.size(); index++) {
+            double share = weights.get(index) / totalWeight;
+            for (WarmStart.Column column : toWarmStart(records.get(index)).getColumns()) {
+                columns.add(new WarmStart.Column(column.pattern(), share * column.value()));
+            }
+            for (int type = 0; type < prices.length; type++) {
+                prices[type] += share * records.get(index).getPrices(type);
+            }
+        }
+        return toRecord(new WarmStart(columns, prices).limitColumns(columnCount));
+    }
+
     public static WarmStart toWarmStart(WarmStartRecord record) {
         List<WarmStart.Column> columns = new ArrayList<>();
         for (Pattern pattern : toPatterns(record.getColumns())) {

@@ -75,11 +75,17 @@ public final class HeuristicRunner {
     }
 
     private void runStagedDive(SearchHints searchHints, WorkBudget budget) {
-        // Every third dive uses the LP alone, which is the better guide when most hosts hold two or three large VMs.
-        boolean allowsBeam = !searchHints.getBeamDiverged() && searchHints.getStagedDiveCount() % 3 != 1;
-        findings.setCheckpoint(StagedDive.advance(
-                        root, getRootStart(), searchHints.getCheckpoint(), allowsBeam, incumbent, random, budget)
-                .orElse(DiveCheckpoint.getDefaultInstance()));
+
+        findings.setCheckpointWeight(1)
+                .setCheckpoint(StagedDive.advance(
+                                root,
+                                getRootStart(),
+                                searchHints.getCheckpoint(),
+                                DiveProgress.selectOptions(searchHints),
+                                incumbent,
+                                random,
+                                budget)
+                        .orElse(DiveCheckpoint.getDefaultInstance()));
     }
 
     /** Reports a load over root types to the shared LP. */

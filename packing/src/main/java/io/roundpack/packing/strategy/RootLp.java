@@ -2,13 +2,13 @@ package io.roundpack.packing.strategy;
 
 import io.roundpack.packing.hints.Findings;
 import io.roundpack.packing.hints.RootLpRecord;
+import io.roundpack.packing.hints.WarmStartRecord;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -59,30 +59,19 @@ final class RootLp {
     }
 
     /** Returns the weighted mean of the root LPs in {@code findings}, which must not be empty. */
-    static RootLpRecord average(List<Findings> findings) {
-        double totalWeight =
-                findings.stream().mapToInt(Findings::getRootLpWeight).sum();
-        double[] prices = new double[findings.get(0).getRootLp().getWarmStart().getPricesCount()];
-        List<WarmStart.Column> columns = new ArrayList<>();
-        double objective = 0;
-        int iterationCount = 0;
-        for (Findings finding : findings) {
-            double share = finding.getRootLpWeight() / totalWeight;
-            WarmStart start = WarmStartRecords.toWarmStart(finding.getRootLp().getWarmStart());
-            start.getColumns()
-                    .forEach(column -> columns.add(new WarmStart.Column(column.pattern(), share * column.value())));
-            double[] startPrices = start.copyPrices();
-            for (int type = 0; type < prices.length; type++) {
-                prices[type] += share * startPrices[type];
-            }
-            objective += share * finding.getRootLp().getObjective();
-            iterationCount = Math.max(iterationCount, finding.getRootLp().getIterationCount());
-        }
-        WarmStart mean = new WarmStart(columns, prices).limitColumns(SHARED_COLUMNS_PER_TYPE * prices.length);
+    static RootLpRecord average(PackingNode root, List<Findings> findings) {
+        List<RootLpRecord> lps = findings.stream().map(Findings::getRootLp).toList();
+        WarmStartRecord mean = WarmStartRecords.average(
+                lps.stream().map(RootLpRecord::getWarmStart).toList(),
+                findings.stream().map(Findings::getRootLpWeight).toList(),
+                SHARED_COLUMNS_PER_TYPE * root.getTypeCount());
         return RootLpRecord.newBuilder()
-                .setWarmStart(WarmStartRecords.toRecord(mean))
-                .setIterationCount(iterationCount)
-                .setObjective(objective)
+                .setWarmStart(mean)
+                .setIterationCount(lps.stream()
+                        .mapToInt(RootLpRecord::getIterationCount)
+                        .max()
+                        .orElseThrow())
+                .setObjective(WarmStartRecords.toWarmStart(mean).computeObjective(root))
                 .build();
     }
 

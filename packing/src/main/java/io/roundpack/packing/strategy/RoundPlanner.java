@@ -22,7 +22,7 @@ public final class RoundPlanner {
 
     private static final int ROOT_LP_BUDGET = 1;
     private static final int DIVE_BUDGET = 3;
-    /** Each failed staged dive lengthens the rounds up to this limit; a killed task restarts from zero. */
+    /** Failed staged dives lengthen the rounds up to this limit; a killed task restarts from zero. */
     private static final long MAX_GROWN_BUDGET = 6 * WorkBudget.UNITS_PER_SECOND;
 
     /** The packing tree solves so few types faster than the heuristics start. */
@@ -60,7 +60,8 @@ public final class RoundPlanner {
         long budgetUnit = computeBudgetUnit(Math.min(root.countItems(), 3 * root.getTypeCount()));
         if (RootLp.isUsable(hints.getRootLp())) {
             long budget = DIVE_BUDGET * budgetUnit;
-            return planSearch(Math.max(budget, Math.min(MAX_GROWN_BUDGET, budget * (1 + hints.getStagedDiveCount()))));
+            return planSearch(Math.max(
+                    budget, Math.min(MAX_GROWN_BUDGET, budget * (1 + hints.getStagedDiveCount() / 2))));
         }
         // Most nights are easy, so the first rounds use few workers unless launches cost more than that saves.
         int slotCount = hasSlowLaunches()
@@ -113,7 +114,9 @@ public final class RoundPlanner {
         if (claimedBound > 0) {
             boundTreeSlotCount = Math.min(demand.treeSlotCount(), boundSlotCount - heuristics.size());
         } else {
-            double treeShare = root.getTypeCount() <= MAX_SMALL_TYPE_COUNT ? 0.7 : Math.min(0.1, 0.004 * round);
+            double treeShare = root.getTypeCount() <= MAX_SMALL_TYPE_COUNT
+                    ? 0.7
+                    : Math.min(0.1, 2.0 * round / root.getTypeCount());
             // A multiple of the round gives a phase that is independent of the bound's.
             addPackingTreeSlots(SlotMix.countSlots(treeShare, slotCount - countUsedSlots(), 4 * round));
         }

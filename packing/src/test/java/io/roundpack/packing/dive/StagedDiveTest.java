@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class StagedDiveTest {
     @ParameterizedTest
-    @CsvSource({"3, 2, 2", "40, 1, 3", "300, 5, 3", "250, 7, 4", "200, 3, 12", "1650, 3, 2"})
+    @CsvSource({"3, 2, 2", "40, 1, 3", "300, 5, 3", "250, 7, 4", "260, 5, 5", "200, 3, 12", "1650, 3, 2"})
     void checkpointsLeadToAFeasiblePlacementNearTheLpValue(int itemCount, int dimensionCount, int loadSize) {
         Instance instance = RandomInstances.create(itemCount, itemCount, dimensionCount, 1000, loadSize);
         RootTypes rootTypes = new RootTypes(instance);
@@ -36,8 +36,14 @@ class StagedDiveTest {
         Optional<DiveCheckpoint> checkpoint = Optional.of(DiveCheckpoint.getDefaultInstance());
         while (checkpoint.isPresent()) {
             WorkBudget budget = new WorkBudget(300_000L * itemCount);
-            checkpoint =
-                    StagedDive.advance(root, lp.createSnapshot(6), checkpoint.get(), true, incumbent, random, budget);
+            checkpoint = StagedDive.advance(
+                    root,
+                    lp.createSnapshot(6),
+                    checkpoint.get(),
+                    new StagedDive.Options(true, 1),
+                    incumbent,
+                    random,
+                    budget);
         }
 
         assertThat(new Placement(rootTypes.assignItems(incumbent.getHosts())).findViolation(instance))
