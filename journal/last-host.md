@@ -19,7 +19,8 @@ count there estimates the best cover. It is a statistical estimate and no bound.
 | `panigrahy_class1` | 252.92 | 253.14 | 253 | Does not exist: the bound is short |
 | `measured-bind5-k03` | 389.98 | above 390.03 | 390 | The bound is short |
 
-Cuts later proved the last two.
+The root prover later proved the last two. The LP values of `uniform-bind5-k04` and `panigrahy_class1` had stalled
+([pattern-lp.md](pattern-lp.md)); they are 246.82 and 253.015.
 
 ## Which dive loses least?
 
@@ -117,6 +118,8 @@ On real machines the time to the optimum did not fall with the worker count: `ne
 - **Nothing pooled.** On `measured-bind5-k05` every task sampled its own small part of the loads, and all but one sample were
   thrown away. Each checkpoint now gets a round in which tasks only sample and the merge unites their loads. The estimate
   minus the target at 616 remaining VMs fell from +0.179 to -0.056, and at 230 from +0.067 to -0.105.
+
+Pooling took `uniform-bind5-k04` to +0.07 at 233 VMs, where about 0 is needed.
 
 The LP-only third dives were removed at the same time: they delayed these nights by 18 s each, and the backtracking dive
 now has half of the slots where the LP is the better guide.

@@ -5,17 +5,14 @@
 Bounds and dives both start from the pattern LP. The prototypes showed that general LP solvers take seconds per re-solve
 and that heuristic pricing dominates once the master is proximal coordinate descent.
 
-Figures are the objective after a fixed work budget from a cold start, one seed, one thread. The objective converges from
-above, so lower is better. The machine was shared, so work units were compared and not seconds.
+Figures are the objective after a fixed work budget from a cold start, one seed, one thread. Missing columns
+keep it too high, so we read lower as better; see "A misreading" for where that failed. The machine was shared, so work units were compared and not seconds.
 
 ## Pricing move
 
 A single-swap tabu walk scores about 4,000 neighbours per step. We remove two entries and add the best pair instead, which
 covers about 100,000 neighbours: with types ranked by price, the best partner of a type is the first bit of five ANDed
-bit rows. The kernel is scalar, so it has no slow phase before the optimizing compiler runs. The tabu walk was not ported;
-the comparison is with the prototype's published estimates, which this pricer beats after 2-3 s: `uniform-bind5-k04`
-246.60 against 246.82, `measured-bind5-k03` 389.98 against 390.03, `panigrahy_class1` 252.92 against 253.02. The last two
-changed the problem: those LPs are below an integer and need cuts.
+bit rows. The kernel is scalar, so it has no slow phase before the optimizing compiler runs. The tabu walk was not ported.
 
 | Change, by itself | `uniform-bind5-k04` | `measured-bind5-k05` |
 |---|---|---|
@@ -43,11 +40,30 @@ Wrong guesses:
 | Change, by itself | Result |
 |---|---|
 | Over-relaxation 1.5 | No gain: 246.751 against 246.758. Removed. |
-| Step 0.001 / 0.003 / 0.01 | 246.686 / 246.758 / 246.822 on `uniform-bind5-k04`, but `materna_small_1000_3` stalls at 110.96 with 0.001 and reaches 113.219 with 0.01. Each task now decays the step from 0.02 to 0.001. |
+| Step 0.001 / 0.003 / 0.01 | 246.686 / 246.758 / 246.822 on `uniform-bind5-k04`, but `materna_small_1000_3` stalls at 110.96 with 0.001 and reaches 113.219 with 0.01. Each task now decays its step. |
 | 12 updates from the first iteration / 2 to 4, growing, with 1-move walks at first | The best load peaks at 2.5 / 1.1 to 1.3 on `materna_small_1000_3`; the objective after 0.8 s is 112.74 / 113.20. |
 
 Copying the active columns contiguously, sorted by size and with their curvatures, took a solve from 3.0 to 1.8 ms. Hiding
 the short loops from the compiler's unroller gained nothing and was dropped.
+
+## A misreading
+
+After 3 s we had 246.60 on `uniform-bind5-k04` and 252.92 on `panigrahy_class1`, below the prototype's 246.82 and 253.02, and
+took that for better pricing. It was a stall: the objective then rose for ten rounds. Shifting worth from one resource to
+another changes it very little, so small proximal steps need thousands of updates. The `uniform-bind5-k04` column above
+therefore also rewards running fewer iterations, and only the other column is sound. Objective after 4 s:
+
+| First step of a task, momentum | `uniform-bind5-k04` | `panigrahy_class1` (253.015) | `materna_large_1000_0` (32.58) |
+|---|---|---|---|
+| 0.02, none | 246.738 | 252.984 | 32.308 |
+| 0.06, none | 246.815 | 253.014 | 32.465 |
+| 0.15, none | 246.828 | 253.017 | 32.582 |
+| 0.02, 0.5 | 246.801 | 253.006 | 32.415 |
+| 0.02, 0.8 | 246.833 | 253.022 | 32.582 |
+| 0.02, 0.9 | 246.833 | 253.018 | diverged |
+
+A first step of 0.12 does what momentum does without new state. At 10,000 archetype VMs it reaches 3185.5 after 5 s, against
+3135.7 with 0.02.
 
 ## Nodes of the packing tree
 

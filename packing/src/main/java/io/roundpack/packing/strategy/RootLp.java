@@ -19,7 +19,7 @@ final class RootLp {
 
     private static final double FINAL_STEP_SIZE = 0.001;
 
-    private static final double RESTART_STEP_SIZE = 0.02;
+    private static final double RESTART_STEP_SIZE = 0.12;
     private static final int MIN_USABLE_ITERATION_COUNT = 30;
     private static final int MAX_MOVE_COUNT = 10;
     private static final int MAX_UPDATE_COUNT = 12;
@@ -40,7 +40,7 @@ final class RootLp {
         int maxIterationCount = 100 + root.getTypeCount();
         double totalWork = Math.max(1, budget.getRemaining());
         do {
-            // Heavy tails need large steps to move at all, and precise prices need small ones.
+            // Shifting worth between resources needs large steps, and precise prices need small ones.
             double progress = Math.max(
                     1 - budget.getRemaining() / totalWork,
                     (double) (iterationCount - priorIterationCount) / maxIterationCount);
