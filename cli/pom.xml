@@ -99,7 +99,7 @@
                   </fileset>
                 </checksum>
                 <echo file="${project.build.outputDirectory}/io/roundpack/runtime/task-code.txt"
-                      message="sources ${task.code.sha256} protobuf ${protobuf.version} zstd ${zstd.version}"/>
+                      message="sources ${task.code.sha256} protobuf ${protobuf.version}"/>
               </target>
             </configuration>
           </execution>

@@ -73,14 +73,17 @@ public final class SolveOptions {
         return this;
     }
 
-    /** Leaves all work to the search trees. Off by default because it is far slower; turn it on to test the trees. */
+    /**
+     * Leaves all work to the search trees. Off by default because it is far slower; turn it on to test the trees. See
+     * journal/search-api.md.
+     */
     @CanIgnoreReturnValue
     public SolveOptions setHeuristicsDisabled(boolean heuristicsDisabled) {
         this.heuristicsDisabled = heuristicsDisabled;
         return this;
     }
 
-    /** Changes the planning options, whose defaults depend on the backend's launch cost. For measurements. */
+    /** Changes the backend's default planning options, for measurements. See journal/round-length.md. */
     @CanIgnoreReturnValue
     public SolveOptions setPlanningOverride(UnaryOperator<PlanningOptions> planningOverride) {
         this.planningOverride = planningOverride;
