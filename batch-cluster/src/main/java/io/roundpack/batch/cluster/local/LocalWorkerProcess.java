@@ -16,8 +16,6 @@ import java.util.function.Supplier;
 
 /** The main method of a worker process of a {@link LocalCluster}. */
 public final class LocalWorkerProcess {
-    private static final int KILLED_EXIT_STATUS = 137;
-
     private LocalWorkerProcess() {}
 
     /**
@@ -41,7 +39,7 @@ public final class LocalWorkerProcess {
                             Optional.empty()),
                     Credentials.ofEphemeralToken(configuration.getToken()),
                     function.join(),
-                    () -> Runtime.getRuntime().halt(KILLED_EXIT_STATUS));
+                    Worker::haltProcess);
             System.in.transferTo(OutputStream.nullOutputStream());
         }
         Runtime.getRuntime().halt(0);

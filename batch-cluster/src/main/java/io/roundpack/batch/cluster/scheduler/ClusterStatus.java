@@ -25,12 +25,10 @@ public record ClusterStatus(
         EXCLUDED
     }
 
-    /** One worker process. {@code slowdown} is its estimated run time per second of work on the reference core. */
-    public record WorkerStatus(
-            String name, String codeVersion, WorkerHealth health, int slotCount, int attemptCount, double slowdown) {}
+    /** One worker process. */
+    public record WorkerStatus(String name, String codeVersion, WorkerHealth health, int slotCount, int attemptCount) {}
 
-    public record JobStatus(
-            String owner, long epoch, int taskCount, int completeTaskCount, int pendingTaskCount, int attemptCount) {}
+    public record JobStatus(int pendingTaskCount, int attemptCount) {}
 
     public int countSlots(WorkerHealth health) {
         return workers.stream()

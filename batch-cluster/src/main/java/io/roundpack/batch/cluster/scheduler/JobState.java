@@ -276,9 +276,6 @@ final class JobState {
     }
 
     ClusterStatus.JobStatus getStatus() {
-        int completeCount =
-                (int) graph.tasks.stream().filter(task -> task.output != null).count();
-        return new ClusterStatus.JobStatus(
-                job.owner(), job.epoch(), graph.tasks.size(), completeCount, queue.size(), attempts.active.size());
+        return new ClusterStatus.JobStatus(queue.size(), attempts.active.size());
     }
 }

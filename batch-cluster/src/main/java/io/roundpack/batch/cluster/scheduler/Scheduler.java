@@ -119,8 +119,7 @@ public final class Scheduler {
                         worker.registration.getCodeVersion(),
                         worker.health,
                         worker.registration.getSlotCount(),
-                        worker.attempts.size(),
-                        worker.getSlowdown()))
+                        worker.attempts.size()))
                 .toList();
         return new ClusterStatus(
                 workerStatuses,

@@ -21,7 +21,7 @@ public record HardwareModel(
     /** Returns a model with the speeds that were measured on the machines of docs/scaling.md. */
     public static HardwareModel ofSize(int machineCount, int slotsPerMachine) {
         return new HardwareModel(
-                machineCount, slotsPerMachine, 2, Duration.ofMillis(1), 180e6, Duration.ofNanos(15_000));
+                machineCount, slotsPerMachine, 2, Duration.ofMillis(1), 180e6, Duration.ofNanos(48_000));
     }
 
     long computeTransferNanos(long byteCount) {

@@ -52,10 +52,6 @@ public final class SimulatedWorker {
         events = context.events();
     }
 
-    public String getName() {
-        return name;
-    }
-
     /** Applies to the attempts that start from now on. */
     public void setSlowdown(double newSlowdown) {
         slowdown = newSlowdown;

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * need to know the leader: only the leader has jobs, and an {@link EpochFence} stops those of its predecessor.
  */
 public final class Worker implements AutoCloseable {
+    private static final int KILLED_EXIT_STATUS = 137;
     private static final ThreadFactory THREAD_FACTORY = new ThreadFactoryBuilder()
             .setNameFormat("batch-worker-%d")
             .setDaemon(true)
@@ -51,7 +52,7 @@ public final class Worker implements AutoCloseable {
     /**
      * Starts a worker on daemon threads. The masters need not be running yet.
      *
-     * @param killAction runs when a master kills the worker; a worker process halts, and its supervisor restarts it
+     * @param killAction runs when a master kills the worker; a worker process passes {@link #haltProcess}
      */
     public static Worker start(
             WorkerOptions options, Credentials credentials, TaskFunction function, Runnable killAction)
@@ -80,6 +81,11 @@ public final class Worker implements AutoCloseable {
                 threadPool,
                 killAction);
         return new Worker(context, options.masters(), peerServer);
+    }
+
+    /** Exits as SIGKILL would, for a supervisor to restart the process. */
+    public static void haltProcess() {
+        Runtime.getRuntime().halt(KILLED_EXIT_STATUS);
     }
 
     /** Ends the sessions and interrupts the attempts, which the masters repeat elsewhere. */
