@@ -4,6 +4,7 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
 import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.pricing.PriceCertificates;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.report.RunReport;
@@ -31,21 +32,25 @@ public final class RunReports {
                 rounds.get(rounds.size() - 1).totalWorkerTime());
     }
 
-    private static RootBound convertCertificate(Instance instance, BoundCertificate certificate) {
+    static RootBound convertCertificate(Instance instance, BoundCertificate certificate) {
         if (certificate.hasPrices()) {
-            return new RootBound(certificate.getBound(), Argument.PRICES, listItemPrices(instance, certificate));
+            return convertPrices(instance, certificate);
         }
         return new RootBound(
                 certificate.getBound(),
                 certificate.hasConflictGroup() ? Argument.ANTI_AFFINITY_GROUP : Argument.VOLUME,
-                List.of());
+                List.of(),
+                0);
     }
 
-    private static List<Long> listItemPrices(Instance instance, BoundCertificate certificate) {
+    private static RootBound convertPrices(Instance instance, BoundCertificate certificate) {
         RootTypes types = new RootTypes(instance);
-        return IntStream.range(0, instance.getItemCount())
+        List<Long> itemPrices = IntStream.range(0, instance.getItemCount())
                 .mapToObj(item -> certificate.getPrices().getPrices(types.getType(item)))
                 .toList();
+        long totalPenalty = itemPrices.stream().reduce(0L, Long::sum)
+                - PriceCertificates.readPrices(types.getNode(), certificate).computeTotal();
+        return new RootBound(certificate.getBound(), Argument.PRICES, itemPrices, totalPenalty);
     }
 
     private static RunReport.Round convertRound(RoundReport round) {

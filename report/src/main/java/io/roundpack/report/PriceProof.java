@@ -8,9 +8,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The price argument of docs/proofs.md: {@code fewerHostCount} hosts hold at most {@code fewerHostWorth}. */
+/**
+ * The price argument of docs/proofs.md: {@code fewerHostCount} hosts hold at most {@code fewerHostWorth}.
+ *
+ * @param netWorth {@code totalPrice} less the penalties of the cuts; null if there are none
+ */
 record PriceProof(
-        String totalPrice, String threshold, int fewerHostCount, String fewerHostWorth, List<PricedItem> items) {
+        String totalPrice,
+        @Nullable String netWorth,
+        String threshold,
+        int fewerHostCount,
+        String fewerHostWorth,
+        List<PricedItem> items) {
     private static final int MAX_ITEM_COUNT = 10;
 
     /** A VM or affinity group, whose price is {@code share} percent of the threshold. */
@@ -23,8 +32,9 @@ record PriceProof(
             return null;
         }
         BigInteger totalPrice = prices.stream().map(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
+        BigInteger netWorth = totalPrice.subtract(BigInteger.valueOf(bound.totalPenalty()));
         BigInteger fewerHostCount = BigInteger.valueOf(bound.hostCount() - 1L);
-        BigInteger threshold = totalPrice.subtract(BigInteger.ONE).divide(fewerHostCount);
+        BigInteger threshold = netWorth.subtract(BigInteger.ONE).divide(fewerHostCount);
         List<PricedItem> items = IntStream.range(0, prices.size())
                 .boxed()
                 .sorted(Comparator.comparing(prices::get, Comparator.reverseOrder()))
@@ -42,6 +52,7 @@ record PriceProof(
                 .toList();
         return new PriceProof(
                 Formats.groupDigits(totalPrice),
+                bound.totalPenalty() == 0 ? null : Formats.groupDigits(netWorth),
                 Formats.groupDigits(threshold),
                 fewerHostCount.intValue(),
                 Formats.groupDigits(threshold.multiply(fewerHostCount)),

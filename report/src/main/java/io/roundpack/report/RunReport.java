@@ -16,8 +16,9 @@ public record RunReport(
      * The bound that was proven without branching.
      *
      * @param itemPrices the price of each item; empty unless {@code argument} is {@code PRICES}
+     * @param totalPenalty what the subset-row cuts deduct from the sum of {@code itemPrices}
      */
-    public record RootBound(int hostCount, Argument argument, List<Long> itemPrices) {}
+    public record RootBound(int hostCount, Argument argument, List<Long> itemPrices, long totalPenalty) {}
 
     /** What a bound rests on. */
     public enum Argument {

@@ -34,7 +34,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 
 class ReportBrowserTest {
     private static final File DRIVER = new File("/usr/bin/chromedriver");
-    private static final RootBound VOLUME_BOUND = new RootBound(2, Argument.VOLUME, List.of());
+    private static final RootBound VOLUME_BOUND = new RootBound(2, Argument.VOLUME, List.of(), 0);
     private static final String LARGE_VMS = "name,cpu\na,6\nb,7\nc,6\n";
 
     @AutoClose("quit")
@@ -82,22 +82,33 @@ class ReportBrowserTest {
 
     @Test
     void optimalRunExplainsItsPricesAndLoads() throws IOException {
-        openReport(createPlan(LARGE_VMS, 0, 1, 2), new RootBound(3, Argument.PRICES, List.of(9L, 10L, 9L)), 3);
+        openReport(createPlan(LARGE_VMS, 0, 1, 2), new RootBound(3, Argument.PRICES, List.of(9L, 10L, 9L), 0), 3);
 
         assertThat(findElement("h1").getText()).isEqualTo("3 VMs on 3 hosts: proven optimal");
         assertThat(findElement("#proof").getText())
                 .contains("add up to 28", "more than 13", "2 hosts hold at most 26")
-                .doesNotContain("Branching");
+                .doesNotContain("Branching", "penalty");
         assertThat(findElement("#prices tbody tr").getText()).isEqualTo("b 10 76.9 70.0");
         assertThat(findElement("#hosts tbody .load").getCssValue("background-image"))
                 .contains(" 60%");
     }
 
     @Test
+    void thresholdIsNetOfCutPenalties() throws IOException {
+        openReport(
+                createPlan("name,cpu\na,4\nb,4\nc,4\n", 0, 0, 1),
+                new RootBound(2, Argument.PRICES, List.of(10L, 10L, 10L), 10),
+                2);
+
+        assertThat(findElement("#proof").getText())
+                .contains("add up to 30", "less a penalty", "together are worth 20", "more than 19");
+    }
+
+    @Test
     void antiAffinityGroupThatSetsTheBoundIsNamedInsteadOfAResource() throws IOException {
         openReport(
                 createPlan("name,cpu,anti_affinity_group\na,1,db\nb,1,db\n", 0, 1),
-                new RootBound(2, Argument.ANTI_AFFINITY_GROUP, List.of()),
+                new RootBound(2, Argument.ANTI_AFFINITY_GROUP, List.of(), 0),
                 2);
 
         assertThat(findElement("#proof").getText())
@@ -133,7 +144,7 @@ class ReportBrowserTest {
         openReport(
                 createPlan(
                         "name,cpu,current_host\n" + markup + ",6,h1\nb,6,h2\nc,1," + markup + "\nd,1,h4\n", 3, 1, 1, 3),
-                new RootBound(2, Argument.PRICES, List.of(1L, 1L, 0L, 0L)),
+                new RootBound(2, Argument.PRICES, List.of(1L, 1L, 0L, 0L), 0),
                 2);
         findElement("#hosts tbody tr:last-child summary").click();
 
@@ -158,7 +169,7 @@ class ReportBrowserTest {
                 createPlan(
                         "name,cpu\n" + rows,
                         IntStream.range(0, 10_000).map(index -> index / 4).toArray()),
-                new RootBound(2500, Argument.VOLUME, List.of()),
+                new RootBound(2500, Argument.VOLUME, List.of(), 0),
                 2500);
         findElement("#hosts tbody tr:last-child summary").click();
 

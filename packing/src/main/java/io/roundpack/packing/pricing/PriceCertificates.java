@@ -32,7 +32,8 @@ public final class PriceCertificates {
                 knapsack, MultiplierSelector.selectInitial(knapsack, new WorkBudget(Long.MAX_VALUE)), bound));
     }
 
-    static PriceVector readPrices(PackingNode node, BoundCertificate certificate) {
+    /** Returns the prices and cuts of {@code certificate}, over the relaxation of {@code node} that it refers to. */
+    public static PriceVector readPrices(PackingNode node, BoundCertificate certificate) {
         PriceArgument argument = certificate.getPrices();
         List<Integer> dimensions = argument.getProjectedDimensionsList();
         PackingNode relaxed = dimensions.isEmpty() ? node : new Projection(node, dimensions).createNode();
