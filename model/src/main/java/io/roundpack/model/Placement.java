@@ -36,10 +36,6 @@ public final class Placement {
         return hostByItem[item];
     }
 
-    public int[] copyHosts() {
-        return hostByItem.clone();
-    }
-
     /** Checks every capacity and conflict in exact arithmetic, and returns the first violation. */
     public Optional<Violation> findViolation(Instance instance) {
         if (hostByItem.length != instance.getItemCount()) {

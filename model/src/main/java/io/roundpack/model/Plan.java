@@ -107,16 +107,12 @@ public final class Plan {
         return workload;
     }
 
-    public Placement getPlacement() {
-        return placement;
-    }
-
     /** Returns the number of hosts that run a VM, which excludes spare hosts. */
     public int getHostCount() {
         return hostNames.size();
     }
 
-    /** Returns the hosts that run a VM, indexed as in {@link #getPlacement()}. */
+    /** Returns the hosts that run a VM, in the order of their first VMs. */
     public List<String> getHostNames() {
         return hostNames;
     }

@@ -4,11 +4,8 @@ import java.io.IOException;
 
 /** A blob is missing, or its content does not hash to its id. The message names the blob and its location. */
 public final class BlobUnavailableException extends IOException {
-    private final transient BlobId blobId;
-
     private BlobUnavailableException(BlobId blobId, String problem) {
         super("Blob " + blobId + " " + problem);
-        this.blobId = blobId;
     }
 
     public static BlobUnavailableException forMissingBlob(BlobId blobId, Object location) {
@@ -17,9 +14,5 @@ public final class BlobUnavailableException extends IOException {
 
     public static BlobUnavailableException forDamagedBlob(BlobId blobId, Object location) {
         return new BlobUnavailableException(blobId, "is damaged in " + location + ": its checksum does not match");
-    }
-
-    public BlobId getBlobId() {
-        return blobId;
     }
 }

@@ -3,7 +3,6 @@ package io.roundpack.store;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.CrashPoints.Point;
-import io.roundpack.store.WriteRejectedException.Reason;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,7 +26,6 @@ public final class InMemoryRunStore implements RunStore {
     private final List<Commit> commits = new ArrayList<>();
     private int durableCommitCount;
     private long currentEpoch;
-    private boolean open = true;
 
     public InMemoryRunStore() {
         this(CrashPoints.NONE);
@@ -39,7 +37,6 @@ public final class InMemoryRunStore implements RunStore {
 
     @Override
     public synchronized long acquireEpoch() throws IOException {
-        checkOpen();
         crashPoints.reachPoint(Point.EPOCH_BEFORE_PUBLISH);
         long epoch = ++currentEpoch;
         syncCommits();
@@ -52,17 +49,17 @@ public final class InMemoryRunStore implements RunStore {
     @Override
     public synchronized void putBlobs(long epoch, Collection<Blob> blobs) throws IOException {
         crashPoints.reachPoint(Point.BLOBS_BEFORE_WRITE);
-        checkWriter(epoch);
+        CommitRules.checkEpoch(epoch, currentEpoch);
         blobs.forEach(blob -> contents.put(blob.id(), blob.content()));
         crashPoints.reachPoint(Point.BLOBS_WRITTEN);
-        checkWriter(epoch);
+        CommitRules.checkEpoch(epoch, currentEpoch);
         blobs.forEach(blob -> pinnedBlobs.add(blob.id()));
         crashPoints.reachPoint(Point.BLOBS_DURABLE);
     }
 
     @Override
     public synchronized void commitRound(long epoch, Commit commit) throws IOException {
-        checkWriter(epoch);
+        CommitRules.checkEpoch(epoch, currentEpoch);
         if (CommitRules.extendsLog(commit, Lists.transform(commits, Commit::manifestId))) {
             syncCommits();
             for (BlobId id : commit.blobIds()) {
@@ -72,7 +69,7 @@ public final class InMemoryRunStore implements RunStore {
             }
             crashPoints.reachPoint(Point.COMMIT_BEFORE_PUBLISH);
             // The hook may have let another driver run.
-            checkWriter(epoch);
+            CommitRules.checkEpoch(epoch, currentEpoch);
             commits.add(commit);
         }
         crashPoints.reachPoint(Point.COMMIT_PUBLISHED);
@@ -105,11 +102,6 @@ public final class InMemoryRunStore implements RunStore {
         dropUnreferencedBlobs();
     }
 
-    /** Rejects all further writes, as a cluster does for a cancelled run. */
-    public synchronized void closeRun() {
-        open = false;
-    }
-
     /** Makes reads of {@code id} fail their checksum until the blob is put again. */
     public synchronized void damageBlob(BlobId id) {
         contents.computeIfPresent(id, (key, content) -> content.concat(ByteString.copyFrom(new byte[1])));
@@ -127,16 +119,5 @@ public final class InMemoryRunStore implements RunStore {
 
     private boolean isReferenced(BlobId id) {
         return pinnedBlobs.contains(id) || committedBlobs.contains(id);
-    }
-
-    private void checkWriter(long epoch) throws WriteRejectedException {
-        checkOpen();
-        CommitRules.checkEpoch(epoch, currentEpoch);
-    }
-
-    private void checkOpen() throws WriteRejectedException {
-        if (!open) {
-            throw new WriteRejectedException(Reason.RUN_NOT_OPEN, "The run is closed");
-        }
     }
 }

@@ -39,10 +39,10 @@ final class BestLoads {
     }
 
     /** Runs {@link LoadStack#advance} to its end, and returns false if {@code budget} ran out first. */
-    boolean collect(int baseDepth, int endPosition, WorkBudget budget) {
+    boolean collect(int endPosition, WorkBudget budget) {
         boolean hasMore;
         do {
-            hasMore = stack.advance(baseDepth, endPosition, Math.min(WORK_QUANTUM, budget.getRemaining()));
+            hasMore = stack.advance(0, endPosition, Math.min(WORK_QUANTUM, budget.getRemaining()));
             stack.chargeWork(budget);
             if (hasMore && stack.isAboveThreshold()) {
                 addCurrent();

@@ -40,10 +40,6 @@ public final class PriceVector {
         return new PriceVector(node, rounded, cuts);
     }
 
-    public PriceVector copy() {
-        return new PriceVector(node, prices.clone(), cuts);
-    }
-
     long getPrice(int type) {
         return prices[type];
     }

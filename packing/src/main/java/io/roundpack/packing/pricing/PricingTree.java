@@ -72,7 +72,7 @@ public final class PricingTree {
         }
         BestLoads loads = new BestLoads(stack, MAX_COUNTEREXAMPLE_COUNT);
         loads.addCurrent();
-        loads.collect(0, childCount, budget.createSlice(MIN_COUNTEREXAMPLE_WORK + (budget.getUsed() - initialWork)));
+        loads.collect(childCount, budget.createSlice(MIN_COUNTEREXAMPLE_WORK + (budget.getUsed() - initialWork)));
         loads.report(PriceCertificates.filterFeasible(node, counterexamples));
         return new BoundTreeResult.Refuted(nodeCount);
     }

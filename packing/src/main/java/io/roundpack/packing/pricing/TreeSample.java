@@ -96,10 +96,6 @@ final class TreeSample {
         return nodes;
     }
 
-    double getNodeCount() {
-        return nodeCount;
-    }
-
     /** Returns the estimated work units of searching the whole tree, without the descendants of counterexamples. */
     double getWork() {
         return work;

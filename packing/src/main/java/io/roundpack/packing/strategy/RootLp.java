@@ -77,11 +77,7 @@ final class RootLp {
 
     /** Returns the shared LP after a round with {@code findings}. */
     static RootLpRecord update(RootLpRecord previous, Findings findings) {
-        RootLpRecord.Builder next = previous.toBuilder();
-        if (findings.hasRootLp()) {
-            next = findings.getRootLp().toBuilder()
-                    .setObjectiveChange(Math.abs(findings.getRootLp().getObjective() - previous.getObjective()));
-        }
+        RootLpRecord.Builder next = (findings.hasRootLp() ? findings.getRootLp() : previous).toBuilder();
         if (findings.getColumns().getSizesCount() > 0 && next.hasWarmStart()) {
             WarmStart start = WarmStartRecords.toWarmStart(next.getWarmStart())
                     .limitColumns(SHARED_COLUMNS_PER_TYPE * next.getWarmStart().getPricesCount());

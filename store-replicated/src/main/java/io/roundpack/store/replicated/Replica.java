@@ -2,7 +2,6 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.BindableService;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -104,16 +102,6 @@ public final class Replica implements Closeable {
 
     public RunCatalog getCatalog() {
         return new RunCatalog(supervisor, replicator, clock);
-    }
-
-    /** Returns the master that this one last knew as the leader. It is a hint, and may be out of date. */
-    public Optional<HostAndPort> findLeader() {
-        return supervisor
-                .findNode()
-                .flatMap(node -> IntStream.range(0, options.getMasterCount())
-                        .filter(node::isLedBy)
-                        .mapToObj(options.masterAddresses()::get)
-                        .findFirst());
     }
 
     public ReplicaStatus getStatus() {

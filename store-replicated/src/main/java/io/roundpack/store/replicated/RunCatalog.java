@@ -27,7 +27,7 @@ import java.util.Optional;
  */
 public final class RunCatalog {
     /** Every master keeps the metadata and the close reason in memory. Larger data belongs in attachments. */
-    public static final int MAX_METADATA_BYTES = 64 << 10;
+    private static final int MAX_METADATA_BYTES = 64 << 10;
 
     private static final int MAX_TEXT_LENGTH = 4096;
 
@@ -168,7 +168,6 @@ public final class RunCatalog {
                         .map(BlobId::new)
                         .toList(),
                 run.hasCloseReason() ? Optional.of(run.getCloseReason()) : Optional.empty(),
-                Duration.ofMillis(nowMillis - run.getCreatedMillis()),
                 Duration.ofMillis(run.getDeadlineMillis() - nowMillis),
                 run.getCommitCount());
     }

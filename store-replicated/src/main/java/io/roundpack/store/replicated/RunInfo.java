@@ -11,7 +11,6 @@ import java.util.Optional;
  *
  * @param attachmentIds the blobs given at creation, in their order; the run's store reads them
  * @param closeReason empty while the run is open
- * @param age the time since the run was created
  * @param remainingTime the time until the deadline; negative after it
  */
 public record RunInfo(
@@ -19,7 +18,6 @@ public record RunInfo(
         ByteString metadata,
         List<BlobId> attachmentIds,
         Optional<String> closeReason,
-        Duration age,
         Duration remainingTime,
         int commitCount) {
     public boolean isOpen() {

@@ -34,7 +34,7 @@ public final class PatternEnumerator {
         LoadStack stack = new LoadStack(knapsack, MultiplierSelector.selectInitial(knapsack, budget));
         stack.reset(threshold);
         BestLoads loads = new BestLoads(stack, maxCount);
-        boolean isFinished = loads.collect(0, knapsack.size(), budget);
+        boolean isFinished = loads.collect(knapsack.size(), budget);
         loads.report(consumer);
         return isFinished && !loads.isTruncated();
     }
