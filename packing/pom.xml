@@ -22,6 +22,10 @@
       <groupId>io.roundpack</groupId>
       <artifactId>roundpack-records</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

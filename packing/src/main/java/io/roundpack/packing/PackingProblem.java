@@ -1,5 +1,6 @@
 package io.roundpack.packing;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Placement;
@@ -48,9 +49,7 @@ public final class PackingProblem implements SearchProblem {
     public InitialState createInitialState() {
         List<Pattern> hosts = FirstFitDecreasing.pack(rootTypes.getNode());
         if (record.getCurrentHostsCount() > 0) {
-            int[] currentHosts = record.getCurrentHostsList().stream()
-                    .mapToInt(Integer::intValue)
-                    .toArray();
+            int[] currentHosts = Ints.toArray(record.getCurrentHostsList());
             List<Pattern> repaired = FirstFitDecreasing.repair(rootTypes.getNode(), rootTypes.groupItems(currentHosts));
             hosts = repaired.size() <= hosts.size() ? repaired : hosts;
         }

@@ -1,5 +1,7 @@
 package io.roundpack.packing;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -9,7 +11,6 @@ import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.Solution;
 import java.util.Arrays;
-import java.util.List;
 
 /** Converts instances and placements to and from their stored form. */
 public final class PackingRecords {
@@ -28,18 +29,18 @@ public final class PackingRecords {
 
     public static Instance toInstance(ProblemRecord record) {
         return new Instance(
-                toLongArray(record.getCapacitiesList()),
+                Longs.toArray(record.getCapacitiesList()),
                 record.getItemsList().stream()
-                        .map(item -> toLongArray(item.getDemandsList()))
+                        .map(item -> Longs.toArray(item.getDemandsList()))
                         .toArray(long[][]::new),
                 record.getItemsList().stream()
-                        .map(item -> toIntArray(item.getConflictGroupsList()))
+                        .map(item -> Ints.toArray(item.getConflictGroupsList()))
                         .toArray(int[][]::new));
     }
 
     /** Returns the host of each item. */
     public static int[] toHosts(Solution solution) {
-        return toIntArray(
+        return Ints.toArray(
                 parseMessage(PlacementRecord.parser(), solution.content()).getHostsList());
     }
 
@@ -57,13 +58,5 @@ public final class PackingRecords {
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("A packing payload of " + bytes.size() + " bytes is malformed.", e);
         }
-    }
-
-    private static long[] toLongArray(List<Long> values) {
-        return values.stream().mapToLong(Long::longValue).toArray();
-    }
-
-    private static int[] toIntArray(List<Integer> values) {
-        return values.stream().mapToInt(Integer::intValue).toArray();
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.roundpack.engine.CommittedRun;
+import io.roundpack.output.OutputDirectory;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.PackingRecords;
 import io.roundpack.packing.node.RootTypes;
@@ -94,7 +95,7 @@ public class RootProofProblem implements SearchProblem {
     }
 
     private static CommittedRun openRun(Path outputDirectory) throws IOException {
-        return new CommittedRun(DirectoryRunStore.openReadOnly(outputDirectory.resolve("store")));
+        return new CommittedRun(DirectoryRunStore.openReadOnly(outputDirectory.resolve(OutputDirectory.STORE_NAME)));
     }
 
     protected final BoundTree getTree() {

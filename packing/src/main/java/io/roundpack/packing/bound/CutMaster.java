@@ -2,6 +2,7 @@ package io.roundpack.packing.bound;
 
 import static io.roundpack.packing.pricing.PriceVector.HOST_WORTH;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
@@ -145,9 +146,7 @@ public final class CutMaster {
         doubledCoefficients.values().removeIf(doubled -> doubled == -1);
         return new SparseColumn(
                 1,
-                doubledCoefficients.keySet().stream()
-                        .mapToInt(Integer::intValue)
-                        .toArray(),
+                Ints.toArray(doubledCoefficients.keySet()),
                 doubledCoefficients.values().stream()
                         .mapToInt(doubled -> doubled / 2)
                         .toArray());

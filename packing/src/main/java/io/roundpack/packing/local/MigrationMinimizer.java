@@ -1,5 +1,6 @@
 package io.roundpack.packing.local;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
@@ -88,7 +89,7 @@ public final class MigrationMinimizer {
                 .distinct()
                 .toList();
         for (List<Integer> selection : selections) {
-            int[] selectedHosts = selection.stream().mapToInt(Integer::intValue).toArray();
+            int[] selectedHosts = Ints.toArray(selection);
             MigrationSearch search = new MigrationSearch(items, selectedHosts, currentHosts, currentHosts, vmCounts);
             if (search.findFeasible(budget.createSlice(budget.getRemaining() / Math.min(2, selections.size())))) {
                 search.reduceMigrations(2, budget.createSlice(budget.getRemaining() / selections.size()));

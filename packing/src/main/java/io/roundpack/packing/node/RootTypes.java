@@ -1,5 +1,6 @@
 package io.roundpack.packing.node;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,8 +86,7 @@ public final class RootTypes {
             }
         }
         return typesByHost.stream()
-                .map(types ->
-                        Pattern.of(types.stream().mapToInt(Integer::intValue).toArray()))
+                .map(types -> Pattern.of(Ints.toArray(types)))
                 .toList();
     }
 }

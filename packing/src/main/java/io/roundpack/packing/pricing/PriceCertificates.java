@@ -1,5 +1,7 @@
 package io.roundpack.packing.pricing;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.Projection;
@@ -39,8 +41,8 @@ public final class PriceCertificates {
         PackingNode relaxed = dimensions.isEmpty() ? node : new Projection(node, dimensions).createNode();
         List<Long> capacities = argument.getUsableCapacitiesList();
         return new PriceVector(
-                capacities.isEmpty() ? relaxed : relaxed.withCapacities(toArray(capacities)),
-                toArray(argument.getPricesList()),
+                capacities.isEmpty() ? relaxed : relaxed.withCapacities(Longs.toArray(capacities)),
+                Longs.toArray(argument.getPricesList()),
                 argument.getCutsList());
     }
 
@@ -54,20 +56,14 @@ public final class PriceCertificates {
     }
 
     static Knapsack readKnapsack(PackingNode node, BoundCertificate certificate) {
-        int[] order = certificate.getPrices().getOrderList().stream()
-                .mapToInt(Integer::intValue)
-                .toArray();
+        int[] order = Ints.toArray(certificate.getPrices().getOrderList());
         return new Knapsack(readPrices(node, certificate), order);
     }
 
     static List<LagrangianBound> readBounds(Knapsack knapsack, BoundCertificate certificate) {
         return certificate.getPrices().getMultipliersList().stream()
-                .map(vector -> new LagrangianBound(knapsack, toArray(vector.getValuesList())))
+                .map(vector -> new LagrangianBound(knapsack, Longs.toArray(vector.getValuesList())))
                 .toList();
-    }
-
-    private static long[] toArray(List<Long> values) {
-        return values.stream().mapToLong(Long::longValue).toArray();
     }
 
     static BoundCertificate toCertificate(Knapsack knapsack, List<LagrangianBound> bounds, int bound) {
