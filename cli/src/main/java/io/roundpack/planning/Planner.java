@@ -85,7 +85,7 @@ public final class Planner {
                 .toArray();
         return Plan.fromItemHosts(
                 workload,
-                MigrationMinimizer.minimize(
+                MigrationMinimizer.minimizeMigrations(
                         workload.getInstance(),
                         vmCounts,
                         workload.computeCurrentItemHosts(),

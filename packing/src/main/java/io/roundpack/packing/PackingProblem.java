@@ -47,10 +47,11 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public InitialState createInitialState() {
-        List<Pattern> hosts = FirstFitDecreasing.pack(rootTypes.getNode());
+        List<Pattern> hosts = FirstFitDecreasing.packItems(rootTypes.getNode());
         if (record.getCurrentHostsCount() > 0) {
             int[] currentHosts = Ints.toArray(record.getCurrentHostsList());
-            List<Pattern> repaired = FirstFitDecreasing.repair(rootTypes.getNode(), rootTypes.groupItems(currentHosts));
+            List<Pattern> repaired =
+                    FirstFitDecreasing.repairLoads(rootTypes.getNode(), rootTypes.groupItems(currentHosts));
             hosts = repaired.size() <= hosts.size() ? repaired : hosts;
         }
         BoundCertificate volume = VolumeBound.createCertificate(rootTypes.getNode());

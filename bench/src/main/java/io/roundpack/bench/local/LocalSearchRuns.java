@@ -51,7 +51,7 @@ public final class LocalSearchRuns implements Runnable {
                 .getNode();
         int target =
                 Math.max(targetHostCount, VolumeBound.createCertificate(node).getBound());
-        List<Pattern> start = FirstFitDecreasing.pack(node);
+        List<Pattern> start = FirstFitDecreasing.packItems(node);
         System.out.printf("%s: first fit decreasing %d, target %d%n", file, start.size(), target);
         for (int seed = 1; seed <= seedCount; seed++) {
             WorkBudget budget = new WorkBudget((long) (seconds * WorkBudget.UNITS_PER_SECOND));

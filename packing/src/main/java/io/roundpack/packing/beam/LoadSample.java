@@ -53,7 +53,7 @@ final class LoadSample implements HeuristicPricer.LoadCollector {
         if (count <= capacity) {
             return;
         }
-        BitSet kept = TopScores.select(Arrays.copyOf(worths, count), capacity);
+        BitSet kept = TopScores.selectIndexes(Arrays.copyOf(worths, count), capacity);
         minWorth = kept.stream().mapToDouble(index -> worths[index]).min().orElseThrow();
         int keptCount = 0;
         for (int index = 0; index < count; index++) {

@@ -48,7 +48,7 @@ final class CertificateTuner {
      * @param goal its highest bound must be at most the rounded-up price total
      * @param violatedLoads receives the loads that exact pricing finds
      */
-    Optional<Proposal> tune(RootProver.Goal goal, WorkBudget budget, Consumer<Pattern> violatedLoads) {
+    Optional<Proposal> tuneCertificate(RootProver.Goal goal, WorkBudget budget, Consumer<Pattern> violatedLoads) {
         double minSlack = total - (goal.maxBound() - 1);
         double maxSlack = total - (goal.minBound() - 1);
         double slack = minSlack;

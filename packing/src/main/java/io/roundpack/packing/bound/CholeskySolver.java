@@ -41,7 +41,7 @@ final class CholeskySolver {
         panels[column >> 4][row * WIDTH + (column & 15)] += value;
     }
 
-    void factorize(WorkBudget budget) {
+    void factorizeMatrix(WorkBudget budget) {
         Arrays.setAll(diagonal, row -> get(row, row));
         for (int panel = 0; panel < panels.length; panel++) {
             for (int firstRow = 0; firstRow < (panel + 1) * WIDTH; firstRow += BLOCK_HEIGHT) {
@@ -56,7 +56,7 @@ final class CholeskySolver {
     }
 
     /** Replaces the right-hand side {@code values} with the solution. */
-    void solve(double[] values, WorkBudget budget) {
+    void solveSystem(double[] values, WorkBudget budget) {
         for (int column = 0; column < values.length; column++) {
             double value = values[column];
             for (int row = 0; row < column; row++) {

@@ -62,7 +62,7 @@ public final class CutMaster {
     }
 
     public PriceVector roundPrices() {
-        return PriceVector.round(node, prices, cuts);
+        return PriceVector.roundPrices(node, prices, cuts);
     }
 
     public void addColumn(Pattern load) {
@@ -84,7 +84,7 @@ public final class CutMaster {
     }
 
     /** Solves the LP and drops slack cuts and poor columns. Returns false, with no change, if the budget ran out. */
-    boolean solve(WorkBudget budget) {
+    boolean solveLp(WorkBudget budget) {
         int typeCount = prices.length;
         double[] demands = new double[typeCount + cuts.size()];
         double[] center = Arrays.copyOf(prices, demands.length);
@@ -112,7 +112,7 @@ public final class CutMaster {
                 .map(demand -> STEP_SIZE / Math.max(1, Math.abs(demand)))
                 .toArray();
         InteriorPointSolver solver = new InteriorPointSolver(columns, demands, center, stepSizes);
-        if (!solver.solve(GAP_TOLERANCE, budget)) {
+        if (!solver.solveLp(GAP_TOLERANCE, budget)) {
             return false;
         }
         prices = Arrays.stream(solver.duals, 0, typeCount)
@@ -125,7 +125,7 @@ public final class CutMaster {
                 .filter(cut -> cut.getPenalty() >= MIN_PENALTY)
                 .toList();
         double[] worths = columns.stream()
-                .mapToDouble(column -> column.multiply(solver.duals))
+                .mapToDouble(column -> column.computeDotProduct(solver.duals))
                 .toArray();
         valuesByColumn.clear();
         IntStream.range(0, worths.length)

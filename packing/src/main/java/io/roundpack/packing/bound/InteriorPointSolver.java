@@ -46,7 +46,8 @@ final class InteriorPointSolver {
         reducedCosts = new double[values.length];
         for (int column = 0; column < values.length; column++) {
             reducedCosts[column] =
-                    Math.abs(columns.get(column).cost - columns.get(column).multiply(duals)) + MIN_INITIAL_REDUCED_COST;
+                    Math.abs(columns.get(column).cost - columns.get(column).computeDotProduct(duals))
+                            + MIN_INITIAL_REDUCED_COST;
             values[column] = MAX_INITIAL_VALUE * MIN_INITIAL_REDUCED_COST / reducedCosts[column];
         }
         valueChanges = new double[values.length];
@@ -58,7 +59,7 @@ final class InteriorPointSolver {
     }
 
     /** Iterates until the duality gap is below {@code tolerance}, and returns false if {@code budget} ran out first. */
-    boolean solve(double tolerance, WorkBudget budget) {
+    boolean solveLp(double tolerance, WorkBudget budget) {
         double residualShare = 1;
         for (int iteration = 0;
                 iteration < MAX_ITERATION_COUNT && Math.max(residualShare, computeGap(0)) > tolerance;
@@ -66,7 +67,7 @@ final class InteriorPointSolver {
             if (budget.isExhausted()) {
                 return false;
             }
-            factorize(budget);
+            factorizeNormalMatrix(budget);
             Arrays.fill(valueChanges, 0);
             computeDirection(0, budget);
             double gap = computeGap(0);
@@ -81,7 +82,7 @@ final class InteriorPointSolver {
         return true;
     }
 
-    private void factorize(WorkBudget budget) {
+    private void factorizeNormalMatrix(WorkBudget budget) {
         normalMatrix.clear();
         for (int row = 0; row < duals.length; row++) {
             normalMatrix.add(row, row, 1 / stepSizes[row]);
@@ -91,10 +92,10 @@ final class InteriorPointSolver {
             SparseColumn column = columns.get(index);
             column.addOuterProduct(normalMatrix, values[index] / reducedCosts[index]);
             column.addTo(rowResiduals, -values[index]);
-            columnResiduals[index] = column.cost - column.multiply(duals) - reducedCosts[index];
+            columnResiduals[index] = column.cost - column.computeDotProduct(duals) - reducedCosts[index];
             budget.charge(60 + (8L + column.rows.length) * column.rows.length);
         }
-        normalMatrix.factorize(budget);
+        normalMatrix.factorizeMatrix(budget);
     }
 
     /** Computes the Newton step toward value * reducedCost = {@code product}, corrected by the previous direction. */
@@ -108,10 +109,10 @@ final class InteriorPointSolver {
                             dualChanges,
                             values[index] / reducedCosts[index] * columnResiduals[index] - valueChanges[index]);
         }
-        normalMatrix.solve(dualChanges, budget);
+        normalMatrix.solveSystem(dualChanges, budget);
         for (int index = 0; index < values.length; index++) {
             reducedCostChanges[index] =
-                    columnResiduals[index] - columns.get(index).multiply(dualChanges);
+                    columnResiduals[index] - columns.get(index).computeDotProduct(dualChanges);
             valueChanges[index] -= values[index] / reducedCosts[index] * reducedCostChanges[index];
         }
     }

@@ -19,7 +19,8 @@ final class ProjectionProver {
 
     private ProjectionProver() {}
 
-    static Optional<Proposal> propose(PackingNode root, RootProver.Goal goal, SeededRandom random, WorkBudget budget) {
+    static Optional<Proposal> proposeCertificate(
+            PackingNode root, RootProver.Goal goal, SeededRandom random, WorkBudget budget) {
         List<Integer> dimensions = selectDimensions(root, budget);
         if (dimensions.isEmpty()) {
             return Optional.empty();

@@ -52,7 +52,7 @@ public final class RootProver {
 
     /** Tries the bound of a projection, which takes milliseconds where it applies. */
     public void runProjection(WorkBudget budget) {
-        ProjectionProver.propose(root, goal, random, budget).ifPresent(this::offer);
+        ProjectionProver.proposeCertificate(root, goal, random, budget).ifPresent(this::offerProposal);
     }
 
     /** Takes prices from the proximal master, with four times the work after each attempt that falls short. */
@@ -61,8 +61,9 @@ public final class RootProver {
         long lpWork = INITIAL_LP_WORK_PER_TYPE * root.getTypeCount();
         do {
             annealPrices(lp, budget.createSlice(Math.min(lpWork, budget.getRemaining() / 2)));
-            PriceVector prices = PriceVector.round(root, lp.copyPrices(), List.of());
-            if (propose(prices, lp.createSnapshot(2), budget, violatedLoads.andThen(lp::addColumn)) && best != null) {
+            PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices(), List.of());
+            if (proposeCertificate(prices, lp.createSnapshot(2), budget, violatedLoads.andThen(lp::addColumn))
+                    && best != null) {
                 return;
             }
             lpWork *= 4;
@@ -87,7 +88,7 @@ public final class RootProver {
     public void runCutLp(CutMaster master, WorkBudget budget) {
         Consumer<Pattern> columns = violatedLoads.andThen(master::addColumn);
         long previousTotal = 0;
-        while (master.solve(budget)) {
+        while (master.solveLp(budget)) {
             WarmStart solution = master.getSolution();
             ColumnGeneration heuristic = new ColumnGeneration(root, solution.limitColumns(0), random);
             for (int pass = 0; pass < HEURISTIC_PASS_COUNT; pass++) {
@@ -99,7 +100,7 @@ public final class RootProver {
             long deficit = (goal.minBound() - 1) * PRICING_THRESHOLD - total;
             WorkBudget slice = budget.createSlice(budget.getRemaining() / 3);
             if (deficit < 0) {
-                if (propose(prices, master.getSolution(), slice, columns)) {
+                if (proposeCertificate(prices, master.getSolution(), slice, columns)) {
                     return;
                 }
                 master.addCuts(budget);
@@ -118,21 +119,22 @@ public final class RootProver {
     }
 
     /** Proposes the highest bound that is cheap enough, and returns whether {@code prices} promise no higher one. */
-    private boolean propose(PriceVector prices, WarmStart solution, WorkBudget budget, Consumer<Pattern> columns) {
+    private boolean proposeCertificate(
+            PriceVector prices, WarmStart solution, WorkBudget budget, Consumer<Pattern> columns) {
         int promisedBound = Math.min(goal.maxBound(), prices.computeBound(PRICING_THRESHOLD));
-        solution.getColumns().forEach(column -> prices.repair(column.pattern(), HOST_WORTH));
+        solution.getColumns().forEach(column -> prices.repairPrices(column.pattern(), HOST_WORTH));
         budget.charge(200L * solution.getColumns().size());
         Goal remaining =
                 new Goal(getBound() + 1, Math.min(promisedBound, prices.computeBound(HOST_WORTH)), goal.maxWork());
         if (remaining.minBound() <= remaining.maxBound()) {
             new CertificateTuner(prices, random)
-                    .tune(remaining, budget, columns)
-                    .ifPresent(this::offer);
+                    .tuneCertificate(remaining, budget, columns)
+                    .ifPresent(this::offerProposal);
         }
         return getBound() >= promisedBound;
     }
 
-    private void offer(Proposal proposal) {
+    private void offerProposal(Proposal proposal) {
         if (proposal.certificate().getBound() > getBound()) {
             best = proposal;
         }

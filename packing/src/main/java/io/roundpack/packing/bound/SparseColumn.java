@@ -12,7 +12,7 @@ final class SparseColumn {
         this.coefficients = coefficients;
     }
 
-    double multiply(double[] rowValues) {
+    double computeDotProduct(double[] rowValues) {
         double product = 0;
         for (int entry = 0; entry < rows.length; entry++) {
             product += coefficients[entry] * rowValues[rows[entry]];

@@ -119,14 +119,14 @@ final class DiveNode {
 
     /** Offers the placement that local search finds with one host fewer than {@code incumbent}, if any. */
     void completeByLocalSearch(List<Pattern> start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
-        LocalSearch.complete(
+        LocalSearch.completePlacement(
                         residual, start, incumbent.getHostCount() - 1 - fixedHosts.size(), random.nextLong(), budget)
                 .ifPresent(loads -> incumbent.offer(appendHosts(loads)));
     }
 
     /** Offers the placement that adds the items outside {@code start} by first fit. */
     void completeByFirstFit(List<Pattern> start, Incumbent incumbent) {
-        incumbent.offer(appendHosts(FirstFitDecreasing.repair(residual, start)));
+        incumbent.offer(appendHosts(FirstFitDecreasing.repairLoads(residual, start)));
     }
 
     /** Returns the fixed hosts followed by {@code loads}, over root types. */

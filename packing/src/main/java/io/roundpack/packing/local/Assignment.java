@@ -10,7 +10,7 @@ import java.util.List;
 final class Assignment {
     static final int NO_HOST = -1;
     /** Leaves room in an {@code int} for the demands of an exchange. */
-    private static final int MAXIMUM_EXCESS = 1 << 30;
+    private static final int MAX_EXCESS = 1 << 30;
 
     final ScaledItems items;
     private final PackingNode node;
@@ -155,7 +155,7 @@ final class Assignment {
                 remainder &= Long.MAX_VALUE;
             }
             double excess = carryCount < 0 ? (double) (remainder | Long.MIN_VALUE) : carryCount * 0x1p63 + remainder;
-            excesses[host][dimension] = (int) Math.min(MAXIMUM_EXCESS, Math.ceil(excess * items.scales[dimension]));
+            excesses[host][dimension] = (int) Math.min(MAX_EXCESS, Math.ceil(excess * items.scales[dimension]));
         }
     }
 

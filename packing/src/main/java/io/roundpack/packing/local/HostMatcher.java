@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /** Greedily maps host loads onto the current hosts with which they share the most VMs. No load changes. */
 final class HostMatcher {
     /** Limits the work for a type with very many copies. */
-    private static final int MAXIMUM_SCANNED_COPIES = 512;
+    private static final int MAX_SCANNED_COPIES = 512;
 
     private final ScaledItems items;
     private final int[] currentHosts;
@@ -107,7 +107,7 @@ final class HostMatcher {
 
     /** Credits each current host with up to {@code copyLimit} of {@code copies}. */
     private void addOverlaps(IntList copies, int copyLimit) {
-        int scannedCount = Math.min(copies.size(), MAXIMUM_SCANNED_COPIES);
+        int scannedCount = Math.min(copies.size(), MAX_SCANNED_COPIES);
         for (int index = 0; index < scannedCount; index++) {
             int host = currentHosts[copies.get(index)];
             if (sharedCopyCounts[host]++ < copyLimit) {

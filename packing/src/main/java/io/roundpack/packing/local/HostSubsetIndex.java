@@ -13,10 +13,10 @@ import java.util.Arrays;
  * entries that free far more than their price, and those of the hosts that have changed since.
  */
 final class HostSubsetIndex {
-    private static final int MAXIMUM_SUBSET_SIZE = 8;
+    private static final int MAX_SUBSET_SIZE = 8;
     private static final int BUCKET_COUNT = 2048;
     private static final int UNITS_PER_BUCKET = 2 * ScaledItems.CAPACITY / BUCKET_COUNT;
-    private static final int MAXIMUM_SAMPLE_COUNT = 1024;
+    private static final int MAX_SAMPLE_COUNT = 1024;
     private static final double OUTLIER_SHARE = 0.02;
 
     /** The entries of a host start at {@code host * slotsPerHost}. */
@@ -64,7 +64,7 @@ final class HostSubsetIndex {
         entryCounts = new int[assignment.getHostLimit()];
         firstValidPositions = new int[entryCounts.length];
         int slotCount = entryCounts.length * slotsPerHost;
-        entries = new SubsetList(itemValues, columnCount, slotCount, MAXIMUM_SUBSET_SIZE, 2 * ScaledItems.CAPACITY);
+        entries = new SubsetList(itemValues, columnCount, slotCount, MAX_SUBSET_SIZE, 2 * ScaledItems.CAPACITY);
         volumes = new int[slotCount];
         entryByPosition = new int[slotCount + slotCount / 4 + 16 * slotsPerHost];
         index = new DominanceIndex(columnCount, entryByPosition.length, ScaledItems.CAPACITY);
@@ -80,7 +80,7 @@ final class HostSubsetIndex {
         for (int host = 0; host < entryCounts.length; host++) {
             enumerateEntries(host);
         }
-        rebuild(true);
+        rebuildIndex(true);
     }
 
     /** Brings the index up to date after {@code host} was changed, added or removed. */
@@ -88,7 +88,7 @@ final class HostSubsetIndex {
         enumerateEntries(host);
         int count = entryCounts[host];
         if (tailWork > rebuildWork || tailEnd + count > entryByPosition.length) {
-            rebuild(false);
+            rebuildIndex(false);
             return;
         }
         firstValidPositions[host] = tailEnd;
@@ -151,7 +151,7 @@ final class HostSubsetIndex {
         chargeWork(columnCount * (3L * hostItems.size() + entryCounts[host]));
     }
 
-    private void rebuild(boolean recalibrate) {
+    private void rebuildIndex(boolean recalibrate) {
         liveEntries.clear();
         for (int host = 0; host < entryCounts.length; host++) {
             for (int entry = host * slotsPerHost, end = entry + entryCounts[host]; entry < end; entry++) {
@@ -159,7 +159,7 @@ final class HostSubsetIndex {
                 volumes[entry] = computeVolume(entries.sums, entry * columnCount);
             }
         }
-        int[] sample = new int[Math.min(MAXIMUM_SAMPLE_COUNT, liveEntries.size())];
+        int[] sample = new int[Math.min(MAX_SAMPLE_COUNT, liveEntries.size())];
         Arrays.setAll(sample, unused -> liveEntries.getRandom(random));
         if (recalibrate) {
             index.calibrateLevels(entries.sums, sample);

@@ -8,17 +8,17 @@ import java.util.Arrays;
  */
 final class ItemPrices {
     private static final double RATE_EXPONENT = 2.9;
-    private static final double MINIMUM_RATE = 0.3;
-    private static final double MAXIMUM_RATE = 60;
+    private static final double MIN_RATE = 0.3;
+    private static final double MAX_RATE = 60;
     private static final double INITIAL_CONVEXITY = 0.007;
     private static final double SLACK_EXPONENT = 0.75;
-    private static final double MINIMUM_SLACK = 0.005;
+    private static final double MIN_SLACK = 0.005;
     private static final double PROPORTIONAL_GAIN = 0.5;
 
     private static final double INTEGRAL_GAIN = 6;
-    private static final double MAXIMUM_IMBALANCE = 2;
+    private static final double MAX_IMBALANCE = 2;
     /** Keeps the sum of a subset's scaled prices within an {@code int}. */
-    private static final double MAXIMUM_PRICE = 4;
+    private static final double MAX_PRICE = 4;
 
     private final ScaledItems items;
     private final int lowerBound;
@@ -48,12 +48,12 @@ final class ItemPrices {
         for (int item = 0; item < items.itemCount; item++) {
             surcharges[item] = INITIAL_CONVEXITY * items.squaredNorms[item];
             double relativeNorm = Math.sqrt(items.squaredNorms[item]) / meanNorm;
-            rates[item] = Math.min(MAXIMUM_RATE, MINIMUM_RATE + StrictMath.pow(relativeNorm, RATE_EXPONENT));
+            rates[item] = Math.min(MAX_RATE, MIN_RATE + StrictMath.pow(relativeNorm, RATE_EXPONENT));
         }
     }
 
     double getPrice(int item) {
-        return Math.min(MAXIMUM_PRICE, basePrices[item] + surcharges[item]);
+        return Math.min(MAX_PRICE, basePrices[item] + surcharges[item]);
     }
 
     double[] copyWeights() {
@@ -94,8 +94,8 @@ final class ItemPrices {
         double targetHostCount = Math.max(lowerBound, Math.rint(projectedHostCount));
         double totalWeight = 0;
         for (int dimension = 0; dimension < weights.length; dimension++) {
-            double slack = Math.max(0, targetHostCount - items.volumes[dimension]) + MINIMUM_SLACK;
-            double imbalance = Math.max(-MAXIMUM_IMBALANCE, poolVolumes[dimension] - maximumVolume);
+            double slack = Math.max(0, targetHostCount - items.volumes[dimension]) + MIN_SLACK;
+            double imbalance = Math.max(-MAX_IMBALANCE, poolVolumes[dimension] - maximumVolume);
             imbalanceIntegrals[dimension] += elapsedProgress * imbalance;
             double correction = PROPORTIONAL_GAIN * imbalance + INTEGRAL_GAIN * imbalanceIntegrals[dimension];
             weights[dimension] = StrictMath.pow(slack, -SLACK_EXPONENT) * StrictMath.exp(correction);

@@ -43,7 +43,7 @@ public final class LocalSearch {
      */
     public static Optional<List<Pattern>> reduceHosts(
             PackingNode node, List<Pattern> start, int lowerBound, long seed, WorkBudget budget) {
-        return new LocalSearch(node, start, lowerBound, start.size(), seed, budget).search();
+        return new LocalSearch(node, start, lowerBound, start.size(), seed, budget).searchPlacement();
     }
 
     /**
@@ -52,15 +52,15 @@ public final class LocalSearch {
      * @param partial the loads to start from, all of which may change. Copies that they lack are added; surplus copies
      *     are dropped, and so are the smallest loads if there are more than {@code hostCount}.
      */
-    public static Optional<List<Pattern>> complete(
+    public static Optional<List<Pattern>> completePlacement(
             PackingNode node, List<Pattern> partial, int hostCount, long seed, WorkBudget budget) {
         if (node.countItems() == 0 && hostCount >= 0) {
             return Optional.of(List.of());
         }
-        return new LocalSearch(node, partial, hostCount, hostCount + 1, seed, budget).search();
+        return new LocalSearch(node, partial, hostCount, hostCount + 1, seed, budget).searchPlacement();
     }
 
-    private Optional<List<Pattern>> search() {
+    private Optional<List<Pattern>> searchPlacement() {
         int initialUpperBound = upperBound;
 
         runOverloadSearch(loads, budget.createSlice(FIRST_WORK_PER_ITEM * items.itemCount));
@@ -77,7 +77,7 @@ public final class LocalSearch {
                     random,
                     passBudget.createSlice(1 + (long) ((1 - OVERLOAD_SHARE) * passWork)));
             List<Pattern> partial = poolSearch.runPass();
-            List<Pattern> completed = FirstFitDecreasing.repair(items.node, partial);
+            List<Pattern> completed = FirstFitDecreasing.repairLoads(items.node, partial);
             if (completed.size() < upperBound) {
                 loads = completed;
                 upperBound = completed.size();

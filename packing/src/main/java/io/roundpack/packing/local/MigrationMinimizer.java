@@ -63,7 +63,7 @@ public final class MigrationMinimizer {
      * @param placement a feasible placement, with hosts numbered in any way from 0
      * @param budget with none, the loads of {@code placement} are only mapped onto the current hosts
      */
-    public static int[] minimize(
+    public static int[] minimizeMigrations(
             Instance instance, int[] vmCounts, int[] currentHosts, int[] placement, WorkBudget budget) {
         int itemCount = instance.getItemCount();
         if (vmCounts.length != itemCount || currentHosts.length != itemCount || placement.length != itemCount) {

@@ -16,12 +16,12 @@ final class OverloadSearch {
     /** A step scans no further block once it can remove this part of the host's cost. */
     private static final double SUFFICIENT_GAIN = 0.5;
 
-    private static final float MAXIMUM_WEIGHT = 1e6f;
+    private static final float MAX_WEIGHT = 1e6f;
     private static final float CONFLICT_PENALTY = ScaledItems.CAPACITY / 8f;
     /** Discounts current costs, so that rounding errors never pass for an improvement. */
     private static final float COST_DISCOUNT = 0.9999f;
 
-    private static final int MAXIMUM_SUBSET_SIZE = 3;
+    private static final int MAX_SUBSET_SIZE = 3;
     private static final int ENTRIES_PER_BLOCK = 1024;
 
     private final Assignment assignment;
@@ -67,8 +67,7 @@ final class OverloadSearch {
         slotsPerHost = itemsPerHost < 3.2 ? 8 : itemsPerHost < 5.2 ? 16 : itemsPerHost < 20 ? 32 : 64;
         entryCounts = new int[hostCount];
         int entryCount = hostCount * slotsPerHost;
-        entries = new SubsetList(
-                items.demands, dimensionCount, entryCount, MAXIMUM_SUBSET_SIZE, 2 * ScaledItems.CAPACITY);
+        entries = new SubsetList(items.demands, dimensionCount, entryCount, MAX_SUBSET_SIZE, 2 * ScaledItems.CAPACITY);
         blocks = new ExchangeBlock[(entryCount + ENTRIES_PER_BLOCK - 1) / ENTRIES_PER_BLOCK];
         for (int block = 0; block < blocks.length; block++) {
             blocks[block] = new ExchangeBlock(
@@ -283,7 +282,7 @@ final class OverloadSearch {
             int violation =
                     index < dimensionCount ? assignment.getExcesses(host)[index] : assignment.getConflictCount(host);
             if (violation > 0) {
-                weights[host][index] = Math.min(MAXIMUM_WEIGHT, (float) (weights[host][index] * WEIGHT_GROWTH));
+                weights[host][index] = Math.min(MAX_WEIGHT, (float) (weights[host][index] * WEIGHT_GROWTH));
             }
         }
     }

@@ -5,7 +5,7 @@ import io.roundpack.search.WorkBudget;
 
 /** The neighborhood of the pool search: a subset of the unassigned items replaces a cheaper subset of one host. */
 final class PoolExchanges {
-    private static final int MAXIMUM_PARTNER_COUNT = 3;
+    private static final int MAX_PARTNER_COUNT = 3;
     /** A step doubles its number of queries from here until one of them gains. */
     private static final int FIRST_QUERY_COUNT = 250;
 
@@ -44,8 +44,8 @@ final class PoolExchanges {
             System.arraycopy(items.demands, item * priceColumn, itemValues, item * columnCount, priceColumn);
         }
         index = new HostSubsetIndex(assignment, itemValues, slotsPerHost, random, budget);
-        int sumLimit = ScaledItems.CAPACITY + ScaledItems.MAXIMUM_ROUNDING_ERROR;
-        queries = new SubsetList(itemValues, columnCount, queryLimit, MAXIMUM_PARTNER_COUNT, sumLimit);
+        int sumLimit = ScaledItems.CAPACITY + ScaledItems.MAX_ROUNDING_ERROR;
+        queries = new SubsetList(itemValues, columnCount, queryLimit, MAX_PARTNER_COUNT, sumLimit);
     }
 
     /** Sets the price of an unassigned item. */

@@ -31,16 +31,16 @@ final class PoolSearch {
 
     private static final double QUERY_EFFORT_EXPONENT = 0.3;
     /** Enough for every subset of eight items. */
-    private static final int MAXIMUM_SLOTS_PER_HOST = 256;
+    private static final int MAX_SLOTS_PER_HOST = 256;
     /** Limits the index to about 150 MB. */
-    private static final int MAXIMUM_INDEX_VALUE_COUNT = 6_000_000;
+    private static final int MAX_INDEX_VALUE_COUNT = 6_000_000;
     /** The work between two rebuilds of the index, as a multiple of the work of a rebuild. */
     private static final double REINDEX_RATIO = 15;
     /** Above the volume that one host takes from the pool, so that hosts are not added and removed in turn. */
     private static final double VOLUME_HYSTERESIS = 2.5;
 
-    private static final int MAXIMUM_BATCH_STEP_COUNT = 50;
-    private static final int MAXIMUM_SAMPLED_HOST_COUNT = 512;
+    private static final int MAX_BATCH_STEP_COUNT = 50;
+    private static final int MAX_SAMPLED_HOST_COUNT = 512;
 
     private final Assignment assignment;
     private final ScaledItems items;
@@ -85,8 +85,8 @@ final class PoolSearch {
                 * StrictMath.pow(effort, -INCREMENT_EFFORT_EXPONENT)
                 * Math.sqrt(5 / itemsPerHost);
         int queryLimit = (int) (QUERY_LIMIT * StrictMath.pow(Math.min(100, effort), QUERY_EFFORT_EXPONENT));
-        int affordableSlotCount = MAXIMUM_INDEX_VALUE_COUNT / hostLimit / (items.dimensionCount + 1);
-        int slotsPerHost = Math.max(8, Math.min(MAXIMUM_SLOTS_PER_HOST, affordableSlotCount));
+        int affordableSlotCount = MAX_INDEX_VALUE_COUNT / hostLimit / (items.dimensionCount + 1);
+        int slotsPerHost = Math.max(8, Math.min(MAX_SLOTS_PER_HOST, affordableSlotCount));
         exchanges = new PoolExchanges(assignment, slotsPerHost, queryLimit, random, budget);
     }
 
@@ -121,7 +121,7 @@ final class PoolSearch {
         while (assignment.getHostCount() > hostCount) {
             assignment.removeHost(assignment.getHostCount() - 1);
         }
-        int sampledHostCount = Math.min(hostCount, MAXIMUM_SAMPLED_HOST_COUNT);
+        int sampledHostCount = Math.min(hostCount, MAX_SAMPLED_HOST_COUNT);
         for (int item = 0, host = 0; item < items.itemCount; item++) {
             int bestHost = Assignment.NO_HOST;
             double bestRoom = -1;
@@ -160,7 +160,7 @@ final class PoolSearch {
         double relativePoolSize = (pool.size() + INCREMENT_POOL_OFFSET) / initialPoolSize;
         double increment = initialIncrement * relativePoolSize * relativePoolSize;
         double smallestVolume = recordState();
-        int stepCount = Math.min(MAXIMUM_BATCH_STEP_COUNT, 2 * pool.size());
+        int stepCount = Math.min(MAX_BATCH_STEP_COUNT, 2 * pool.size());
         // A batch adds at most one host, so even a short pass needs several batches for each.
         double endWork = budget.getUsed() + totalWork / (10 * initialPoolVolume + 50);
         for (int step = 0; step < stepCount && !pool.isEmpty() && budget.getUsed() < endWork; step++) {

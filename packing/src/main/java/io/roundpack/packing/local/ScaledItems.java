@@ -10,7 +10,7 @@ import java.util.Arrays;
 final class ScaledItems {
     static final int CAPACITY = 1 << 24;
     /** Bounds the rounding error of the scaled demands in one exchange. */
-    static final int MAXIMUM_ROUNDING_ERROR = 8;
+    static final int MAX_ROUNDING_ERROR = 8;
 
     final PackingNode node;
     final int itemCount;
@@ -26,7 +26,7 @@ final class ScaledItems {
     final double[] scales;
 
     final int[] capacities;
-    /** Zero in a dimension with lossless scaling, otherwise {@link #MAXIMUM_ROUNDING_ERROR}. */
+    /** Zero in a dimension with lossless scaling, otherwise {@link #MAX_ROUNDING_ERROR}. */
     final int[] roundingErrors;
     /** Indexed by {@code item * dimensionCount + dimension}. */
     final int[] demands;
@@ -71,7 +71,7 @@ final class ScaledItems {
         double scale = (double) CAPACITY / node.getCapacity(dimension);
         scales[dimension] = scale >= 1 ? Math.floor(scale) : scale;
         capacities[dimension] = (int) Math.round(node.getCapacity(dimension) * scales[dimension]);
-        roundingErrors[dimension] = scale >= 1 ? 0 : MAXIMUM_ROUNDING_ERROR;
+        roundingErrors[dimension] = scale >= 1 ? 0 : MAX_ROUNDING_ERROR;
         for (int item = 0; item < itemCount; item++) {
             long exactDemand = node.getDemand(types[item], dimension);
             // A positive demand stays positive, so that removing it from an overloaded host counts as a gain.

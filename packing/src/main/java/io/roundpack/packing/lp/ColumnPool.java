@@ -68,7 +68,7 @@ final class ColumnPool {
     List<WarmStart.Column> selectBest(double[] prices, int count) {
         double[] scores = new double[size()];
         Arrays.setAll(scores, column -> values[column] + computeWorth(column, prices));
-        return TopScores.select(scores, count).stream()
+        return TopScores.selectIndexes(scores, count).stream()
                 .mapToObj(column -> new WarmStart.Column(patterns.get(column), values[column]))
                 .toList();
     }

@@ -3,7 +3,7 @@ package io.roundpack.packing.lp;
 import io.roundpack.packing.node.PackingNode;
 import java.util.Arrays;
 
-/** The types of a node by descending price, so that the dearest type that fits is the first bit of an index query. */
+/** The types of a node by descending price, so that a query's first bit is the highest-priced type that fits. */
 final class RankedTypes {
     private static final int PRICE_LEVEL_COUNT = 2048;
 

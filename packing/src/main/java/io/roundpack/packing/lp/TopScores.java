@@ -8,7 +8,7 @@ public final class TopScores {
     private TopScores() {}
 
     /** Returns the indices of the {@code count} highest scores. Ties go to the lower index. */
-    public static BitSet select(double[] scores, int count) {
+    public static BitSet selectIndexes(double[] scores, int count) {
         BitSet selected = new BitSet(scores.length);
         if (count >= scores.length) {
             selected.set(0, scores.length);

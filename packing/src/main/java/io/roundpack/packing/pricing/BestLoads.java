@@ -39,7 +39,7 @@ final class BestLoads {
     }
 
     /** Runs {@link LoadStack#advance} to its end, and returns false if {@code budget} ran out first. */
-    boolean collect(int endPosition, WorkBudget budget) {
+    boolean collectLoads(int endPosition, WorkBudget budget) {
         boolean hasMore;
         do {
             hasMore = stack.advance(0, endPosition, Math.min(WORK_QUANTUM, budget.getRemaining()));
@@ -58,7 +58,7 @@ final class BestLoads {
     }
 
     /** Reports the loads by decreasing worth. */
-    void report(Consumer<Pattern> consumer) {
+    void reportLoads(Consumer<Pattern> consumer) {
         loads.stream().sorted(WORST_FIRST.reversed()).map(Load::pattern).forEachOrdered(consumer);
     }
 }

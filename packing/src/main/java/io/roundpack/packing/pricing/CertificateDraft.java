@@ -51,7 +51,7 @@ public final class CertificateDraft {
      */
     public double selectMultipliers(long threshold, WorkBudget budget) {
         List<LagrangianBound> candidates = bounds;
-        bounds = List.of(new KnapsackRelaxation(knapsack).solve(new int[0], knapsack.size() / 2, budget));
+        bounds = List.of(new KnapsackRelaxation(knapsack).computeBound(new int[0], knapsack.size() / 2, budget));
         double work = Double.POSITIVE_INFINITY;
         for (int batchSize = 2; batchSize <= MAX_BATCH_SIZE && work > NEGLIGIBLE_WORK; batchSize++) {
             TreeSample sample = sampleTree(threshold, STRATUM_SIZE, budget);

@@ -60,8 +60,8 @@ final class KnapsackRelaxation {
     }
 
     /** Returns the tightest Lagrangian bound on extending the load {@code path} with positions from {@code start} on. */
-    LagrangianBound solve(int[] path, int start, WorkBudget budget) {
-        optimize(path, start, budget);
+    LagrangianBound computeBound(int[] path, int start, WorkBudget budget) {
+        solveLp(path, start, budget);
         double total = 0;
         for (double dual : duals) {
             total += Math.max(0, dual);
@@ -74,7 +74,7 @@ final class KnapsackRelaxation {
     }
 
     /** Solves the LP of extending the load {@code path} with positions from {@code start} on. */
-    private void optimize(int[] path, int start, WorkBudget budget) {
+    private void solveLp(int[] path, int start, WorkBudget budget) {
         Arrays.fill(directions, start, size, 1);
         for (int row = 0; row < rowCount; row++) {
             Arrays.fill(inverse[row], 0);

@@ -53,7 +53,7 @@ final class LoadStack {
 
     /** Lowers the current load's worth to the threshold. The bounds of the earlier prices remain valid. */
     void lowerPathPrices() {
-        knapsack.priceVector.repair(toPattern(), threshold);
+        knapsack.priceVector.repairPrices(toPattern(), threshold);
         for (int pathIndex = 0; pathIndex < depth; pathIndex++) {
             int position = getPosition(pathIndex);
             knapsack.prices[position] = knapsack.priceVector.getPrice(knapsack.types[position]);

@@ -22,13 +22,13 @@ final class MultiplierSelector {
         List<LagrangianBound> bounds = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             int start = index * knapsack.size() / count;
-            bounds.add(relaxation.solve(index == 0 ? new int[0] : new int[] {start / 2}, start, budget));
+            bounds.add(relaxation.computeBound(index == 0 ? new int[0] : new int[] {start / 2}, start, budget));
         }
         return bounds;
     }
 
     /**
-     * Returns at most {@code maxCount} vectors that prune many of {@code nodes}. The candidates are the LP duals of some
+     * Returns at most {@code maxCount} vectors that prune many of {@code allNodes}. The candidates are the LP duals of some
      * of these nodes or their ancestors, and a greedy set cover chooses among them.
      */
     static List<LagrangianBound> selectForNodes(
@@ -39,12 +39,12 @@ final class MultiplierSelector {
             int maxCount,
             SeededRandom random,
             WorkBudget budget) {
-        List<TreeSample.Node> nodes = TreeSample.resample(allNodes, EVALUATED_NODE_COUNT, random);
+        List<TreeSample.Node> nodes = TreeSample.resampleNodes(allNodes, EVALUATED_NODE_COUNT, random);
         KnapsackRelaxation relaxation = new KnapsackRelaxation(knapsack);
         List<LagrangianBound> candidates = new ArrayList<>(knownCandidates);
-        for (TreeSample.Node node : TreeSample.resample(nodes, CANDIDATES_PER_VECTOR * (maxCount + 1), random)) {
+        for (TreeSample.Node node : TreeSample.resampleNodes(nodes, CANDIDATES_PER_VECTOR * (maxCount + 1), random)) {
             int[] path = Arrays.copyOf(node.path(), node.path().length - random.nextInt(node.path().length));
-            LagrangianBound candidate = relaxation.solve(path, knapsack.findFirstChild(path), budget);
+            LagrangianBound candidate = relaxation.computeBound(path, knapsack.findFirstChild(path), budget);
             candidates.add(candidate);
         }
         List<BitSet> prunedNodes = candidates.stream()

@@ -24,8 +24,8 @@ public final class PriceCertificates {
      *
      * @param prices indexed by type; a full host is worth about 1, and a negative price counts as 0
      */
-    public static Optional<BoundCertificate> create(PackingNode node, double[] prices, int bound) {
-        PriceVector rounded = PriceVector.round(node, prices, List.of());
+    public static Optional<BoundCertificate> createCertificate(PackingNode node, double[] prices, int bound) {
+        PriceVector rounded = PriceVector.roundPrices(node, prices, List.of());
         Knapsack knapsack = Knapsack.sortByPrice(rounded, 1);
         if (bound < 2 || knapsack.size() == 0 || knapsack.prices[0] > rounded.computeThreshold(bound)) {
             return Optional.empty();

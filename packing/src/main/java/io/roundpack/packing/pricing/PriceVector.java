@@ -34,7 +34,7 @@ public final class PriceVector {
     }
 
     /** Rounds LP prices, by which a full host is worth about 1. A negative price counts as 0. */
-    public static PriceVector round(PackingNode node, double[] prices, List<SubsetRowCut> cuts) {
+    public static PriceVector roundPrices(PackingNode node, double[] prices, List<SubsetRowCut> cuts) {
         long[] rounded = new long[node.getTypeCount()];
         Arrays.setAll(rounded, type -> Math.round(Math.max(0, prices[type]) * HOST_WORTH));
         return new PriceVector(node, rounded, cuts);
@@ -90,7 +90,7 @@ public final class PriceVector {
     }
 
     /** Lowers the prices in {@code load} until it is worth at most {@code threshold}, sparing types with many copies. */
-    public void repair(Pattern load, long threshold) {
+    public void repairPrices(Pattern load, long threshold) {
         for (long excess = computeWorth(load) - threshold; excess > 0; excess = computeWorth(load) - threshold) {
             double[] shares = Arrays.stream(load.toArray())
                     .mapToDouble(type -> (double) prices[type] / node.getCount(type))

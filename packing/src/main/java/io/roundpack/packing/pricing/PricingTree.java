@@ -72,8 +72,8 @@ public final class PricingTree {
         }
         BestLoads loads = new BestLoads(stack, MAX_COUNTEREXAMPLE_COUNT);
         loads.addCurrent();
-        loads.collect(childCount, budget.createSlice(MIN_COUNTEREXAMPLE_WORK + (budget.getUsed() - initialWork)));
-        loads.report(PriceCertificates.filterFeasible(node, counterexamples));
+        loads.collectLoads(childCount, budget.createSlice(MIN_COUNTEREXAMPLE_WORK + (budget.getUsed() - initialWork)));
+        loads.reportLoads(PriceCertificates.filterFeasible(node, counterexamples));
         return new BoundTreeResult.Refuted(nodeCount);
     }
 

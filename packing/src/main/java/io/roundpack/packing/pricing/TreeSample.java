@@ -75,7 +75,7 @@ final class TreeSample {
     }
 
     /** Draws about {@code count} of {@code nodes} in proportion to their weights. */
-    static List<Node> resample(List<Node> nodes, int count, SeededRandom random) {
+    static List<Node> resampleNodes(List<Node> nodes, int count, SeededRandom random) {
         double interval = 0;
         for (Node node : nodes) {
             interval += node.weight / count;

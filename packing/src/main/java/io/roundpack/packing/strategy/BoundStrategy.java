@@ -157,7 +157,7 @@ final class BoundStrategy {
             return findings.build();
         }
         Prover goal = heuristic.getProver();
-        PackingNode node = UsableCapacities.tighten(root, budget);
+        PackingNode node = UsableCapacities.tightenCapacities(root, budget);
         RootProver prover = new RootProver(
                 node,
                 new RootProver.Goal(goal.getMinBound(), goal.getMaxBound(), goal.getMaxWork()),
@@ -223,8 +223,9 @@ final class BoundStrategy {
             next.setAttemptRoundCount(next.getAttemptRoundCount() + 1)
                     .setFailedRoundCount(next.getFailedRoundCount() + (findings.hasProposal() ? 0 : 1));
         }
-        RootProof proposal =
-                findings.hasRepair() ? RepairPass.advance(root, next, findings.getRepair()) : findings.getProposal();
+        RootProof proposal = findings.hasRepair()
+                ? RepairPass.advancePass(root, next, findings.getRepair())
+                : findings.getProposal();
         BoundCertificate certificate = proposal.getCertificate();
         if (certificate.getBound() > state.lowerBound()) {
             BoundTree tree = new BoundTree(

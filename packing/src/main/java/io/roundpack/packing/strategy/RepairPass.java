@@ -34,7 +34,7 @@ final class RepairPass {
     }
 
     /** Adds a round's {@code progress} to {@code hints}. Returns the repaired proof, or an empty one until the pass ends. */
-    static RootProof advance(PackingNode root, BoundHints.Builder hints, RepairProgress progress) {
+    static RootProof advancePass(PackingNode root, BoundHints.Builder hints, RepairProgress progress) {
         RootProof proof = hints.getProof();
         RepairProgress total = combineProgress(proof.getRepair(), progress);
         if (total.getEndShare() < 1) {

@@ -48,7 +48,7 @@ final class NodeSolver {
         return Arrays.stream(problem.copyCounts()).filter(count -> count > 0).count();
     }
 
-    static Outcome solve(
+    static Outcome solveNode(
             PackingNode problem,
             WarmStart start,
             int cutoff,
@@ -68,7 +68,8 @@ final class NodeSolver {
             if (lp.getObjective() <= minObjective || lpBudget.isExhausted()) {
                 break;
             }
-            Optional<BoundCertificate> certificate = PriceCertificates.create(problem, lp.copyPrices(), cutoff);
+            Optional<BoundCertificate> certificate =
+                    PriceCertificates.createCertificate(problem, lp.copyPrices(), cutoff);
             if (certificate.isPresent()) {
                 PricingTree tree = new PricingTree(problem, certificate.get());
                 if (tree.search(Subtree.ROOT, proofBudget, lp::addColumn)

@@ -117,7 +117,7 @@ public final class PackingTreeSearch {
             } else {
                 pushChildren(
                         path.subList(0, path.size() - 1),
-                        TypePair.decode(path.get(path.size() - 1).branching()));
+                        TypePair.decodeBranching(path.get(path.size() - 1).branching()));
             }
         }
 
@@ -137,7 +137,7 @@ public final class PackingTreeSearch {
             WorkBudget proofBudget = new WorkBudget(nodeWork / 2);
             lpBudget.charge((long) COLUMN_ADAPTATION_WORK
                     * ancestor.solution().getColumns().size());
-            NodeSolver.Outcome outcome = NodeSolver.solve(
+            NodeSolver.Outcome outcome = NodeSolver.solveNode(
                     problem,
                     node.adaptStart(ancestor.solution()),
                     incumbent.getHostCount(),
@@ -162,14 +162,14 @@ public final class PackingTreeSearch {
         /** Closes a node in which no two copies can share a host, so that each needs its own. */
         private void closeLeaf(TreeNode node) {
             PackingNode problem = node.getProblem();
-            offerPlacement(node, FirstFitDecreasing.pack(problem));
+            offerPlacement(node, FirstFitDecreasing.packItems(problem));
             double[] prices = new double[problem.getTypeCount()];
             Arrays.fill(prices, 1);
             closeNode(
                     node,
                     problem.countItems() == 1
                             ? VolumeBound.createCertificate(problem)
-                            : PriceCertificates.create(problem, prices, problem.countItems())
+                            : PriceCertificates.createCertificate(problem, prices, problem.countItems())
                                     .orElseThrow());
         }
 
@@ -181,7 +181,7 @@ public final class PackingTreeSearch {
         private void branchNode(TreeNode node, WarmStart solution) {
             PackingNode problem = node.getProblem();
             if (usesHeuristics) {
-                offerPlacement(node, FirstFitDecreasing.repair(problem, solution.roundColumns()));
+                offerPlacement(node, FirstFitDecreasing.repairLoads(problem, solution.roundColumns()));
             }
             ancestors.push(new SolvedNode(node, solution));
             if ((long) ancestors.size() * problem.getTypeCount() > MAX_CACHED_TYPE_COUNT) {

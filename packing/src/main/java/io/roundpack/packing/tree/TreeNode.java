@@ -30,7 +30,7 @@ public final class TreeNode {
         PackingNode descendant = problem;
         List<TypePair> allComposites = new ArrayList<>(composites);
         for (Step step : steps) {
-            TypePair pair = TypePair.decode(step.branching());
+            TypePair pair = TypePair.decodeBranching(step.branching());
             if (step.childIndex() == TypePair.TOGETHER) {
                 descendant = descendant.applyTogether(pair.first(), pair.second());
                 allComposites.add(pair);

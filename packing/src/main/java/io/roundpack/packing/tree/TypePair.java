@@ -7,15 +7,15 @@ record TypePair(int first, int second) {
     static final int TOGETHER = 0;
     static final int APART = 1;
 
-    static TypePair decode(long branching) {
+    static TypePair decodeBranching(long branching) {
         return new TypePair((int) (branching >>> 32), (int) branching);
     }
 
-    long encode() {
+    long encodeBranching() {
         return ((long) first << 32) | second;
     }
 
     Step toStep(int childIndex) {
-        return new Step(encode(), 2, childIndex);
+        return new Step(encodeBranching(), 2, childIndex);
     }
 }

@@ -30,8 +30,8 @@ class CholeskySolverTest {
         }
 
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
-        solver.factorize(budget);
-        solver.solve(values, budget);
+        solver.factorizeMatrix(budget);
+        solver.solveSystem(values, budget);
 
         assertThat(values).containsExactly(expected, within(1e-10));
     }

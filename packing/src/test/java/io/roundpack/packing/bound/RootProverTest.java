@@ -44,7 +44,7 @@ class RootProverTest {
     void usableCapacitiesAdmitEveryFeasibleLoad(@ForAll long seed) {
         RandomKnapsack knapsack = new RandomKnapsack(new SeededRandom(seed));
 
-        PackingNode tightened = UsableCapacities.tighten(knapsack.node, new WorkBudget(Long.MAX_VALUE));
+        PackingNode tightened = UsableCapacities.tightenCapacities(knapsack.node, new WorkBudget(Long.MAX_VALUE));
 
         assertThat(knapsack.loads).allMatch(tightened::isFeasible);
     }
@@ -85,7 +85,7 @@ class RootProverTest {
 
     private static Optional<BoundCertificate> propose(PackingNode root, int minBound, boolean usesCuts) {
         WorkBudget budget = new WorkBudget(5_000_000L * root.getTypeCount());
-        PackingNode node = UsableCapacities.tighten(root, budget);
+        PackingNode node = UsableCapacities.tightenCapacities(root, budget);
         RootProver prover = new RootProver(
                 node, new RootProver.Goal(minBound, node.countItems(), 1e9), new SeededRandom(1), load -> {});
         if (usesCuts) {

@@ -12,7 +12,7 @@ import net.jqwik.api.constraints.IntRange;
 class DominanceIndexTest {
     private static final int ENTRY_COUNT = 700;
     private static final int QUERY_COUNT = 30;
-    private static final int MAXIMUM_MAGNITUDE = 1 << 14;
+    private static final int MAX_MAGNITUDE = 1 << 14;
 
     @Property(tries = 60)
     void reportsEveryDominatingEntryAndNoRemovedOne(
@@ -20,7 +20,7 @@ class DominanceIndexTest {
         SeededRandom random = new SeededRandom(seed);
         int[] entries = drawValues(random, ENTRY_COUNT * columnCount);
         int[] queries = drawValues(random, QUERY_COUNT * columnCount);
-        DominanceIndex index = new DominanceIndex(columnCount, ENTRY_COUNT, MAXIMUM_MAGNITUDE);
+        DominanceIndex index = new DominanceIndex(columnCount, ENTRY_COUNT, MAX_MAGNITUDE);
         int[] identity = IntStream.range(0, ENTRY_COUNT).toArray();
         index.calibrateLevels(entries, identity);
         index.setEntries(drawValues(random, entries.length), identity, 0, ENTRY_COUNT);
@@ -49,7 +49,7 @@ class DominanceIndexTest {
 
     /** Returns values of which a few are beyond the index's range. */
     private static int[] drawValues(SeededRandom random, int count) {
-        int magnitude = MAXIMUM_MAGNITUDE + 200;
+        int magnitude = MAX_MAGNITUDE + 200;
         return IntStream.generate(() -> random.nextInt(2 * magnitude) - magnitude)
                 .limit(count)
                 .toArray();

@@ -22,7 +22,7 @@ class FirstFitDecreasingTest {
     void putsEachItemOnTheFirstHostThatFitsLargestFirst() {
         PackingNode node =
                 new RootTypes(new Instance(new long[] {10}, new long[][] {{3}, {4}, {6}, {7}, {0}})).getNode();
-        assertThat(FirstFitDecreasing.pack(node)).containsExactly(Pattern.of(3, 0, 4), Pattern.of(2, 1));
+        assertThat(FirstFitDecreasing.packItems(node)).containsExactly(Pattern.of(3, 0, 4), Pattern.of(2, 1));
     }
 
     @Property(tries = 200)
@@ -36,7 +36,7 @@ class FirstFitDecreasingTest {
                         .limit(size)
                         .toArray()))
                 .toList();
-        List<Pattern> loads = FirstFitDecreasing.repair(node, start);
+        List<Pattern> loads = FirstFitDecreasing.repairLoads(node, start);
         assertFeasiblePlacement(node, loads);
         assertThat(loads).noneMatch(load -> load.size() == 0);
     }
@@ -45,6 +45,6 @@ class FirstFitDecreasingTest {
     void repairLeavesAFeasiblePlacementUnchanged() {
         PlantedInstance planted = new PlantedInstance(1, new Shape(20, 5, 4, Long.MAX_VALUE, Long.MAX_VALUE), 3);
         List<Pattern> loads = planted.rootTypes.groupItems(planted.hosts);
-        assertThat(FirstFitDecreasing.repair(planted.node, loads)).isEqualTo(loads);
+        assertThat(FirstFitDecreasing.repairLoads(planted.node, loads)).isEqualTo(loads);
     }
 }

@@ -45,7 +45,7 @@ class LocalSearchTest {
                 .orElse(start);
         assertFeasiblePlacement(node, loads);
         assertThat(loads.size() < itemCount)
-                .isEqualTo(FirstFitDecreasing.pack(node).size() < itemCount);
+                .isEqualTo(FirstFitDecreasing.packItems(node).size() < itemCount);
     }
 
     @ParameterizedTest
@@ -67,7 +67,7 @@ class LocalSearchTest {
                         new ScaledItems(node), 50, 55, new SeededRandom(1), new WorkBudget(300_000_000))
                 .runPass();
         assertThat(partial).allMatch(node::isFeasible).hasSizeLessThanOrEqualTo(50);
-        assertThat(FirstFitDecreasing.repair(node, partial)).hasSizeLessThanOrEqualTo(50);
+        assertThat(FirstFitDecreasing.repairLoads(node, partial)).hasSizeLessThanOrEqualTo(50);
     }
 
     @Test
@@ -76,7 +76,7 @@ class LocalSearchTest {
         PackingNode node = new RootTypes(new Instance(
                         new long[] {Long.MAX_VALUE}, new long[][] {{half}, {half + 1}, {1}}))
                 .getNode();
-        assertThat(LocalSearch.complete(node, List.of(), 1, 1, new WorkBudget(5_000_000)))
+        assertThat(LocalSearch.completePlacement(node, List.of(), 1, 1, new WorkBudget(5_000_000)))
                 .isEmpty();
     }
 
@@ -86,7 +86,7 @@ class LocalSearchTest {
         List<Pattern> partial =
                 new ArrayList<>(planted.rootTypes.groupItems(planted.hosts).subList(0, 20));
         partial.add(partial.get(0));
-        List<Pattern> loads = LocalSearch.complete(planted.node, partial, 30, 1, new WorkBudget(AMPLE_WORK))
+        List<Pattern> loads = LocalSearch.completePlacement(planted.node, partial, 30, 1, new WorkBudget(AMPLE_WORK))
                 .orElseThrow();
         assertFeasiblePlacement(planted.node, loads);
         assertThat(loads).hasSizeLessThanOrEqualTo(30);
@@ -98,11 +98,11 @@ class LocalSearchTest {
                 .getNode()
                 .applyTogether(0, 1)
                 .applyApart(2, 2);
-        assertThat(LocalSearch.complete(node, List.of(), 2, 1, new WorkBudget(5_000_000)))
+        assertThat(LocalSearch.completePlacement(node, List.of(), 2, 1, new WorkBudget(5_000_000)))
                 .isEmpty();
         assertFeasiblePlacement(
                 node,
-                LocalSearch.complete(node, List.of(), 3, 1, new WorkBudget(AMPLE_WORK))
+                LocalSearch.completePlacement(node, List.of(), 3, 1, new WorkBudget(AMPLE_WORK))
                         .orElseThrow());
     }
 
@@ -110,7 +110,8 @@ class LocalSearchTest {
     void stopsSoonAfterTheBudgetIsExhausted() {
         PackingNode node = new PlantedInstance(4, new Shape(50, 6, 5, 1000, 1000), 1).node;
         WorkBudget budget = new WorkBudget(100_000_000);
-        assertThat(LocalSearch.complete(node, List.of(), 49, 1, budget)).isEmpty();
+        assertThat(LocalSearch.completePlacement(node, List.of(), 49, 1, budget))
+                .isEmpty();
         assertThat(budget.getUsed()).isBetween(100_000_000L, 102_000_000L);
     }
 
@@ -134,7 +135,7 @@ class LocalSearchTest {
     private static void assertReachesPlantedHostCount(Shape shape, int groupSize) {
         PackingNode node = new PlantedInstance(1, shape, groupSize).node;
         List<Pattern> loads = LocalSearch.reduceHosts(
-                        node, FirstFitDecreasing.pack(node), shape.hostCount(), 1, new WorkBudget(AMPLE_WORK))
+                        node, FirstFitDecreasing.packItems(node), shape.hostCount(), 1, new WorkBudget(AMPLE_WORK))
                 .orElseThrow();
         assertFeasiblePlacement(node, loads);
         assertThat(loads).hasSize(shape.hostCount());
@@ -151,7 +152,7 @@ class LocalSearchTest {
         static String describeResult() {
             PackingNode node = new PlantedInstance(5, new Shape(40, 6, 5, 9800, 10_000), 3).node;
             WorkBudget budget = new WorkBudget(100_000_000);
-            return LocalSearch.reduceHosts(node, FirstFitDecreasing.pack(node), 39, 7, budget) + " after "
+            return LocalSearch.reduceHosts(node, FirstFitDecreasing.packItems(node), 39, 7, budget) + " after "
                     + budget.getUsed() + " units";
         }
     }

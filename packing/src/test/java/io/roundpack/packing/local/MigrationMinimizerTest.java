@@ -32,7 +32,7 @@ class MigrationMinimizerTest {
             @ForAll @IntRange(max = 5_000_000) int work) {
         Instance instance = RandomInstances.create(seed, itemCount, 3, hugeQuantities ? Long.MAX_VALUE : 20, 4);
         RootTypes rootTypes = new RootTypes(instance);
-        int[] placement = rootTypes.assignItems(FirstFitDecreasing.pack(rootTypes.getNode()));
+        int[] placement = rootTypes.assignItems(FirstFitDecreasing.packItems(rootTypes.getNode()));
         SeededRandom random = new SeededRandom(seed);
         int[] currentHosts = IntStream.generate(() -> random.nextInt(currentHostCount + 1) - 1)
                 .limit(itemCount)
@@ -40,7 +40,8 @@ class MigrationMinimizerTest {
         int[] vmCounts =
                 IntStream.generate(() -> 1 + random.nextInt(3)).limit(itemCount).toArray();
 
-        int[] hosts = MigrationMinimizer.minimize(instance, vmCounts, currentHosts, placement, new WorkBudget(work));
+        int[] hosts = MigrationMinimizer.minimizeMigrations(
+                instance, vmCounts, currentHosts, placement, new WorkBudget(work));
 
         assertFeasiblePlacement(rootTypes.getNode(), rootTypes.groupItems(hosts));
         assertThat(countHosts(hosts)).isLessThanOrEqualTo(countHosts(placement));
@@ -53,7 +54,7 @@ class MigrationMinimizerTest {
         int[] currentHosts =
                 Arrays.stream(planted.hosts).map(host -> 3 * host + 1).toArray();
         int[] placement = solveFromScratch(planted.instance, 20);
-        assertThat(MigrationMinimizer.minimize(
+        assertThat(MigrationMinimizer.minimizeMigrations(
                         planted.instance,
                         repeatValue(1, placement.length),
                         currentHosts,
@@ -65,7 +66,7 @@ class MigrationMinimizerTest {
     @Test
     void movesTwoSingleVmsRatherThanOneGroupOfFive() {
         Instance instance = new Instance(new long[] {10}, new long[][] {{4}, {2}, {3}});
-        int[] hosts = MigrationMinimizer.minimize(
+        int[] hosts = MigrationMinimizer.minimizeMigrations(
                 instance, new int[] {5, 1, 1}, new int[] {1, 0, 0}, new int[] {0, 0, 0}, new WorkBudget(WORK));
         assertThat(hosts).containsExactly(1, 1, 1);
     }
@@ -112,14 +113,14 @@ class MigrationMinimizerTest {
     }
 
     private static int[] minimizeMoves(Instance instance, int[] currentHosts, int[] placement) {
-        return MigrationMinimizer.minimize(
+        return MigrationMinimizer.minimizeMigrations(
                 instance, repeatValue(1, placement.length), currentHosts, placement, new WorkBudget(WORK));
     }
 
     private static int[] solveFromScratch(Instance instance, int hostCount) {
         RootTypes rootTypes = new RootTypes(instance);
         return rootTypes.assignItems(
-                LocalSearch.complete(rootTypes.getNode(), List.of(), hostCount, 1, new WorkBudget(10 * WORK))
+                LocalSearch.completePlacement(rootTypes.getNode(), List.of(), hostCount, 1, new WorkBudget(10 * WORK))
                         .orElseThrow());
     }
 

@@ -57,7 +57,8 @@ class ColumnGenerationTest {
 
     private ColumnGeneration solveOnAllLoads(PackingNode node) {
         List<Pattern> loads = new ArrayList<>();
-        assertThat(PatternEnumerator.enumerate(node, new double[node.getTypeCount()], 0, 100_000, budget, loads::add))
+        assertThat(PatternEnumerator.enumerateLoads(
+                        node, new double[node.getTypeCount()], 0, 100_000, budget, loads::add))
                 .isTrue();
         ColumnGeneration lp = new ColumnGeneration(node, WarmStart.createCold(node), new SeededRandom(0));
         loads.forEach(lp::addColumn);

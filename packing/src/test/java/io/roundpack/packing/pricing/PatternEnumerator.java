@@ -20,7 +20,7 @@ public final class PatternEnumerator {
      * @return whether every such load was reported: false if there are more than {@code maxCount} or {@code budget} ran
      *     out
      */
-    public static boolean enumerate(
+    public static boolean enumerateLoads(
             PackingNode node,
             double[] prices,
             double minWorth,
@@ -34,8 +34,8 @@ public final class PatternEnumerator {
         LoadStack stack = new LoadStack(knapsack, MultiplierSelector.selectInitial(knapsack, budget));
         stack.reset(threshold);
         BestLoads loads = new BestLoads(stack, maxCount);
-        boolean isFinished = loads.collect(knapsack.size(), budget);
-        loads.report(consumer);
+        boolean isFinished = loads.collectLoads(knapsack.size(), budget);
+        loads.reportLoads(consumer);
         return isFinished && !loads.isTruncated();
     }
 }

@@ -25,7 +25,7 @@ class PatternEnumeratorTest {
                 .toList();
 
         List<Pattern> reported = new ArrayList<>();
-        boolean isComplete = PatternEnumerator.enumerate(
+        boolean isComplete = PatternEnumerator.enumerateLoads(
                 knapsack.node, knapsack.prices, minWorth, maxCount, new WorkBudget(Long.MAX_VALUE), reported::add);
 
         assertThat(isComplete).isEqualTo(expectedWorths.size() <= maxCount);
@@ -42,7 +42,8 @@ class PatternEnumeratorTest {
         List<Pattern> reported = new ArrayList<>();
         WorkBudget budget = new WorkBudget(random.nextInt(20_000));
 
-        if (PatternEnumerator.enumerate(knapsack.node, knapsack.prices, 0, Integer.MAX_VALUE, budget, reported::add)) {
+        if (PatternEnumerator.enumerateLoads(
+                knapsack.node, knapsack.prices, 0, Integer.MAX_VALUE, budget, reported::add)) {
             assertThat(reported).hasSameSizeAs(knapsack.loads);
         } else {
             assertThat(budget.isExhausted()).isTrue();

@@ -54,7 +54,7 @@ class PriceRepairTest {
                         .build())
                 .limit(random.nextInt(3))
                 .toList();
-        PriceVector prices = PriceVector.round(knapsack.node, knapsack.prices, cuts);
+        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, cuts);
         int bound = prices.computeBound(PriceVector.HOST_WORTH);
         Assume.that(bound >= 2);
         CertificateDraft draft = new CertificateDraft(prices, random);

@@ -34,7 +34,8 @@ class PricingTreeTest {
                 .orElseThrow();
         boolean isProvable = random.nextInt(2) == 0;
         int bound = (int) Math.ceil(total / highestWorth) + (isProvable ? 0 : 1);
-        Optional<BoundCertificate> certificate = PriceCertificates.create(knapsack.node, knapsack.prices, bound);
+        Optional<BoundCertificate> certificate =
+                PriceCertificates.createCertificate(knapsack.node, knapsack.prices, bound);
         Statistics.collect(certificate.isPresent() && isProvable);
         Statistics.coverage(coverage -> coverage.check(true).percentage(percentage -> percentage > 20));
         if (certificate.isEmpty()) {

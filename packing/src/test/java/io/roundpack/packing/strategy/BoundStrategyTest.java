@@ -39,7 +39,8 @@ class BoundStrategyTest {
         hints.getBoundBuilder()
                 .getProofBuilder()
                 .setWork(1e6)
-                .setCertificate(PriceCertificates.create(root, prices, 10).orElseThrow());
+                .setCertificate(
+                        PriceCertificates.createCertificate(root, prices, 10).orElseThrow());
         assertThat(searchProof(root, hints)).isInstanceOf(BoundTreeResult.Refuted.class);
 
         BoundStrategy strategy = new BoundStrategy(root);

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * run number at or below the applied index is never assigned again.
  */
 final class PackMaintenance {
-    private static final Logger LOG = LoggerFactory.getLogger(PackMaintenance.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(PackMaintenance.class);
     /** Most packs are small, so a fetch is bound by its round trip and its fsyncs. */
     private static final int CONCURRENT_FETCH_COUNT = 16;
 
@@ -80,7 +80,7 @@ final class PackMaintenance {
                             Math.max(MIN_SCRUB_BYTES, pack.content().size()));
                 } catch (IOException e) {
                     if (node.getState().listRetainedPacks(run.getRunNumber()).contains(id)) {
-                        LOG.warn("Repairing from another master: {}", e.toString());
+                        LOGGER.warn("Repairing from another master: {}", e.toString());
                         restorePack(run, id);
                     }
                 }
@@ -114,7 +114,7 @@ final class PackMaintenance {
 
     private void restorePack(RunHeader run, PackId id) throws IOException {
         if (!replicator.restorePack(run.getRunNumber(), id)) {
-            LOG.error("No master has an intact copy of pack {} of run {}", id, run.getRunId());
+            LOGGER.error("No master has an intact copy of pack {} of run {}", id, run.getRunId());
         }
     }
 }

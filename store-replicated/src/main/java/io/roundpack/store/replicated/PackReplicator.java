@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /** Moves packs between this master's disk and the other masters. */
 final class PackReplicator {
-    private static final Logger LOG = LoggerFactory.getLogger(PackReplicator.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(PackReplicator.class);
     private static final long LOCAL_WRITE_TIMEOUT_SECONDS = 5;
     /** A pack holds one such blob and up to 4 MiB of others, and must fit in one message. */
     private static final int MAX_BLOB_BYTES = Rpc.MAX_MESSAGE_BYTES - (8 << 20);
@@ -99,7 +99,7 @@ final class PackReplicator {
                     e.toString())) {
                 throw e;
             }
-            LOG.warn("Repaired from another master: {}", e.getMessage());
+            LOGGER.warn("Repaired from another master: {}", e.getMessage());
             return getLocalPacks(runNumber).readBlob(id);
         }
     }

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps a {@link RaftNode} running: restarts it after a storage failure, and replaces a log that is damaged. */
 final class RaftSupervisor implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(RaftSupervisor.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
     /** Long enough for the other masters to elect a leader with a healthy disk. */
     private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(3);
 
@@ -114,7 +114,7 @@ final class RaftSupervisor implements Closeable {
                 throw e;
             }
             Path target = directory.quarantineLog();
-            LOG.warn("{}. Moved it to {}; restoring the log from the other masters", e.getMessage(), target);
+            LOGGER.warn("{}. Moved it to {}; restoring the log from the other masters", e.getMessage(), target);
             node = new RaftNode(options, directory, peers, snapshotInterval);
         }
     }
@@ -127,7 +127,7 @@ final class RaftSupervisor implements Closeable {
     }
 
     private void recordFailure(String message) {
-        LOG.error("{}", message);
+        LOGGER.error("{}", message);
         failure = message;
         nextStartNanos = System.nanoTime() + RESTART_DELAY_NANOS;
     }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * server at this master's address, and then calls {@link #start}.
  */
 public final class Replica implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
@@ -89,7 +89,7 @@ public final class Replica implements Closeable {
             startLoop("probe " + peer, () -> probePeer(peer));
         }
         supervisor.startFirstNode();
-        LOG.info("Started the replica: {}", getStatus());
+        LOGGER.info("Started the replica: {}", getStatus());
         startLoop("supervise the log", () -> {
             supervisor.superviseNode();
             return POLL_INTERVAL;
@@ -131,7 +131,7 @@ public final class Replica implements Closeable {
         try (directory) {
             supervisor.close();
             if (!Uninterruptibles.awaitTerminationUninterruptibly(threads, CLOSE_TIMEOUT_SECONDS, SECONDS)) {
-                LOG.warn("A background thread of the replica is still running after {} s", CLOSE_TIMEOUT_SECONDS);
+                LOGGER.warn("A background thread of the replica is still running after {} s", CLOSE_TIMEOUT_SECONDS);
             }
         }
     }
@@ -145,11 +145,11 @@ public final class Replica implements Closeable {
     private Duration announceLeadership(LeadershipListener listener) {
         OptionalLong term = supervisor.findNode().map(RaftNode::findLeaderTerm).orElse(OptionalLong.empty());
         if (announcedTerm.isPresent() && !announcedTerm.equals(term)) {
-            LOG.info("Lost the leadership of term {}", announcedTerm.getAsLong());
+            LOGGER.info("Lost the leadership of term {}", announcedTerm.getAsLong());
             announcedTerm = OptionalLong.empty();
             listener.onLeadershipLost();
         } else if (announcedTerm.isEmpty() && term.isPresent()) {
-            LOG.info("Gained the leadership of term {}", term.getAsLong());
+            LOGGER.info("Gained the leadership of term {}", term.getAsLong());
             announcedTerm = term;
             listener.onLeadershipGained(term.getAsLong());
         }
@@ -176,7 +176,7 @@ public final class Replica implements Closeable {
         }
         if (!node.getGuard().isCaughtUp()) {
             node.getGuard().markCaughtUp();
-            LOG.info(
+            LOGGER.info(
                     "Caught up at log index {} after fetching {} packs",
                     node.getLastApplied().getIndex(),
                     replicator.getFetchedPackCount());
@@ -213,9 +213,9 @@ public final class Replica implements Closeable {
                 try {
                     delay = step.runOnce();
                 } catch (IOException e) {
-                    LOG.warn("Cannot {}: {}", action, e.toString());
+                    LOGGER.warn("Cannot {}: {}", action, e.toString());
                 } catch (RuntimeException e) {
-                    LOG.error("Cannot {}", action, e);
+                    LOGGER.error("Cannot {}", action, e);
                 }
                 try {
                     Thread.sleep(threads.isShutdown() ? 0 : delay.toMillis());

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /** Answers the calls of the other masters. */
 final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicationService.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationService.class);
 
     private final ReplicaOptions options;
     private final RaftSupervisor supervisor;
@@ -104,7 +104,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                 try {
                     return PackReplicator.encodePack(request.getRunNumber(), packs.readPack(id));
                 } catch (IOException e) {
-                    LOG.warn("Cannot send pack {} to another master: {}", id, e.toString());
+                    LOGGER.warn("Cannot send pack {} to another master: {}", id, e.toString());
                 }
             }
             throw Status.NOT_FOUND.asException();
