@@ -18,6 +18,11 @@ These were compared by reasoning before any code existed; none was measured.
 | Certificates | Every closed packing node has a price certificate, leaves included (all prices equal). | A separate leaf rule: one more rule for the verifier. |
 | Quantities | The whole `long` range; code subtracts from a residual and never adds demands. | A limit of 1e14, which avoids all overflow: a spreadsheet value with 15 digits would be refused. |
 
+## Running without heuristics
+
+Heuristics and the root prover close nearly every small instance, so a test of the packing tree has to disable them
+(`--no-heuristics`). Placements then come only from round 0 and the leaves of the tree, which is too slow for real fleets.
+
 ## What went wrong
 
 - A floor of 20 ms on the work of a node, meant to keep small budgets from disabling pruning, also let every small pricing
