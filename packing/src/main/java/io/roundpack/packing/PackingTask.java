@@ -61,7 +61,7 @@ final class PackingTask implements SearchTask {
     @Override
     public BoundTreeResult searchBoundTree(BoundTree tree, Subtree subtree, WorkBudget budget) {
         if (lastBoundTree == null || !lastBoundTree.tree().equals(tree)) {
-            TreeNode node = root.descend(tree.nodePath());
+            TreeNode node = root.followPath(tree.nodePath());
             BoundCertificate certificate = PackingRecords.parseMessage(BoundCertificate.parser(), tree.definition());
             lastBoundTree = new LoadedBoundTree(tree, node, new PricingTree(node.getProblem(), certificate));
         }

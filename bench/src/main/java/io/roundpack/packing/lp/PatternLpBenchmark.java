@@ -49,7 +49,7 @@ public class PatternLpBenchmark {
         SeededRandom random = new SeededRandom(1);
         ColumnGeneration lp = new ColumnGeneration(node, WarmStart.createCold(node), random);
         for (int iteration = 0; iteration < 80; iteration++) {
-            lp.iterate(0.005, 5, budget);
+            lp.runIteration(0.005, 5, budget);
         }
         prices = lp.copyPrices();
         ColumnPool pool = new ColumnPool();
@@ -72,7 +72,7 @@ public class PatternLpBenchmark {
 
     @Benchmark
     public void updateEntries(Counter counter) {
-        active.descend(prices, PASS_COUNT, budget);
+        active.updateValues(prices, PASS_COUNT, budget);
         counter.elements += (long) PASS_COUNT * active.countEntries();
     }
 

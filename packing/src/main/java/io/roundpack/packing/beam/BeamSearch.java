@@ -51,14 +51,14 @@ public final class BeamSearch {
         polarizations = new double[graph.itemCount];
         Beliefs beliefs = new Beliefs(graph);
         for (int count = 0; count < INITIAL_PROPAGATION_COUNT; count++) {
-            beliefs.propagate(ACTIVE_SWEEP_COUNT, 1, workspace, budget);
+            beliefs.propagateMessages(ACTIVE_SWEEP_COUNT, 1, workspace, budget);
         }
         best = new State(beliefs, null, graph.itemCount, 0, 0, beliefs.computeLogWeight(budget));
         addExtensions(best);
     }
 
     /** Evaluates the most promising extensions that {@code budget} allows, at least one. Returns false if none exists. */
-    public boolean advance(WorkBudget budget) {
+    public boolean advanceLevel(WorkBudget budget) {
         List<Extension> candidates = extensions;
         extensions = new ArrayList<>();
         candidates.sort(Comparator.comparingDouble(extension -> -extension.predictedScore()));
@@ -70,7 +70,7 @@ public final class BeamSearch {
                 hash ^= itemHashes[graph.entries[entry]];
             }
             if (hashes.add(hash)) {
-                State state = evaluate(extension, hash, budget);
+                State state = evaluateExtension(extension, hash, budget);
                 if (hashes.size() == 1 || state.score() > best.score() || state.uncoveredCount() == 0) {
                     best = state;
                 }
@@ -84,10 +84,10 @@ public final class BeamSearch {
         return !candidates.isEmpty();
     }
 
-    private State evaluate(Extension extension, long hash, WorkBudget budget) {
+    private State evaluateExtension(Extension extension, long hash, WorkBudget budget) {
         State parent = extension.parent();
         Beliefs beliefs = parent.beliefs().fixLoad(extension.load(), workspace, budget);
-        beliefs.propagate(ACTIVE_SWEEP_COUNT, 1, workspace, budget);
+        beliefs.propagateMessages(ACTIVE_SWEEP_COUNT, 1, workspace, budget);
         budget.charge(STATE_WORK);
         double logWeight = parent.logWeight() + StrictMath.log(graph.weights[extension.load()]);
         return new State(

@@ -109,7 +109,7 @@ final class Beliefs {
      *
      * @param cavity 1 for belief propagation; 0 for matrix scaling, which is smoother on an incomplete graph
      */
-    void propagate(int activeSweepCount, double cavity, Workspace workspace, WorkBudget budget) {
+    void propagateMessages(int activeSweepCount, double cavity, Workspace workspace, WorkBudget budget) {
         int activeCount = 0;
         int offset = 0;
         for (int load : loads) {

@@ -43,12 +43,12 @@ final class LoadSample implements HeuristicPricer.LoadCollector {
             worths[loads.size()] = worth;
             loads.add(load);
             if (loads.size() == worths.length) {
-                trim();
+                trimLoads();
             }
         }
     }
 
-    private void trim() {
+    private void trimLoads() {
         int count = loads.size();
         if (count <= capacity) {
             return;
@@ -68,7 +68,7 @@ final class LoadSample implements HeuristicPricer.LoadCollector {
     }
 
     List<Pattern> getLoads() {
-        trim();
+        trimLoads();
         return loads;
     }
 

@@ -55,12 +55,12 @@ public final class SmoothedLp {
     }
 
     /** Samples loads, then adjusts the prices and the temperature, in about {@code work} units. */
-    public void iterate(long work, double maxTemperature, WorkBudget budget) {
+    public void runIteration(long work, double maxTemperature, WorkBudget budget) {
         sampleLoads(budget.createSlice(work - (long) PROPAGATION_WORK_PER_ENTRY * graph.entries.length));
         Beliefs beliefs = new Beliefs(graph);
         Beliefs.Workspace workspace = new Beliefs.Workspace(graph);
         for (int count = 0; count < PROPAGATION_COUNT; count++) {
-            beliefs.propagate(SCALING_SWEEP_COUNT, 0, workspace, budget);
+            beliefs.propagateMessages(SCALING_SWEEP_COUNT, 0, workspace, budget);
         }
         double totalPrice = 0;
         for (int item = 0; item < prices.length; item++) {
@@ -69,7 +69,7 @@ public final class SmoothedLp {
             prices[item] = Math.max(1e-9, prices[item] + temperature * change);
         }
         for (int count = 0; count < PROPAGATION_COUNT; count++) {
-            beliefs.propagate(SCALING_SWEEP_COUNT, 1, workspace, budget);
+            beliefs.propagateMessages(SCALING_SWEEP_COUNT, 1, workspace, budget);
         }
         double logWeight = beliefs.computeLogWeight(budget);
         freeEnergy = totalPrice - temperature * logWeight;

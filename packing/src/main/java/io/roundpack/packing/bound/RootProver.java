@@ -77,7 +77,7 @@ public final class RootProver {
             double remainingShare = budget.getRemaining() / totalWork;
             double stepSize = FINAL_STEP_SIZE + INITIAL_STEP_SIZE * remainingShare * remainingShare;
             if (remainingShare > 0.15) {
-                lp.iterate(stepSize, MOVE_COUNT, budget);
+                lp.runIteration(stepSize, MOVE_COUNT, budget);
             } else {
                 lp.solveMaster(stepSize, 12, budget);
             }

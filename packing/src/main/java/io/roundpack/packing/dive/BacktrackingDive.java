@@ -21,12 +21,12 @@ public final class BacktrackingDive {
 
     private BacktrackingDive() {}
 
-    public static void search(
+    public static void searchPlacement(
             PackingNode root, WarmStart start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
-        search(DiveNode.createRoot(root, start), incumbent, random, budget);
+        searchPlacement(DiveNode.createRoot(root, start), incumbent, random, budget);
     }
 
-    static void search(DiveNode start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
+    static void searchPlacement(DiveNode start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
         Deque<DiveNode> path = new ArrayDeque<>(List.of(start));
         double localSearchRatio = start.estimateLoadSize() < 4 ? 0.05 : 0.3;
         long diveStart = budget.getUsed();
@@ -34,7 +34,7 @@ public final class BacktrackingDive {
             budget.charge(STEP_WORK);
             DiveNode node = path.getFirst()
                     .fixBestColumns(FIXED_SHARE, random)
-                    .solve(MAX_STEP_SIZE, ITERATION_COUNT, random, budget);
+                    .solveLp(MAX_STEP_SIZE, ITERATION_COUNT, random, budget);
             if (node.residual.getTypeCount() == 0) {
                 incumbent.offer(node.fixedHosts);
             } else if (node.estimateHostCount() < incumbent.getHostCount() - 1 + ESTIMATE_ERROR) {

@@ -73,7 +73,7 @@ final class BeamDive {
     }
 
     /** Dives until the budget is exhausted, and returns the best stage at the next checkpoint. */
-    Optional<Stage> search() {
+    Optional<Stage> searchNextCheckpoint() {
         Stage best = null;
         do {
             Stage stage = base;
@@ -111,7 +111,7 @@ final class BeamDive {
                 new SmoothedLp(node.residual, node.solution, isCold ? INITIAL_TEMPERATURE : temperature, random);
         int iterationCount = isCold ? 2 * STAGE_ITERATION_COUNT : STAGE_ITERATION_COUNT;
         for (int iteration = 0; iteration < iterationCount; iteration++) {
-            lp.iterate(work / iterationCount, isCold ? MAX_INITIAL_TEMPERATURE : 1.5 * temperature, budget);
+            lp.runIteration(work / iterationCount, isCold ? MAX_INITIAL_TEMPERATURE : 1.5 * temperature, budget);
         }
         return new Stage(node.withSolution(lp.createSnapshot()), lp);
     }
@@ -119,7 +119,7 @@ final class BeamDive {
     private void advanceBeam(BeamSearch beam, int uncoveredCount, long levelWork) {
         boolean hasAdvanced = true;
         while (hasAdvanced && beam.getUncoveredCount() > uncoveredCount) {
-            hasAdvanced = beam.advance(budget.createSlice(levelWork));
+            hasAdvanced = beam.advanceLevel(budget.createSlice(levelWork));
         }
     }
 

@@ -140,7 +140,7 @@ final class DiveNode {
     }
 
     /** Runs column generation until {@code budget} is exhausted, from one to {@code iterationCount} iterations. */
-    DiveNode solve(double maxStepSize, int iterationCount, SeededRandom random, WorkBudget budget) {
+    DiveNode solveLp(double maxStepSize, int iterationCount, SeededRandom random, WorkBudget budget) {
         if (residual.getTypeCount() == 0) {
             return this;
         }
@@ -149,7 +149,7 @@ final class DiveNode {
         int moveCount = (int) Math.max(1, Math.min(MAX_MOVE_COUNT, 2 * estimateLoadSize() - 5));
         int iteration = 0;
         do {
-            lp.iterate(maxStepSize / moveCount, moveCount, budget);
+            lp.runIteration(maxStepSize / moveCount, moveCount, budget);
         } while (++iteration < iterationCount && !budget.isExhausted());
         budget.charge((long) COLUMN_COPY_WORK * solution.getColumns().size());
         return withSolution(lp.createSnapshot(COLUMNS_PER_TYPE));

@@ -42,7 +42,7 @@ public final class StagedDive {
      *
      * @return the next checkpoint; empty if the dive has reached its end
      */
-    public static Optional<DiveCheckpoint> advance(
+    public static Optional<DiveCheckpoint> advanceCheckpoint(
             PackingNode root,
             WarmStart rootStart,
             DiveCheckpoint checkpoint,
@@ -82,12 +82,12 @@ public final class StagedDive {
                             incumbent,
                             random,
                             budget)
-                    .search()
+                    .searchNextCheckpoint()
                     .flatMap(stage ->
                             toCheckpoint(stage.node(), stage.lp().getTemperature(), stage.estimateHostCount()));
         }
         if (node.residual.getTypeCount() <= MAX_BACKTRACKING_TYPE_COUNT) {
-            BacktrackingDive.search(node, incumbent, random, budget);
+            BacktrackingDive.searchPlacement(node, incumbent, random, budget);
             return Optional.empty();
         }
         DiveNode next = advanceByLp(node, random, budget);
@@ -112,7 +112,7 @@ public final class StagedDive {
         for (int step = 0; step < LP_STEP_COUNT && node.residual.getTypeCount() > 0; step++) {
             node = node.fixBestColumns(1 - StrictMath.pow(CHECKPOINT_RATIO, 1.0 / LP_STEP_COUNT), random);
             WorkBudget stepBudget = budget.createSlice(budget.getRemaining() / (LP_STEP_COUNT - step));
-            node = node.solve(MAX_STEP_SIZE, Integer.MAX_VALUE, random, stepBudget);
+            node = node.solveLp(MAX_STEP_SIZE, Integer.MAX_VALUE, random, stepBudget);
         }
         return node;
     }

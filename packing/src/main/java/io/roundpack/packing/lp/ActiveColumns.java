@@ -76,7 +76,7 @@ final class ActiveColumns {
     }
 
     /** Moves each column's value until its worth is 1 or its value 0, {@code passCount} times. */
-    void descend(double[] prices, int passCount, WorkBudget budget) {
+    void updateValues(double[] prices, int passCount, WorkBudget budget) {
         for (int pass = 0; pass < passCount; pass++) {
             runPass(prices);
         }

@@ -42,7 +42,7 @@ public final class ColumnGeneration {
      * @param stepSize the relative price change of an uncovered type per center update
      * @param moveCount the length of the pricing walk for each type
      */
-    public void iterate(double stepSize, int moveCount, WorkBudget budget) {
+    public void runIteration(double stepSize, int moveCount, WorkBudget budget) {
         generateColumns(moveCount, budget);
         solveMaster(stepSize, CENTER_UPDATE_COUNT, budget);
     }
@@ -79,7 +79,7 @@ public final class ColumnGeneration {
     /** Runs {@code updateCount} center updates of the master on the columns so far. */
     public void solveMaster(double stepSize, int updateCount, WorkBudget budget) {
         simplex = null;
-        master.solve(stepSize, updateCount, budget);
+        master.solveLp(stepSize, updateCount, budget);
         if (pool.size() > MAX_COLUMNS_PER_TYPE * prices.length) {
             budget.charge((long) COLUMN_COPY_WORK * pool.size());
             pool.replaceColumns(pool.selectBest(prices, KEPT_COLUMNS_PER_TYPE * prices.length));
@@ -91,7 +91,7 @@ public final class ColumnGeneration {
         if (simplex == null) {
             simplex = new SimplexMaster(node, pool, prices, random);
         }
-        simplex.solve(budget);
+        simplex.solveLp(budget);
     }
 
     /** Returns the total price of the node's items: an estimate of the LP value, not a bound. */

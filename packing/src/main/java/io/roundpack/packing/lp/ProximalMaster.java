@@ -32,14 +32,14 @@ final class ProximalMaster {
     }
 
     /** Moves the center {@code updateCount} times. An uncovered type's price grows by about {@code stepSize} of itself. */
-    void solve(double stepSize, int updateCount, WorkBudget budget) {
+    void solveLp(double stepSize, int updateCount, WorkBudget budget) {
         initializeSteps(stepSize);
         ActiveColumns active = new ActiveColumns(pool, steps);
         for (int update = 0; update < updateCount; update++) {
             if (update % FULL_SWEEP_PERIOD == 0) {
                 active.selectColumns(unclippedPrices, random, budget);
             }
-            active.descend(unclippedPrices, INNER_PASS_COUNT, budget);
+            active.updateValues(unclippedPrices, INNER_PASS_COUNT, budget);
             for (int type = 0; type < counts.length; type++) {
                 double price = Math.max(0, unclippedPrices[type]);
                 unclippedPrices[type] += price - center[type];

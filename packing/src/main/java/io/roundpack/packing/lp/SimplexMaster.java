@@ -67,14 +67,14 @@ final class SimplexMaster {
                     entering = column;
                 }
             }
-            if (bestGain <= TOLERANCE || !pivot(entering, bestGain)) {
+            if (bestGain <= TOLERANCE || !applyPivot(entering, bestGain)) {
                 break;
             }
         }
     }
 
     /** Updates the prices and the values of the pool in place. */
-    void solve(WorkBudget budget) {
+    void solveLp(WorkBudget budget) {
         int pivotCount = 0;
         while (pivotCount < MAX_PIVOTS_PER_ROW * rowTypes.length && improveBasis()) {
             pivotCount++;
@@ -104,7 +104,7 @@ final class SimplexMaster {
                 entering = cursor;
             }
         }
-        return bestGain > TOLERANCE && pivot(entering, bestGain);
+        return bestGain > TOLERANCE && applyPivot(entering, bestGain);
     }
 
     /** Returns the negated reduced cost. */
@@ -113,7 +113,7 @@ final class SimplexMaster {
         return variable < 0 ? -prices[rowTypes[~variable]] : pool.computeWorth(variable, prices) - 1;
     }
 
-    private boolean pivot(int entering, double gain) {
+    private boolean applyPivot(int entering, double gain) {
         int leavingRow = -1;
         double minRatio = Double.POSITIVE_INFINITY;
         for (int row = 0; row < basis.length; row++) {

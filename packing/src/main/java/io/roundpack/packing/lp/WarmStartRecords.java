@@ -56,7 +56,8 @@ public final class WarmStartRecords {
     }
 
     /** Returns the weighted mean of the prices and values of {@code records}, with their best {@code columnCount} columns. */
-    public static WarmStartRecord average(List<WarmStartRecord> records, List<Integer> weights, int columnCount) {
+    public static WarmStartRecord averageRecords(
+            List<WarmStartRecord> records, List<Integer> weights, int columnCount) {
         double totalWeight = weights.stream().mapToInt(Integer::intValue).sum();
         double[] prices = new double[records.get(0).getPricesCount()];
         List<WarmStart.Column> columns = new ArrayList<>();

@@ -47,7 +47,7 @@ final class DiveProgress {
     private static DiveCheckpoint poolLoads(List<DiveCheckpoint> checkpoints, List<Integer> weights) {
         DiveCheckpoint first = checkpoints.get(0);
         return first.toBuilder()
-                .setWarmStart(WarmStartRecords.average(
+                .setWarmStart(WarmStartRecords.averageRecords(
                         checkpoints.stream().map(DiveCheckpoint::getWarmStart).toList(),
                         weights,
                         POOLED_LOADS_PER_ITEM * first.getWarmStart().getPricesCount()))

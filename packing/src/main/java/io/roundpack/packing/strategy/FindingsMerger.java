@@ -27,7 +27,7 @@ public final class FindingsMerger {
         List<Findings> lpFindings =
                 findings.stream().filter(Findings::hasRootLp).toList();
         if (!lpFindings.isEmpty()) {
-            combined.setRootLp(RootLp.average(root, lpFindings))
+            combined.setRootLp(RootLp.averageSolutions(root, lpFindings))
                     .setRootLpWeight(lpFindings.stream()
                             .mapToInt(Findings::getRootLpWeight)
                             .sum());
@@ -54,7 +54,7 @@ public final class FindingsMerger {
 
     public RoundConclusion concludeRound(
             SearchState state, SearchHints hints, FrontierSummary frontier, Findings findings) {
-        SearchHints.Builder next = hints.toBuilder().setRootLp(RootLp.update(hints.getRootLp(), findings));
+        SearchHints.Builder next = hints.toBuilder().setRootLp(RootLp.applyFindings(hints.getRootLp(), findings));
         if (RootLp.isUsable(hints.getRootLp())) {
             next.setSearchRoundCount(hints.getSearchRoundCount() + 1);
         }

@@ -64,10 +64,10 @@ public final class HeuristicRunner {
                                 root, incumbent.getHosts(), incumbent.getLowerBound(), random.nextLong(), budget)
                         .ifPresent(incumbent::offer);
             case ROOT_LP ->
-                findings.setRootLp(RootLp.improve(
+                findings.setRootLp(RootLp.improveSolution(
                                 root, getRootStart(), hints.get().getRootLp().getIterationCount(), random, budget))
                         .setRootLpWeight(1);
-            case BACKTRACKING_DIVE -> BacktrackingDive.search(root, getRootStart(), incumbent, random, budget);
+            case BACKTRACKING_DIVE -> BacktrackingDive.searchPlacement(root, getRootStart(), incumbent, random, budget);
             case STAGED_DIVE -> runStagedDive(hints.get(), budget);
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("method (" + heuristic.getMethodValue() + ") is unknown.");
@@ -77,7 +77,7 @@ public final class HeuristicRunner {
     private void runStagedDive(SearchHints searchHints, WorkBudget budget) {
 
         findings.setCheckpointWeight(1)
-                .setCheckpoint(StagedDive.advance(
+                .setCheckpoint(StagedDive.advanceCheckpoint(
                                 root,
                                 getRootStart(),
                                 searchHints.getCheckpoint(),

@@ -33,7 +33,7 @@ final class RootLp {
         return lp.getIterationCount() >= MIN_USABLE_ITERATION_COUNT;
     }
 
-    static RootLpRecord improve(
+    static RootLpRecord improveSolution(
             PackingNode root, WarmStart start, int priorIterationCount, SeededRandom random, WorkBudget budget) {
         ColumnGeneration lp = new ColumnGeneration(root, start, random);
         int iterationCount = priorIterationCount;
@@ -59,9 +59,9 @@ final class RootLp {
     }
 
     /** Returns the weighted mean of the root LPs in {@code findings}, which must not be empty. */
-    static RootLpRecord average(PackingNode root, List<Findings> findings) {
+    static RootLpRecord averageSolutions(PackingNode root, List<Findings> findings) {
         List<RootLpRecord> lps = findings.stream().map(Findings::getRootLp).toList();
-        WarmStartRecord mean = WarmStartRecords.average(
+        WarmStartRecord mean = WarmStartRecords.averageRecords(
                 lps.stream().map(RootLpRecord::getWarmStart).toList(),
                 findings.stream().map(Findings::getRootLpWeight).toList(),
                 SHARED_COLUMNS_PER_TYPE * root.getTypeCount());
@@ -76,7 +76,7 @@ final class RootLp {
     }
 
     /** Returns the shared LP after a round with {@code findings}. */
-    static RootLpRecord update(RootLpRecord previous, Findings findings) {
+    static RootLpRecord applyFindings(RootLpRecord previous, Findings findings) {
         RootLpRecord.Builder next = (findings.hasRootLp() ? findings.getRootLp() : previous).toBuilder();
         if (findings.getColumns().getSizesCount() > 0 && next.hasWarmStart()) {
             WarmStart start = WarmStartRecords.toWarmStart(next.getWarmStart())

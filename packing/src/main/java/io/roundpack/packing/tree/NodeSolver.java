@@ -63,7 +63,7 @@ final class NodeSolver {
                 solveBySimplex(lp, minObjective, lpBudget);
             } else {
                 Arrays.stream(PROXIMAL_STEP_SIZES)
-                        .forEach(stepSize -> lp.iterate(stepSize, PROXIMAL_MOVE_COUNT, lpBudget));
+                        .forEach(stepSize -> lp.runIteration(stepSize, PROXIMAL_MOVE_COUNT, lpBudget));
             }
             if (lp.getObjective() <= minObjective || lpBudget.isExhausted()) {
                 break;

@@ -125,7 +125,7 @@ public final class PackingTreeSearch {
             List<Step> path = open.subtree().path();
             SolvedNode ancestor = findAncestor(path);
             TreeNode node = ancestor.node()
-                    .descend(path.subList(ancestor.node().getPath().size(), path.size()));
+                    .followPath(path.subList(ancestor.node().getPath().size(), path.size()));
             PackingNode problem = node.getProblem();
             if (BranchingRule.findCompatiblePair(problem).isEmpty()) {
                 closeLeaf(node);

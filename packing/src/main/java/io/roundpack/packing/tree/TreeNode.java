@@ -26,7 +26,7 @@ public final class TreeNode {
         return new TreeNode(List.of(), problem, List.of());
     }
 
-    public TreeNode descend(List<Step> steps) {
+    public TreeNode followPath(List<Step> steps) {
         PackingNode descendant = problem;
         List<TypePair> allComposites = new ArrayList<>(composites);
         for (Step step : steps) {

@@ -28,7 +28,7 @@ class StagedDiveTest {
         SeededRandom random = new SeededRandom(1);
         ColumnGeneration lp = new ColumnGeneration(root, WarmStart.createCold(root), random);
         for (int iteration = 0; iteration < 60; iteration++) {
-            lp.iterate(0.01, 5, new WorkBudget(Long.MAX_VALUE));
+            lp.runIteration(0.01, 5, new WorkBudget(Long.MAX_VALUE));
         }
         Incumbent incumbent =
                 new Incumbent(rootTypes.groupItems(IntStream.range(0, itemCount).toArray()), 1);
@@ -36,7 +36,7 @@ class StagedDiveTest {
         Optional<DiveCheckpoint> checkpoint = Optional.of(DiveCheckpoint.getDefaultInstance());
         while (checkpoint.isPresent()) {
             WorkBudget budget = new WorkBudget(300_000L * itemCount);
-            checkpoint = StagedDive.advance(
+            checkpoint = StagedDive.advanceCheckpoint(
                     root,
                     lp.createSnapshot(6),
                     checkpoint.get(),

@@ -49,7 +49,7 @@ class ColumnGenerationTest {
         PackingNode node = new RootTypes(RandomInstances.create(seed, 16, dimensionCount, capacity, 3)).getNode();
         ColumnGeneration lp = new ColumnGeneration(node, WarmStart.createCold(node), new SeededRandom(seed));
         for (int iteration = 0; iteration < 300; iteration++) {
-            lp.iterate(0.05, 10, budget);
+            lp.runIteration(0.05, 10, budget);
         }
         assertThat(lp.createSnapshot(100).getColumns()).allMatch(column -> node.isFeasible(column.pattern()));
         assertThat(lp.getObjective()).isCloseTo(solveOnAllLoads(node).getObjective(), within(0.05));
