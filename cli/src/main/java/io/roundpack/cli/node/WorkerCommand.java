@@ -31,7 +31,6 @@ import picocli.CommandLine.Option;
         description = "Run one worker of a cluster. It stores nothing, and its log goes to stderr.",
         footer = {"  roundpack worker", "  roundpack worker --cluster m1:7400,m2:7400,m3:7400 --slots 16"})
 public final class WorkerCommand implements Callable<Integer> {
-    private static final int KILLED_EXIT_STATUS = 137;
     private static final int MAX_MASTER_COUNT = 3;
 
     @Mixin
@@ -86,10 +85,7 @@ public final class WorkerCommand implements Callable<Integer> {
         NodeLifecycle lifecycle = new NodeLifecycle();
         metrics.startEndpoint();
         try (Worker unused = Worker.start(
-                options,
-                Credentials.readFiles(cluster.credentialsDirectory()),
-                function,
-                () -> Runtime.getRuntime().halt(KILLED_EXIT_STATUS))) {
+                options, Credentials.readFiles(cluster.credentialsDirectory()), function, Worker::haltProcess)) {
             lifecycle.awaitStopRequest();
         }
         return ExitCode.OK;

@@ -77,7 +77,7 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
             throw new IOException("The scheduler failed during the job of owner " + job.owner() + ".", e.getCause());
         } finally {
             result.cancel(false);
-            runningJobs.remove(result);
+            runningJobs.keySet().removeIf(Future::isDone);
         }
     }
 

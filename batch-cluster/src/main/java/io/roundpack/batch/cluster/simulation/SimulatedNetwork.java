@@ -16,6 +16,8 @@ import java.util.Optional;
 final class SimulatedNetwork {
     /** The HTTP/2, TLS and TCP/IP headers of one message. */
     private static final int FRAMING_BYTES = 100;
+    /** Measured on a master without jobs. */
+    private static final int HEARTBEATS_PER_MESSAGE_TIME = 10;
 
     /** A blob in a worker's cache, with the times at which its first and its last chunk arrive. */
     record CachedBlob(ByteString content, long firstChunkNanos, long lastChunkNanos) {}
@@ -45,12 +47,13 @@ final class SimulatedNetwork {
 
     void sendToMaster(MessageLite message, Runnable delivery) {
         long arrivalNanos = master.inboundLink.reserveTime(events.read(), computeTransferNanos(message)) + latencyNanos;
-        events.scheduleAt(arrivalNanos, () -> events.scheduleAt(reserveSchedulerThread(), delivery));
+        events.scheduleAt(arrivalNanos, () -> events.scheduleAt(reserveSchedulerThread(message), delivery));
     }
 
     void sendToWorker(MessageLite message, Runnable delivery) {
         events.scheduleAt(
-                master.outboundLink.reserveTime(reserveSchedulerThread(), computeTransferNanos(message)) + latencyNanos,
+                master.outboundLink.reserveTime(reserveSchedulerThread(message), computeTransferNanos(message))
+                        + latencyNanos,
                 delivery);
     }
 
@@ -98,8 +101,9 @@ final class SimulatedNetwork {
         return copy;
     }
 
-    private long reserveSchedulerThread() {
-        return schedulerThread.reserveTime(events.read(), hardware.messageTime().toNanos());
+    private long reserveSchedulerThread(MessageLite message) {
+        long divisor = message.getSerializedSize() == 0 ? HEARTBEATS_PER_MESSAGE_TIME : 1;
+        return schedulerThread.reserveTime(events.read(), hardware.messageTime().toNanos() / divisor);
     }
 
     private long computeTransferNanos(MessageLite message) {
