@@ -56,3 +56,32 @@ Not violations:
 Separate machines, one-way partitions, power loss, full or slow disks, clock skew, authentication, metrics and Slurm. A paused
 process stood in for a partition. Five of the eight concurrent runs were proven optimal within 30 s, so most faults hit only
 one or two active runs. The records do not show which heuristic tasks ran, so dives were not confirmed separately.
+
+## Repeat at 7be9a97
+
+A second reviewer, who also wrote none of the code, repeated the fault and digest experiments on 8 cores of one machine, at a
+load average of up to about 39. The instances now include four that stay open: `new_class1_1000_5_01`, `uniform-bind5-k04`,
+`class6_250_5_1` and `measured-bind5-k05`.
+
+| Experiment | Count | Violations |
+|---|---|---|
+| Three masters, four workers and five runs, with the faults of the first experiment above. Four runs stayed active through eight master faults and wrote their results at 265 s of 270 s. The ninth fault preceded `fetch` | 9 master faults, 41 worker faults, 20 client kills; 289 announced rounds compared with `fetch`; 45 `list` replies; `verify --full` of all five runs | None |
+| `state_digest` of those four runs against clean local runs, up to the first round cut short or shortened | 275 rounds | None |
+| A clean local run against JDK 25, the two vector widths, and duplicate attempts with kills, pauses, Ctrl-C and `resume`. The four instances and `Hard28_BPP359`, 17 to 30 rounds each, the first three with default budgets | 452 rounds of 20 runs, counting round 0 | None |
+
+`-Xlog:class+load` shows that all 25 local runs of the last row loaded `BacktrackingDive`, `StagedDive` and `BeamDive`. This is
+indirect evidence that the dives ran, and gives no count of dive tasks. The other experiments were not repeated.
+Finding 6 is fixed by 7ae6c78.
+
+### Review of the test changes in 8df52a6
+
+The tests are less strict than before, and the commit message mentions none of these changes:
+
+- The deadline of `reportsThatNoSearchRanByTheDeadlineIfEveryWorkerHangs` rose from 10 to 15 s, and that of
+  `anAttachedClientMeetsTheDeadlineWhileTheClusterHangs` from 15 to 25 s. Both inject the same fault and still allow no
+  lateness. But they accept a slower start-up, and the longer deadline raises the local test's minimum reserve for writing
+  the result by about half.
+- `aRunOutlivesItsClientsMachineAndLeaksNoName` required `roundpack_driver_starts_total` to be 1. It now accepts any value, so
+  it no longer detects a needless driver restart.
+
+With all three changes reverted, the tests passed at 7be9a97 in one run, concurrently with the experiments above.
