@@ -77,7 +77,7 @@ class ClusterRunTest extends CommandTestBase {
         String metrics = Resources.toString(
                 URI.create("http://" + metricsAddress + "/metrics").toURL(), UTF_8);
         assertThat(metrics)
-                .contains("roundpack_runs_stopped_total{reason=\"optimal\"} 1.0", "roundpack_driver_starts_total");
+                .contains("roundpack_runs_stopped_total{reason=\"optimal\"} 1.0", "roundpack_driver_starts_total 1.0");
         String masterLog = cluster.getMaster(0).readStderr();
         String commitLine = masterLog
                 .lines()
@@ -115,8 +115,8 @@ class ClusterRunTest extends CommandTestBase {
 
     @Test
     void anAttachedClientMeetsTheDeadlineWhileTheClusterHangs() throws IOException {
-        Instant deadline = Instant.now().plusSeconds(25);
-        RoundpackProcess solve = startSolve(output, cluster.getClusterOption(), "--deadline=25s");
+        Instant deadline = Instant.now().plusSeconds(15);
+        RoundpackProcess solve = startSolve(output, cluster.getClusterOption(), "--deadline=15s");
         output.waitForRound(0);
 
         cluster.getMaster(0).sendSignal("STOP");

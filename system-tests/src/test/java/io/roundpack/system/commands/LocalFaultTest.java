@@ -55,8 +55,8 @@ class LocalFaultTest extends CommandTestBase {
 
     @Test
     void reportsThatNoSearchRanByTheDeadlineIfEveryWorkerHangs() throws IOException {
-        Instant deadline = Instant.now().plusSeconds(15);
-        RoundpackProcess solve = startSolve(output, "--deadline=15s");
+        Instant deadline = Instant.now().plusSeconds(10);
+        RoundpackProcess solve = startSolve(output, "--deadline=10s");
         Set<ProcessHandle> workers = new HashSet<>();
         try {
             waitUntil("the command's exit", () -> {
