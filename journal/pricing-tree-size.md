@@ -79,3 +79,8 @@ At 10,000 VMs and 4 per host, the work for a bound about 2, 5 and 10 hosts below
 
 These LPs had 40 s on one core and had not converged. Better prices should help: on `measured-bind5-k05`, four more rounds
 of the LP shrank the tuned tree 3.6 times. Also open: catalog-io at 12 per host (seed 7), with an LP near 83.2 and 1e32 units.
+
+With 1% noise on every demand, `materna_small_1000_3` also stays open, although the original needs 1,092 nodes. The LP still
+reaches 113.22, by pricing each VM at its memory rounded to a multiple of 1/32. The noisy sizes have too many sums for a usable
+capacity and too many values for a projection, and no linear bound sees the rounding. A projection onto that one dimension,
+with the dynamic programming bound and these prices, should prove it; it was not built.
