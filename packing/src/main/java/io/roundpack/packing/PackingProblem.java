@@ -1,5 +1,6 @@
 package io.roundpack.packing;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.Instance;
@@ -83,7 +84,8 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
-        return new PackingTask(rootTypes, state, () -> parseHints(state), seed, !record.getHeuristicsDisabled());
+        return new PackingTask(
+                rootTypes, state, Suppliers.memoize(() -> parseHints(state)), seed, !record.getHeuristicsDisabled());
     }
 
     @Override
