@@ -8,23 +8,24 @@
   <description>A branch-and-bound solver for VM consolidation that runs as a chain of batch jobs.</description>
 
   <modules>
-    <module>model</module>
-    <module>records</module>
-    <module>search-api</module>
-    <module>store</module>
-    <module>rpc</module>
-    <module>store-replicated</module>
-    <module>batch-api</module>
-    <module>batch-cluster</module>
-    <module>batch-slurm</module>
-    <module>engine</module>
-    <module>packing</module>
-    <module>verifier</module>
-    <module>report</module>
-    <module>service</module>
-    <module>cli</module>
+    <module>solver/model</module>
+    <module>solver/records</module>
+    <module>solver/packing</module>
+    <module>solver/verifier</module>
+    <module>rounds/search-api</module>
+    <module>rounds/store</module>
+    <module>rounds/batch-api</module>
+    <module>rounds/engine</module>
+    <module>backends/rpc</module>
+    <module>backends/batch-cluster</module>
+    <module>backends/batch-slurm</module>
+    <module>backends/store-replicated</module>
+    <module>backends/service</module>
+    <module>app/core</module>
+    <module>app/cli</module>
+    <module>testing/simulation</module>
+    <module>testing/system-tests</module>
     <module>bench</module>
-    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -103,7 +104,12 @@
       </dependency>
       <dependency>
         <groupId>io.roundpack</groupId>
-        <artifactId>roundpack-report</artifactId>
+        <artifactId>roundpack-app</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.roundpack</groupId>
+        <artifactId>roundpack-simulation</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

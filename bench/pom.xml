@@ -19,6 +19,10 @@
       <artifactId>roundpack-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-simulation</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.openjdk.jmh</groupId>
       <artifactId>jmh-core</artifactId>
       <version>${jmh.version}</version>

@@ -1,0 +1,119 @@
+package io.roundpack.runtime;
+
+import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.InProcessBackend;
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
+import io.roundpack.model.files.PlanCsv;
+import io.roundpack.packing.PackingRecords;
+import io.roundpack.planning.Planner;
+import io.roundpack.planning.RunReports;
+import io.roundpack.report.ReportHtml;
+import io.roundpack.rpc.Transport;
+import io.roundpack.store.InMemoryRunStore;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs code on throwaway data in background threads, so that its classes are loaded when the main thread gets there. A
+ * short command spends most of its time on that. No result depends on it. See journal/cold-start.md.
+ */
+public final class WarmUp {
+    private static final int RESOURCE_COUNT = 5;
+    private static final int CAPACITY = 1000;
+    private static final int MAX_DEMAND = 400;
+    private static final int SMALL_VM_COUNT = 30;
+    private static final long SMALL_BUDGET = 100_000;
+    private static final int LARGE_VM_COUNT = 1000;
+    private static final long LARGE_BUDGET = 50_000_000;
+
+    private interface Action {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private WarmUp() {}
+
+    public static void startTransport(boolean usesTls) {
+        startThread("transport", Transport::warmUp);
+        if (usesTls) {
+            startThread("tls", Transport::loadTlsLibrary);
+        }
+    }
+
+    /** Loads and compiles the driver and the task code, for a node's first run and for a follower that becomes the leader. */
+    public static void startSearch() {
+        startThread("search", () -> solveWorkload(createWorkload(LARGE_VM_COUNT), LARGE_BUDGET));
+    }
+
+    /** Loads the driver and the writers of the output directory. */
+    public static void startOutput() {
+        startThread("output", () -> {
+            Workload workload = createWorkload(SMALL_VM_COUNT);
+            InstanceJson.formatWorkload(workload);
+            CommittedRun run = solveWorkload(workload, SMALL_BUDGET);
+            Plan plan = Plan.fromItemHosts(workload, PackingRecords.toHosts(run.readIncumbent(0)));
+            PlanCsv.formatPlacement(plan);
+            ReportHtml.formatReport(
+                    RunReports.createReport("", "", plan, run.readReports(0), run.readRootCertificate(0)));
+        });
+    }
+
+    private static CommittedRun solveWorkload(Workload workload, long budget) throws IOException, InterruptedException {
+        InMemoryRunStore store = new InMemoryRunStore();
+        RunOptions options = new RunOptions(
+                Planner.createProblemRecord(workload).toByteString(),
+                0,
+                1,
+                PlanningOptions.DEFAULT.withBudgetRange(budget, budget));
+        new InProcessBackend(TaskCode.createTaskFunction(), 1, InProcessBackend.Faults.NONE)
+                .createDriver(store)
+                .startRun(options, RunLimits.NONE.withMaxRound(1), round -> {});
+        return new CommittedRun(store);
+    }
+
+    private static Workload createWorkload(int vmCount) {
+        Random random = new Random(0);
+        List<Resource> resources = IntStream.range(0, RESOURCE_COUNT)
+                .mapToObj(index -> new Resource(
+                        "r" + index, "", BigInteger.ONE, BigDecimal.valueOf(CAPACITY), BigDecimal.ONE, BigDecimal.ZERO))
+                .toList();
+        List<Vm> vms = IntStream.range(0, vmCount)
+                .mapToObj(index -> new Vm(
+                        Integer.toString(index),
+                        index,
+                        random.longs(RESOURCE_COUNT, 0, MAX_DEMAND).boxed().toList(),
+                        null,
+                        List.of(),
+                        null))
+                .toList();
+        return new Workload(new InputSource("", InputOptions.NONE, List.of()), resources, vms);
+    }
+
+    private static void startThread(String name, Action action) {
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        action.run();
+                    } catch (IOException | InterruptedException | RuntimeException e) {
+                        // For example, the command ended first and shut down the transport.
+                        LoggerFactory.getLogger(WarmUp.class).trace("A warm-up ended early", e);
+                    }
+                },
+                "warm-up-" + name);
+        thread.setDaemon(true);
+        thread.start();
+    }
+}

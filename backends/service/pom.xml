@@ -1,0 +1,42 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.roundpack</groupId>
+    <artifactId>roundpack-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>roundpack-service</artifactId>
+  <description>Runs that a cluster owns: the master node and its client.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-batch-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-store-replicated</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../../solver/records/src/main/proto</importPath>
+            <importPath>${project.basedir}/../../rounds/store/src/main/proto</importPath>
+          </importPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

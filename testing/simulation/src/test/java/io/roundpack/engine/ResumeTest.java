@@ -1,0 +1,110 @@
+package io.roundpack.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.SyntheticProblem;
+import io.roundpack.engine.testing.SyntheticTree;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.WriteRejectedException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+class ResumeTest {
+    private static final SyntheticTree TREE = new SyntheticTree.RandomCosts(3, 10, 3, 20);
+
+    @Test
+    void aNewDriverForEveryRoundAndDuplicateAttemptsGiveTheDigestsOfACleanRun() throws Exception {
+        for (int seed = 0; seed < 30; seed++) {
+            SyntheticTree tree = new SyntheticTree.RandomCosts(seed, 8, 3, 20);
+            checkResumedRounds(TestRun.createMixed(tree), TestRun.createMixed(tree), 1000);
+        }
+    }
+
+    @Test
+    void aFrontierOfManySegmentsResumesWithTheDigestsOfACleanRun() throws Exception {
+        checkResumedRounds(
+                TestRun.createEndless(64, PlanningOptions.DEFAULT),
+                TestRun.createEndless(64, PlanningOptions.DEFAULT),
+                16);
+    }
+
+    private static void checkResumedRounds(TestRun clean, TestRun resumed, int maxRound) throws Exception {
+        int lastRound = clean.runUntilRound(maxRound).lastRound().round();
+        resumed.runUntilRound(0);
+        for (int round = 1; round <= lastRound; round++) {
+            resumed.createDriver(new InProcessBackend.Faults(round, 1, 0, 0))
+                    .resumeRun(RunLimits.NONE.withMaxRound(round), report -> {});
+        }
+        assertThat(resumed.readDigests()).isEqualTo(clean.readDigests());
+    }
+
+    @Test
+    void cancellingEndsAHangingJobAndLeavesTheRunResumable() throws Exception {
+        TestRun run = TestRun.createMixed(TREE);
+        run.runUntilRound(3);
+        CountDownLatch jobStarted = new CountDownLatch(1);
+        RunDriver driver = run.createDriver(run.options.slotCount(), (backend, job) -> {
+            jobStarted.countDown();
+            Thread.sleep(Long.MAX_VALUE);
+            return backend.runJob(job);
+        });
+        FutureTask<RunOutcome> outcome = new FutureTask<>(() -> driver.resumeRun(RunLimits.NONE, report -> {}));
+        new Thread(outcome).start();
+        jobStarted.await();
+
+        driver.cancelRun();
+
+        assertThat(outcome.get().stopReason()).isEqualTo(StopReason.CANCELLED);
+        assertThat(outcome.get().lastRound().round()).isEqualTo(3);
+        TestRun clean = TestRun.createMixed(TREE);
+        clean.runUntilOptimal();
+        run.runUntilOptimal();
+        assertThat(run.readDigests()).isEqualTo(clean.readDigests());
+    }
+
+    @Test
+    void aDriverThatWasReplacedDuringItsJobCommitsNothing() throws Exception {
+        TestRun run = TestRun.createMixed(TREE);
+        RunDriver staleDriver = run.createDriver(4, (backend, job) -> {
+            run.runUntilRound(0);
+            return backend.runJob(job);
+        });
+
+        assertThatThrownBy(() -> staleDriver.startRun(run.options, RunLimits.NONE, report -> {}))
+                .isInstanceOf(WriteRejectedException.class);
+        assertThat(run.store.countCommits()).isEqualTo(1);
+    }
+
+    @Test
+    void anotherCodeVersionOrOtherOptionsAreRefusedWithoutFencingTheDriver() throws Exception {
+        TestRun run = TestRun.createMixed(TREE);
+        run.runUntilRound(2);
+        SearchTaskFunction otherVersion =
+                new SyntheticProblem(TREE, 1000, SyntheticProblem.Strategy.MIXED).createTaskFunction();
+        RunDriver otherDriver =
+                new InProcessBackend(otherVersion, 1, InProcessBackend.Faults.NONE).createDriver(run.store);
+        RunOptions otherSeed = new RunOptions(ByteString.EMPTY, 2, 4, run.options.planning());
+
+        assertThatThrownBy(() -> otherDriver.resumeRun(RunLimits.NONE, report -> {}))
+                .isInstanceOf(CodeVersionException.class);
+        assertThatThrownBy(() -> run.createDriver(InProcessBackend.Faults.NONE)
+                        .startRun(otherSeed, RunLimits.NONE, report -> {}))
+                .hasMessageContaining("different options");
+        assertThat(run.store.acquireEpoch()).isEqualTo(2);
+    }
+
+    @Test
+    void aDamagedSegmentIsReportedByNameAndNotReadAsAnEmptyFrontier() throws Exception {
+        TestRun run = TestRun.createMixed(TREE);
+        run.runUntilRound(3);
+        BlobId segment = new BlobId(run.committed.readManifest(3).getFrontier(0).getSha256());
+        run.store.damageBlob(segment);
+
+        assertThatThrownBy(run::runUntilOptimal).hasMessageContaining(segment.toString());
+        assertThat(run.store.countCommits()).isEqualTo(4);
+    }
+}

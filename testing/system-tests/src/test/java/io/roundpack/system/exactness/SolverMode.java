@@ -1,0 +1,64 @@
+package io.roundpack.system.exactness;
+
+import io.roundpack.engine.InProcessBackend;
+import io.roundpack.engine.InProcessBackend.Faults;
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.RunOutcome;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.packing.PackingRecords;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.store.RunStore;
+import java.io.IOException;
+import java.util.Random;
+
+/** Ways to run the real engine and solver in one process. */
+enum SolverMode {
+    /** Heuristics and trees. */
+    WHOLE_SOLVER,
+    /** The two trees alone must find and prove the optimum. */
+    TREES_ONLY,
+    /** Budgets of a few work units make every subtree cross many rounds. */
+    TINY_BUDGETS,
+    TREES_ONLY_WITH_TINY_BUDGETS,
+    /** Like the previous mode, and pricing trees cross rounds too. */
+    DEFERRED_PRICING,
+    /** Like the previous mode, with duplicated, failed and hanging attempts that cut rounds short. */
+    FAULTY;
+
+    /** Enough to solve most of the test instances in one task. */
+    private static final long AMPLE_BUDGET = 2_000_000;
+
+    /** Turns a search that does not terminate into a test failure. */
+    private static final int MAX_ROUND = 20_000;
+
+    SearchTaskFunction createTaskFunction() {
+        return this == DEFERRED_PRICING || this == FAULTY
+                ? new SearchTaskFunction("test", problem -> new DeferredPricingProblem(PackingProblem.parse(problem)))
+                : new SearchTaskFunction("test", PackingProblem::parse);
+    }
+
+    boolean usesHeuristics() {
+        return this == WHOLE_SOLVER || this == TINY_BUDGETS;
+    }
+
+    RunOutcome solveInstance(Instance instance, Random random, RunStore store)
+            throws IOException, InterruptedException {
+        ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
+                .setHeuristicsDisabled(!usesHeuristics())
+                .build();
+        long budget = this == WHOLE_SOLVER || this == TREES_ONLY ? AMPLE_BUDGET : 1L << random.nextInt(18);
+        PlanningOptions planning = PlanningOptions.DEFAULT.withBudgetRange(budget, budget);
+        Faults faults = this == FAULTY ? new Faults(random.nextLong(), 0.3, 0.2, 0.2) : Faults.NONE;
+        int slotCount = 1 + random.nextInt(4);
+        return new InProcessBackend(createTaskFunction(), slotCount, faults)
+                .createDriver(store)
+                .startRun(
+                        new RunOptions(problem.toByteString(), random.nextLong(), slotCount, planning),
+                        RunLimits.NONE.withMaxRound(MAX_ROUND),
+                        report -> {});
+    }
+}
