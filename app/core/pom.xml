@@ -64,6 +64,7 @@
           <importPaths>
             <importPath>${project.basedir}/../../solver/records/src/main/proto</importPath>
             <importPath>${project.basedir}/../../backends/service/src/main/proto</importPath>
+            <importPath>${project.basedir}/../../rounds/engine/src/main/proto</importPath>
             <importPath>${project.basedir}/../../rounds/store/src/main/proto</importPath>
           </importPaths>
         </configuration>

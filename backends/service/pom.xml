@@ -33,6 +33,7 @@
         <configuration>
           <importPaths>
             <importPath>${project.basedir}/../../solver/records/src/main/proto</importPath>
+            <importPath>${project.basedir}/../../rounds/engine/src/main/proto</importPath>
             <importPath>${project.basedir}/../../rounds/store/src/main/proto</importPath>
           </importPaths>
         </configuration>

@@ -2,6 +2,7 @@ package io.roundpack.api;
 
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.client.ClusterClient;
@@ -55,7 +56,7 @@ final class ClusterExecution implements Execution {
                     client.cancelRun(runId);
                 }
                 RunStatus status = follower.copyNewCommits();
-                if (!status.getStopReason().isEmpty()) {
+                if (status.hasStop()) {
                     return Stop.fromStatus(status);
                 }
                 responseDeadline = Deadline.after(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -88,8 +89,8 @@ final class ClusterExecution implements Execution {
     }
 
     @Override
-    public Stop explainTimeout(Stop.Reason expectedReason) {
-        return new Stop(responseDeadline.isExpired() ? Stop.Reason.CLUSTER_UNREACHABLE : expectedReason);
+    public Stop explainTimeout(StopReason expectedReason) {
+        return new Stop(responseDeadline.isExpired() ? StopReason.CLUSTER_UNREACHABLE : expectedReason);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.RunOutcome;
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
@@ -89,7 +90,7 @@ final class EmbeddedExecution implements Execution {
                 RunOptions.fromSpec(runFile.getDefinition().getSpec()),
                 new RunLimits(RunDeadlines.getRemainingTime(deadlines.search()), runFile.getMaxRound()),
                 report -> commitListener.run());
-        return new Stop(Stop.Reason.valueOf(outcome.stopReason().name()), outcome.lastTaskError());
+        return new Stop(outcome.stopReason(), outcome.lastTaskError());
     }
 
     @Override
@@ -98,7 +99,7 @@ final class EmbeddedExecution implements Execution {
     }
 
     @Override
-    public Stop explainTimeout(Stop.Reason expectedReason) {
+    public Stop explainTimeout(StopReason expectedReason) {
         return new Stop(expectedReason);
     }
 

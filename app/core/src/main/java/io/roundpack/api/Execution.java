@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import java.io.IOException;
 import java.util.concurrent.Future;
@@ -13,7 +14,7 @@ interface Execution {
     void cancelSearch();
 
     /** Returns why the search ended if {@link #runSearch} did not return in time for {@code expectedReason}. */
-    Stop explainTimeout(Stop.Reason expectedReason);
+    Stop explainTimeout(StopReason expectedReason);
 
     /** Starts to release all processes and jobs, and returns the completion of that. Does not block. */
     Future<?> shutDown();

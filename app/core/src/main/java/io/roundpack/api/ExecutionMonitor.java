@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Deadline;
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -58,8 +59,8 @@ final class ExecutionMonitor {
         waitUntil(() -> committed, Deadline.after(LATE_RESULT_TIMEOUT_SECONDS, SECONDS));
         if (stop == null) {
             stop = detachRequested && !cancelRequested
-                    ? new Stop(Stop.Reason.DETACHED)
-                    : execution.explainTimeout(cancelRequested ? Stop.Reason.CANCELLED : Stop.Reason.DEADLINE);
+                    ? new Stop(StopReason.DETACHED)
+                    : execution.explainTimeout(cancelRequested ? StopReason.CANCELLED : StopReason.DEADLINE);
         }
         return stop;
     }
@@ -84,9 +85,9 @@ final class ExecutionMonitor {
                     }),
                     null);
         } catch (IOException e) {
-            recordStop(new Stop(Stop.Reason.FAILED, String.valueOf(e.getMessage())), e);
+            recordStop(new Stop(StopReason.FAILED, String.valueOf(e.getMessage())), e);
         } catch (InterruptedException | RuntimeException | Error e) {
-            recordStop(new Stop(Stop.Reason.FAILED, e.toString()), e);
+            recordStop(new Stop(StopReason.FAILED, e.toString()), e);
         }
     }
 

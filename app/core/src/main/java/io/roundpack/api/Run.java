@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Futures;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
@@ -139,7 +140,7 @@ public final class Run implements Closeable {
         }
         RunFile.Builder builder = backend.writeSettings(status.runFile().toBuilder());
         deadlineMillis.ifPresent(builder::setDeadlineUnixMillis);
-        if (status.stop().map(Stop::reason).equals(Optional.of(Stop.Reason.MAX_ROUNDS))) {
+        if (status.stop().map(Stop::reason).equals(Optional.of(StopReason.MAX_ROUNDS))) {
             builder.setMaxRound(Integer.MAX_VALUE);
         }
         options.maxRounds.ifPresent(builder::setMaxRound);
@@ -214,7 +215,7 @@ public final class Run implements Closeable {
     /**
      * Searches until the result is optimal, a limit is reached or the run is cancelled, and writes the result files.
      * Call it once. If the search fails, the result is that of the last committed round, with {@link
-     * Stop.Reason#FAILED}.
+     * StopReason#FAILED}.
      *
      * @throws IOException if no round is committed or the files cannot be written
      */
@@ -302,22 +303,26 @@ public final class Run implements Closeable {
         List<RoundReport> rounds = directory.getRoundLog().finishLog();
         if (rounds.isEmpty()) {
             throw new IOException(("Run " + getId() + " has no result, because no round is committed ("
-                            + stop.reason().getJsonName() + "). " + stop.cause())
+                            + stop.formatReason() + "). " + stop.cause())
                     .strip());
         }
         RoundReport round = rounds.get(rounds.size() - 1);
         int[] hostByItem = PackingRecords.toHosts(new CommittedRun(directory.getStore()).readIncumbent(round.round()));
         Plan plan = Planner.createPlan(workload, hostByItem, deadlines.getPlanningTime(stop.reason(), workload));
-        Stop.Reason reason = stop.reason();
+        StopReason reason = stop.reason();
         if (plan.getHostCount() == round.lowerBound()) {
-            reason = Stop.Reason.OPTIMAL;
-        } else if (reason == Stop.Reason.DEADLINE && round.totalCompleteTaskCount() == 0) {
-            reason = Stop.Reason.DEADLINE_WITHOUT_SEARCH;
+            reason = StopReason.OPTIMAL;
+        } else if (reason == StopReason.DEADLINE && round.totalCompleteTaskCount() == 0) {
+            reason = StopReason.DEADLINE_WITHOUT_SEARCH;
         }
         Duration wallTime = Comparators.max(round.totalWallTime(), Duration.ofNanos(System.nanoTime() - originNanos));
         RunResult result = new RunResult(plan, round, new Stop(reason, stop.cause()), wallTime);
         resultFiles.writeResult(result);
-        LOGGER.info("Run {} has the result of round {}: {}", getId(), round.round(), reason.getJsonName());
+        LOGGER.info(
+                "Run {} has the result of round {}: {}",
+                getId(),
+                round.round(),
+                result.stop().formatReason());
         return result;
     }
 

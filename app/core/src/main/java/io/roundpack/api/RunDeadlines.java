@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.grpc.Deadline;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.Workload;
-import io.roundpack.output.Stop;
 import io.roundpack.planning.Planner;
 import java.time.Duration;
 
@@ -56,9 +56,9 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline planning, Deadlin
     }
 
     /** A result that is collected after the deadline gets the full time. */
-    Duration getPlanningTime(Stop.Reason reason, Workload workload) {
+    Duration getPlanningTime(StopReason reason, Workload workload) {
         Duration time = result.isExpired() ? Planner.computeTimeReserve(workload) : getRemainingTime(planning);
-        boolean interrupted = reason == Stop.Reason.CANCELLED || reason == Stop.Reason.DETACHED;
+        boolean interrupted = reason == StopReason.CANCELLED || reason == StopReason.DETACHED;
         return interrupted ? Comparators.min(time, INTERRUPTED_PLANNING_TIME) : time;
     }
 

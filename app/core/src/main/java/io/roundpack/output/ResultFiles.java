@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
@@ -61,7 +62,7 @@ public final class ResultFiles {
                 ReportHtml.FILE_NAME,
                 ReportHtml.formatReport(RunReports.createReport(
                         definition.getRunId(),
-                        result.stop().reason().getJsonName(),
+                        result.stop().formatReason(),
                         plan,
                         directory.getRoundLog().getReports(),
                         rootCertificate)));
@@ -107,7 +108,7 @@ public final class ResultFiles {
                 && fields.get("cause") instanceof String cause
                 && fields.get("wall_seconds") instanceof Number seconds) {
             return Optional.of(new StoredStop(
-                    new Stop(Stop.Reason.valueOf(Ascii.toUpperCase(reason)), cause), hostCount, Duration.ofNanos((long)
+                    new Stop(StopReason.valueOf(Ascii.toUpperCase(reason)), cause), hostCount, Duration.ofNanos((long)
                             (seconds.doubleValue() * 1e9))));
         }
         return Optional.empty();
@@ -127,7 +128,7 @@ public final class ResultFiles {
         if (workload.hasCurrentHosts()) {
             fields.put("migrations", result.plan().listMigrations().size());
         }
-        fields.put("stop_reason", result.stop().reason().getJsonName());
+        fields.put("stop_reason", result.stop().formatReason());
         fields.put("cause", result.stop().cause());
         fields.put("rounds", round.round());
         fields.put("nodes", round.getNodeCount());

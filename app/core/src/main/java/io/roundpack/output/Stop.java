@@ -9,35 +9,19 @@ import io.roundpack.service.proto.RunStatus;
  *
  * @param cause the error behind the reason, or empty
  */
-public record Stop(Reason reason, String cause) {
-    /** Each {@link StopReason} of a driver, and the reasons that arise outside a driver. */
-    public enum Reason {
-        OPTIMAL,
-        DEADLINE,
-        DEADLINE_WITHOUT_SEARCH,
-        MAX_ROUNDS,
-        CANCELLED,
-        TASKS_FAILED,
-        /** The driver or the store failed. */
-        FAILED,
-        /** The cluster did not respond at the deadline, and may hold a better result. */
-        CLUSTER_UNREACHABLE,
-        /** The cluster is still running the search. */
-        DETACHED;
-
-        /** Returns the value of stop_reason in result.json. */
-        public String getJsonName() {
-            return Ascii.toLowerCase(name());
-        }
-    }
-
+public record Stop(StopReason reason, String cause) {
     public static Stop fromStatus(RunStatus status) {
-        return status.getStopReason().isEmpty()
-                ? new Stop(Reason.DETACHED)
-                : new Stop(Reason.valueOf(status.getStopReason()), status.getCause());
+        return status.hasStop()
+                ? new Stop(status.getStop().getReason(), status.getCause())
+                : new Stop(StopReason.DETACHED);
     }
 
-    public Stop(Reason reason) {
+    public Stop(StopReason reason) {
         this(reason, "");
+    }
+
+    /** Returns the value of stop_reason in result.json. */
+    public String formatReason() {
+        return Ascii.toLowerCase(reason.name());
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.SettableFuture;
 import io.grpc.Deadline;
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import java.io.IOException;
 import java.util.concurrent.Future;
@@ -29,7 +30,7 @@ class ExecutionMonitorTest {
         public void cancelSearch() {}
 
         @Override
-        public Stop explainTimeout(Stop.Reason expectedReason) {
+        public Stop explainTimeout(StopReason expectedReason) {
             return new Stop(expectedReason);
         }
 
@@ -41,14 +42,14 @@ class ExecutionMonitorTest {
 
     @AfterEach
     void unblockExecution() {
-        outcome.set(new Stop(Stop.Reason.OPTIMAL));
+        outcome.set(new Stop(StopReason.OPTIMAL));
     }
 
     @Test
     void aHungExecutionEndsAtTheCutoff() throws InterruptedException {
         Stop stop = monitor.runExecution(execution, Deadline.after(200, MILLISECONDS), false, () -> {});
 
-        assertThat(stop.reason()).isEqualTo(Stop.Reason.DEADLINE);
+        assertThat(stop.reason()).isEqualTo(StopReason.DEADLINE);
         assertThat(monitor.hasExecutionReturned()).isFalse();
     }
 
@@ -57,7 +58,7 @@ class ExecutionMonitorTest {
         Stop stop = monitor.runExecution(
                 execution, Deadline.after(200, MILLISECONDS), false, () -> Futures.getUnchecked(outcome));
 
-        assertThat(stop.reason()).isEqualTo(Stop.Reason.DEADLINE);
+        assertThat(stop.reason()).isEqualTo(StopReason.DEADLINE);
     }
 
     @Test
@@ -66,7 +67,7 @@ class ExecutionMonitorTest {
 
         Stop stop = monitor.runExecution(execution, Deadline.after(1, DAYS), false, () -> {});
 
-        assertThat(stop.reason()).isEqualTo(Stop.Reason.FAILED);
+        assertThat(stop.reason()).isEqualTo(StopReason.FAILED);
         assertThat(stop.cause()).contains("The disk is full");
     }
 }

@@ -22,6 +22,7 @@ import io.roundpack.search.WorkBudget;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,12 +94,12 @@ public final class ProofBenchmark {
                 OutputDirectory output = OutputDirectory.createRun(outputPath, runFile)) {
             client.submitRun(definition, Deadline.after(deadlineSeconds, TimeUnit.SECONDS), Integer.MAX_VALUE);
             RunFollower follower = new RunFollower(client, definition.getRunId(), output.getStore(), () -> {});
-            String stopReason = "";
-            while (stopReason.isEmpty()) {
-                stopReason = follower.copyNewCommits().getStopReason();
+            RunStatus status;
+            do {
+                status = follower.copyNewCommits();
                 output.getRoundLog().appendNewRounds();
-            }
-            System.out.println(stopReason);
+            } while (!status.hasStop());
+            System.out.println(status.getStop().getReason());
         }
     }
 

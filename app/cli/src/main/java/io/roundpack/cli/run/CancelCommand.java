@@ -21,8 +21,7 @@ public final class CancelCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (ClusterClient client = run.getCluster().openClient()) {
             Stop stop = Stop.fromStatus(client.cancelRun(run.getRunId()));
-            Console.printLine(
-                    "Run " + run.getRunId() + " has stopped: " + stop.reason().getJsonName());
+            Console.printLine("Run " + run.getRunId() + " has stopped: " + stop.formatReason());
         }
         return ExitCode.OK;
     }

@@ -5,12 +5,12 @@ import io.roundpack.api.Run;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.Signals;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
-import io.roundpack.output.Stop;
 import io.roundpack.planning.PlanSummary;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.runtime.Logging;
@@ -91,7 +91,7 @@ final class RunPresenter {
                 + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
         PlanSummary.describePlan(result.plan()).forEach(this::printLine);
 
-        if (result.stop().reason() == Stop.Reason.FAILED) {
+        if (result.stop().reason() == StopReason.FAILED) {
             Console.printError(explanation + " See " + OutputDirectory.getLogFile(directory) + ".");
             return ExitCode.SOFTWARE;
         }

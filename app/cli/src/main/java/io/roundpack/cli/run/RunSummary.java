@@ -37,7 +37,7 @@ record RunSummary(
     }
 
     static RunSummary fromCluster(RunStatus status) {
-        boolean active = status.getStopReason().isEmpty();
+        boolean active = !status.hasStop();
         Optional<Stop> stop = active ? Optional.empty() : Optional.of(Stop.fromStatus(status));
         Optional<RoundReport> lastRound = status.hasLastManifest()
                 ? Optional.of(RoundReport.fromManifest(status.getLastManifest()))
@@ -69,7 +69,7 @@ record RunSummary(
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("run_id", runId);
         fields.put("state", getState());
-        stop.ifPresent(value -> fields.put("stop_reason", value.reason().getJsonName()));
+        stop.ifPresent(value -> fields.put("stop_reason", value.formatReason()));
         fields.put("cause", cause);
         lastRound.ifPresent(round -> {
             int gap = hostCount.orElseThrow() - round.lowerBound();

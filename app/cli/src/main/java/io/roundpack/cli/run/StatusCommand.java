@@ -2,6 +2,7 @@ package io.roundpack.cli.run;
 
 import com.google.common.base.Strings;
 import io.roundpack.cli.Console;
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
@@ -71,9 +72,8 @@ public final class StatusCommand implements Callable<Integer> {
         DirectoryStatus status = DirectoryStatus.readStatus(directory);
         RunSummary local = RunSummary.fromDirectory(status);
         RunSummary summary = local;
-        boolean optimal = local.stop()
-                .filter(stop -> stop.reason() == Stop.Reason.OPTIMAL)
-                .isPresent();
+        boolean optimal =
+                local.stop().filter(stop -> stop.reason() == StopReason.OPTIMAL).isPresent();
         if (status.runFile().hasCluster() && !status.locked() && !optimal) {
             try {
                 summary = readClusterSummary(CLUSTER_TIMEOUT);
@@ -91,7 +91,7 @@ public final class StatusCommand implements Callable<Integer> {
         if (status.locked() || needsFetch) {
             fields.put("next_command", Console.formatCommand(needsFetch ? "fetch" : "status", directory));
         } else {
-            Stop.Reason reason = summary.stop().map(Stop::reason).orElse(Stop.Reason.DETACHED);
+            StopReason reason = summary.stop().map(Stop::reason).orElse(StopReason.DETACHED);
             fields.put("next_command", StopText.suggestCommand(reason, summary.remainingMillis() <= 0, directory));
         }
         return fields;

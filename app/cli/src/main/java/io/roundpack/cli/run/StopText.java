@@ -1,6 +1,7 @@
 package io.roundpack.cli.run;
 
 import io.roundpack.cli.Console;
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import java.nio.file.Path;
 
@@ -24,18 +25,18 @@ final class StopText {
     }
 
     /** Returns whether {@code reason} needs an operator's attention. */
-    static boolean isAbnormal(Stop.Reason reason) {
+    static boolean isAbnormal(StopReason reason) {
         return switch (reason) {
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
             case OPTIMAL, DEADLINE, MAX_ROUNDS, CANCELLED, DETACHED -> false;
         };
     }
 
-    static String suggestCommand(Stop.Reason reason, boolean deadlinePassed, Path directory) {
-        if (reason == Stop.Reason.OPTIMAL) {
+    static String suggestCommand(StopReason reason, boolean deadlinePassed, Path directory) {
+        if (reason == StopReason.OPTIMAL) {
             return Console.formatCommand("verify", directory);
         }
-        return deadlinePassed || reason == Stop.Reason.DEADLINE || reason == Stop.Reason.DEADLINE_WITHOUT_SEARCH
+        return deadlinePassed || reason == StopReason.DEADLINE || reason == StopReason.DEADLINE_WITHOUT_SEARCH
                 ? Console.formatCommand("resume", directory, "--deadline", "30m")
                 : Console.formatCommand("resume", directory);
     }

@@ -32,7 +32,7 @@ public final class RunFollower {
         do {
             status = copyNewCommits();
         } while (!status.hasLastManifest()
-                && status.getStopReason().isEmpty()
+                && !status.hasStop()
                 && status.getCause().isEmpty());
         return status;
     }

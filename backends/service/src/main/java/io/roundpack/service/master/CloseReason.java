@@ -1,22 +1,24 @@
 package io.roundpack.service.master;
 
+import io.roundpack.engine.StopReason;
+
 /**
- * Why a run was closed. The catalog stores it as one string.
+ * Why a run was closed. The catalog stores it as {@code REASON:cause}.
  *
- * @param name the name of a driver's StopReason, or FAILED
- * @param cause the error behind it, or empty
+ * @param cause the error behind the reason, or empty
  */
-record CloseReason(String name, String cause) {
+record CloseReason(StopReason reason, String cause) {
     static CloseReason forFailure(String cause) {
-        return new CloseReason("FAILED", cause);
+        return new CloseReason(StopReason.FAILED, cause);
     }
 
     static CloseReason parseText(String text) {
         int separatorIndex = text.indexOf(':');
-        return new CloseReason(text.substring(0, separatorIndex), text.substring(separatorIndex + 1));
+        return new CloseReason(
+                StopReason.valueOf(text.substring(0, separatorIndex)), text.substring(separatorIndex + 1));
     }
 
     String formatText() {
-        return name + ":" + cause;
+        return reason + ":" + cause;
     }
 }

@@ -34,7 +34,7 @@ record DriverContext(
         changes.signalChange();
         LOGGER.atInfo()
                 .addKeyValue("run_id", runId)
-                .addKeyValue("reason", reason.name())
+                .addKeyValue("reason", reason.reason())
                 .log("Closed a run");
     }
 }

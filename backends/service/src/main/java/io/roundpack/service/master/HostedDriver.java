@@ -117,7 +117,7 @@ final class HostedDriver {
                 run.remainingTime().minusNanos(System.nanoTime() - startNanos),
                 RunMetadata.parseFrom(run.metadata()).getMaxRound());
         RunOutcome outcome = newDriver.startRun(RunOptions.fromSpec(spec), limits, this::recordCommit);
-        return new CloseReason(outcome.stopReason().name(), outcome.lastTaskError());
+        return new CloseReason(outcome.stopReason(), outcome.lastTaskError());
     }
 
     private synchronized void closeRun(CloseReason reason) throws IOException {

@@ -39,7 +39,10 @@ final class MasterMetrics {
     }
 
     void recordRunStop(CloseReason reason) {
-        registry.counter("roundpack.runs.stopped", "reason", Ascii.toLowerCase(reason.name()))
+        registry.counter(
+                        "roundpack.runs.stopped",
+                        "reason",
+                        Ascii.toLowerCase(reason.reason().name()))
                 .increment();
     }
 

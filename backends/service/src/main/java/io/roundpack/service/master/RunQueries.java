@@ -3,6 +3,7 @@ package io.roundpack.service.master;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.RunStop;
 import io.roundpack.service.proto.BlobList;
 import io.roundpack.service.proto.ReadBlobsRequest;
 import io.roundpack.service.proto.RunDefinition;
@@ -100,7 +101,9 @@ final class RunQueries {
                 .setCommitCount(run.commitCount());
         run.closeReason()
                 .map(CloseReason::parseText)
-                .ifPresent(reason -> status.setStopReason(reason.name()).setCause(reason.cause()));
+                .ifPresent(stop -> status.setStop(RunStop.newBuilder().setReason(stop.reason()))
+                        .setStopReasonName(stop.reason().name())
+                        .setCause(stop.cause()));
         try {
             if (run.commitCount() > 0) {
                 status.setLastManifest(new CommittedRun(store).readManifest(run.commitCount() - 1));

@@ -119,7 +119,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         synchronized (controlLock) {
             if (context.getRun(runId).isOpen()) {
                 findDriver(runId).ifPresent(HostedDriver::stopDriver);
-                context.closeRun(runId, new CloseReason(StopReason.CANCELLED.name(), ""));
+                context.closeRun(runId, new CloseReason(StopReason.CANCELLED, ""));
             }
         }
     }

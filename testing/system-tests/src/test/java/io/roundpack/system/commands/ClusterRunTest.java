@@ -58,9 +58,7 @@ class ClusterRunTest extends CommandTestBase {
                 .strip();
         MoreFiles.deleteRecursively(lostDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         ClusterClient client = cluster.getClient();
-        waitUntil(
-                "the end of the run",
-                () -> !client.getRunStatus(runId).getStopReason().isEmpty());
+        waitUntil("the end of the run", () -> client.getRunStatus(runId).hasStop());
 
         harness.runCommand("fetch", runId, "-o", output, cluster.getClusterOption(), "--max-gap=0");
 

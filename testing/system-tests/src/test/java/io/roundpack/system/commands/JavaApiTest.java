@@ -7,10 +7,10 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.RunResult;
-import io.roundpack.output.Stop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class JavaApiTest extends CommandTestBase {
         }
 
         assertThat(rounds).containsExactly(0, 1, 2);
-        assertThat(result.stop().reason()).isEqualTo(Stop.Reason.CANCELLED);
+        assertThat(result.stop().reason()).isEqualTo(StopReason.CANCELLED);
         assertThat(HARD_INSTANCE.checkResult(output).get("hosts").intValue()).isEqualTo(result.getHostCount());
     }
 
@@ -51,7 +51,7 @@ class JavaApiTest extends CommandTestBase {
         }
 
         try (Run run = Run.open(output.directory(), new SolveOptions())) {
-            assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(Stop.Reason.MAX_ROUNDS);
+            assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.MAX_ROUNDS);
         }
         assertThat(HARD_INSTANCE.checkResult(output).get("rounds").intValue()).isZero();
 

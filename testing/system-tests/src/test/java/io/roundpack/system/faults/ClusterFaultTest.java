@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Sets;
 import io.roundpack.api.Backend;
 import io.roundpack.engine.RoundReport;
-import io.roundpack.output.Stop;
+import io.roundpack.engine.StopReason;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.system.harness.Conditions;
 import io.roundpack.system.harness.ProcessHarness;
@@ -129,11 +129,11 @@ class ClusterFaultTest {
 
         killAllNodes();
 
-        assertThat(run.awaitStop().reason()).isEqualTo(Stop.Reason.CLUSTER_UNREACHABLE);
+        assertThat(run.awaitStop().reason()).isEqualTo(StopReason.CLUSTER_UNREACHABLE);
         startAllNodes(0);
         checkPromises();
-        assertThat(cluster.getClient().getRunStatus(run.getId()).getStopReason())
-                .startsWith("DEADLINE");
+        assertThat(cluster.getClient().getRunStatus(run.getId()).getStop().getReason())
+                .isIn(StopReason.DEADLINE, StopReason.DEADLINE_WITHOUT_SEARCH);
     }
 
     private void startRuns(int runCount, Duration deadline) throws IOException {

@@ -12,6 +12,7 @@ import io.roundpack.api.SolveOptions;
 import io.roundpack.cli.verify.VerifyCommand;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
@@ -112,14 +113,14 @@ final class RecordedRun implements AutoCloseable {
 
     /** Waits for the run's end, checks its placement, proof and deadline, and returns the cluster's rounds. */
     List<RoundReport> fetchVerifiedRounds() throws IOException {
-        assertThat(awaitStop().reason()).as("%s", awaitStop()).isNotEqualTo(Stop.Reason.FAILED);
+        assertThat(awaitStop().reason()).as("%s", awaitStop()).isNotEqualTo(StopReason.FAILED);
         assertThat(stopwatch.elapsed())
                 .as("time until the result was on disk")
                 .isLessThanOrEqualTo(settings.deadline());
         try (ClusterClient client = cluster.openClient(Duration.ofMinutes(3))) {
             Conditions.waitUntil(
                     "the end of run " + getId(),
-                    () -> !client.getRunStatus(getId()).getStopReason().isEmpty());
+                    () -> client.getRunStatus(getId()).hasStop());
         }
         poller.close();
         Run.fetch(cluster, getId(), directory.resolve("fetched"));
