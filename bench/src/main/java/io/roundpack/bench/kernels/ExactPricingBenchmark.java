@@ -46,7 +46,8 @@ public class ExactPricingBenchmark {
         int childCount = tree.getRootChildren().siblingCount();
         for (int child = 0; child < childCount; child += 10) {
             WorkBudget budget = new WorkBudget(WORK_PER_ROOT_CHILD);
-            counters.nodes += tree.search(Subtree.ofNode(List.of(new Step(0, childCount, child))), budget, load -> {})
+            counters.nodes += tree.search(
+                            Subtree.ofNode(List.of(new Step(0, childCount, child))), budget, pattern -> {})
                     .nodeCount();
             counters.workUnits += budget.getUsed();
         }
@@ -54,8 +55,8 @@ public class ExactPricingBenchmark {
 
     private static PricingTree createTree() {
         PackingNode root = KernelInstances.createLogNormalNode();
-        RootProver prover =
-                new RootProver(root, new RootProver.Goal(2, root.countItems(), 1e12), new SeededRandom(1), load -> {});
+        RootProver prover = new RootProver(
+                root, new RootProver.Goal(2, root.countItems(), 1e12), new SeededRandom(1), pattern -> {});
         prover.runProximalLp(WarmStart.createCold(root), new WorkBudget(3 * WorkBudget.UNITS_PER_SECOND));
         return new PricingTree(root, prover.getProposal().orElseThrow().certificate());
     }

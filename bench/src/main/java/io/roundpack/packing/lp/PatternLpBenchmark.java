@@ -61,12 +61,12 @@ public class PatternLpBenchmark {
         minGains = new double[pool.size()];
         for (int column = 0; column < pool.size(); column++) {
             Pattern pattern = pool.getPattern(column);
-            MutableLoad load = new MutableLoad(node, ranked);
+            MutablePattern prefix = new MutablePattern(node, ranked);
             for (int index = 0; index < pattern.size() - 2; index++) {
-                load.addEntry(ranked.ranks[pattern.getType(index)]);
+                prefix.addEntry(ranked.ranks[pattern.getType(index)]);
             }
-            packedResiduals[column] = load.packResidual();
-            minGains[column] = 1 - load.getWorth();
+            packedResiduals[column] = prefix.packResidual();
+            minGains[column] = 1 - prefix.getDualValue();
         }
     }
 

@@ -52,7 +52,7 @@ public final class PackingProblem implements SearchProblem {
         if (record.getCurrentHostsCount() > 0) {
             int[] currentHosts = Ints.toArray(record.getCurrentHostsList());
             List<Pattern> repaired =
-                    FirstFitDecreasing.repairLoads(rootTypes.getNode(), rootTypes.groupItems(currentHosts));
+                    FirstFitDecreasing.repairPatterns(rootTypes.getNode(), rootTypes.groupItems(currentHosts));
             hosts = repaired.size() <= hosts.size() ? repaired : hosts;
         }
         BoundCertificate volume = VolumeBound.createCertificate(rootTypes.getNode());

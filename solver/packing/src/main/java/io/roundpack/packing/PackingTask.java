@@ -68,7 +68,7 @@ final class PackingTask implements SearchTask {
         TreeNode node = lastBoundTree.node();
         return lastBoundTree
                 .pricingTree()
-                .search(subtree, budget, load -> heuristics.addRootColumn(node.expandComposites(load)));
+                .search(subtree, budget, pattern -> heuristics.addRootColumn(node.expandComposites(pattern)));
     }
 
     @Override

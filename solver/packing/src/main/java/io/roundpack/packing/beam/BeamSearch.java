@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Fixes one load per level, and keeps the partial covers whose completions have the highest estimated weight. */
+/** Fixes one pattern per level, and keeps the partial covers whose completions have the highest estimated weight. */
 public final class BeamSearch {
     private static final int INITIAL_PROPAGATION_COUNT = 6;
     private static final int ACTIVE_SWEEP_COUNT = 6;
@@ -22,20 +22,20 @@ public final class BeamSearch {
 
     private static final int STATE_WORK = 1500;
 
-    private record FixedLoad(int load, @Nullable FixedLoad previous) {}
+    private record FixedPattern(int pattern, @Nullable FixedPattern previous) {}
 
-    /** A partial cover. {@code logWeight} is that of its fixed loads, and {@code score} adds that of its completions. */
+    /** A partial cover. {@code logWeight} is that of its fixed patterns, and {@code score} adds that of its completions. */
     private record State(
             Beliefs beliefs,
-            @Nullable FixedLoad lastFixed,
+            @Nullable FixedPattern lastFixed,
             int uncoveredCount,
             long hash,
             double logWeight,
             double score) {}
 
-    private record Extension(State parent, int load, double predictedScore) {}
+    private record Extension(State parent, int pattern, double predictedScore) {}
 
-    private final LoadGraph graph;
+    private final PatternGraph graph;
 
     private final Beliefs.Workspace workspace;
     private final long[] itemHashes;
@@ -66,7 +66,9 @@ public final class BeamSearch {
         long messageCount = 0;
         for (Extension extension : candidates) {
             long hash = extension.parent().hash();
-            for (int entry = graph.offsets[extension.load()]; entry < graph.offsets[extension.load() + 1]; entry++) {
+            for (int entry = graph.offsets[extension.pattern()];
+                    entry < graph.offsets[extension.pattern() + 1];
+                    entry++) {
                 hash ^= itemHashes[graph.entries[entry]];
             }
             if (hashes.add(hash)) {
@@ -86,26 +88,27 @@ public final class BeamSearch {
 
     private State evaluateExtension(Extension extension, long hash, WorkBudget budget) {
         State parent = extension.parent();
-        Beliefs beliefs = parent.beliefs().fixLoad(extension.load(), workspace, budget);
+        Beliefs beliefs = parent.beliefs().fixPattern(extension.pattern(), workspace, budget);
         beliefs.propagateMessages(ACTIVE_SWEEP_COUNT, 1, workspace, budget);
         budget.charge(STATE_WORK);
-        double logWeight = parent.logWeight() + StrictMath.log(graph.weights[extension.load()]);
+        double logWeight = parent.logWeight() + StrictMath.log(graph.weights[extension.pattern()]);
         return new State(
                 beliefs,
-                new FixedLoad(extension.load(), parent.lastFixed()),
-                parent.uncoveredCount() - graph.loads.get(extension.load()).size(),
+                new FixedPattern(extension.pattern(), parent.lastFixed()),
+                parent.uncoveredCount()
+                        - graph.patterns.get(extension.pattern()).size(),
                 hash,
                 logWeight,
                 logWeight + beliefs.computeLogWeight(budget));
     }
 
-    /** Branches on the item whose load is most certain. The workspace must hold the odds of {@code state}. */
+    /** Branches on the item whose pattern is most certain. The workspace must hold the odds of {@code state}. */
     private void addExtensions(State state) {
         Arrays.fill(polarizations, 0);
         for (int index = 0; index < workspace.activeCount; index++) {
-            int load = workspace.activeLoads[index];
+            int pattern = workspace.activePatterns[index];
             double probability = workspace.activeOdds[index] / (1 + workspace.activeOdds[index]);
-            for (int entry = graph.offsets[load]; entry < graph.offsets[load + 1]; entry++) {
+            for (int entry = graph.offsets[pattern]; entry < graph.offsets[pattern + 1]; entry++) {
                 polarizations[graph.entries[entry]] += probability * probability;
             }
         }
@@ -116,11 +119,11 @@ public final class BeamSearch {
             }
         }
         for (int index = 0; index < workspace.activeCount; index++) {
-            int load = workspace.activeLoads[index];
-            for (int entry = graph.offsets[load]; entry < graph.offsets[load + 1]; entry++) {
+            int pattern = workspace.activePatterns[index];
+            for (int entry = graph.offsets[pattern]; entry < graph.offsets[pattern + 1]; entry++) {
                 if (graph.entries[entry] == branchingItem) {
                     double logProbability = -StrictMath.log(1 + 1 / workspace.activeOdds[index]);
-                    extensions.add(new Extension(state, load, state.score() + logProbability));
+                    extensions.add(new Extension(state, pattern, state.score() + logProbability));
                 }
             }
         }
@@ -130,13 +133,13 @@ public final class BeamSearch {
         return best.uncoveredCount();
     }
 
-    /** Returns the loads of the best state of the last level, in the order in which they were fixed. */
-    public List<Pattern> getFixedLoads() {
-        List<Pattern> loads = new ArrayList<>();
-        for (FixedLoad fixed = best.lastFixed(); fixed != null; fixed = fixed.previous()) {
-            loads.add(graph.loads.get(fixed.load()));
+    /** Returns the patterns of the best state of the last level, in the order in which they were fixed. */
+    public List<Pattern> getFixedPatterns() {
+        List<Pattern> patterns = new ArrayList<>();
+        for (FixedPattern fixed = best.lastFixed(); fixed != null; fixed = fixed.previous()) {
+            patterns.add(graph.patterns.get(fixed.pattern()));
         }
-        Collections.reverse(loads);
-        return loads;
+        Collections.reverse(patterns);
+        return patterns;
     }
 }

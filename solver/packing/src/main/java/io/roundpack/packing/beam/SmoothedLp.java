@@ -9,8 +9,8 @@ import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 
 /**
- * Column generation for the pattern LP with an entropy term. Its prices are lower for items that have many good loads,
- * so the loads of the highest worth cover all items about evenly. The temperature is lowered until few covers remain;
+ * Column generation for the pattern LP with an entropy term. Its prices are lower for items that have many good patterns,
+ * so the patterns of the highest dual value cover all items about evenly. The temperature is lowered until few covers remain;
  * the free energy then estimates the host count of the best cover, with the loss to integrality that the LP ignores.
  */
 public final class SmoothedLp {
@@ -24,9 +24,9 @@ public final class SmoothedLp {
     private static final double MAX_REDUCED_COST = 14;
 
     private static final double MAX_PRICE_CHANGE = 3;
-    private static final int MIN_LOADS_PER_ITEM = 45;
-    private static final int MAX_LOADS_PER_ITEM = 150;
-    private static final double LOAD_SURPLUS = 3;
+    private static final int MIN_PATTERNS_PER_ITEM = 45;
+    private static final int MAX_PATTERNS_PER_ITEM = 150;
+    private static final double PATTERN_SURPLUS = 3;
     private static final int PROPAGATION_COUNT = 5;
     private static final int SCALING_SWEEP_COUNT = 2;
     private static final int WALK_MOVE_COUNT = 8;
@@ -35,9 +35,9 @@ public final class SmoothedLp {
     private final PackingNode items;
     private final SeededRandom random;
     private final double[] prices;
-    private final int loadCount;
+    private final int patternCount;
     private double temperature;
-    private LoadGraph graph;
+    private PatternGraph graph;
     private double freeEnergy;
 
     /** Starts from the columns and prices of {@code start}. Every type of {@code items} must have count 1. */
@@ -46,17 +46,18 @@ public final class SmoothedLp {
         this.random = random;
         this.temperature = temperature;
         prices = start.copyPrices();
-        graph = new LoadGraph(
+        graph = new PatternGraph(
                 start.getColumns().stream().map(WarmStart.Column::pattern).toList(), prices, temperature);
-        // Random loads of k items contain an exact cover from about e^(k - 1) / k loads per item on.
-        double loadSize = prices.length / Math.max(1, start.computeObjective(items));
-        double loadsPerItem = LOAD_SURPLUS * StrictMath.exp(loadSize - 1) / loadSize;
-        loadCount = (int) (prices.length * Math.max(MIN_LOADS_PER_ITEM, Math.min(MAX_LOADS_PER_ITEM, loadsPerItem)));
+        // Random patterns of k items contain an exact cover from about e^(k - 1) / k patterns per item on.
+        double patternSize = prices.length / Math.max(1, start.computeObjective(items));
+        double patternsPerItem = PATTERN_SURPLUS * StrictMath.exp(patternSize - 1) / patternSize;
+        patternCount = (int)
+                (prices.length * Math.max(MIN_PATTERNS_PER_ITEM, Math.min(MAX_PATTERNS_PER_ITEM, patternsPerItem)));
     }
 
-    /** Samples loads, then adjusts the prices and the temperature, in about {@code work} units. */
+    /** Samples patterns, then adjusts the prices and the temperature, in about {@code work} units. */
     public void runIteration(long work, double maxTemperature, WorkBudget budget) {
-        sampleLoads(budget.createSlice(work - (long) PROPAGATION_WORK_PER_ENTRY * graph.entries.length));
+        samplePatterns(budget.createSlice(work - (long) PROPAGATION_WORK_PER_ENTRY * graph.entries.length));
         Beliefs beliefs = new Beliefs(graph);
         Beliefs.Workspace workspace = new Beliefs.Workspace(graph);
         for (int count = 0; count < PROPAGATION_COUNT; count++) {
@@ -76,27 +77,27 @@ public final class SmoothedLp {
         double entropyShortage = TARGET_ENTROPY_PER_ITEM - (logWeight + beliefs.computeScaledCost()) / prices.length;
         double factor = StrictMath.exp(clampMagnitude(TEMPERATURE_GAIN * entropyShortage, MAX_LOG_TEMPERATURE_CHANGE));
         temperature = Math.max(MIN_TEMPERATURE, Math.min(maxTemperature, temperature * factor));
-        graph = new LoadGraph(graph.loads, prices, temperature);
+        graph = new PatternGraph(graph.patterns, prices, temperature);
     }
 
-    private void sampleLoads(WorkBudget budget) {
-        LoadSample sample = new LoadSample(loadCount, 1 - MAX_REDUCED_COST * temperature, budget);
+    private void samplePatterns(WorkBudget budget) {
+        PatternSample sample = new PatternSample(patternCount, 1 - MAX_REDUCED_COST * temperature, budget);
         Pattern[] starts = new Pattern[prices.length];
         Arrays.setAll(starts, Pattern::of);
         for (int item = 0; item < starts.length; item++) {
             sample.add(starts[item], prices[item]);
         }
         int[] degrees = new int[prices.length];
-        for (Pattern load : graph.loads) {
-            double worth = 0;
-            for (int index = 0; index < load.size(); index++) {
-                int item = load.getType(index);
-                worth += prices[item];
+        for (Pattern pattern : graph.patterns) {
+            double dualValue = 0;
+            for (int index = 0; index < pattern.size(); index++) {
+                int item = pattern.getType(index);
+                dualValue += prices[item];
                 if (random.nextInt(++degrees[item]) == 0) {
-                    starts[item] = load;
+                    starts[item] = pattern;
                 }
             }
-            sample.add(load, worth);
+            sample.add(pattern, dualValue);
         }
         HeuristicPricer pricer = new HeuristicPricer(items, prices, random, sample);
         long previousOfferCount;
@@ -104,10 +105,10 @@ public final class SmoothedLp {
             previousOfferCount = sample.getOfferCount();
             for (int item = 0; item < starts.length; item++) {
                 int anchor = item;
-                pricer.walk(starts[item], item, WALK_MOVE_COUNT, 0, budget, load -> starts[anchor] = load);
+                pricer.walk(starts[item], item, WALK_MOVE_COUNT, 0, budget, pattern -> starts[anchor] = pattern);
             }
         } while (!budget.isExhausted() && sample.getOfferCount() > previousOfferCount);
-        graph = new LoadGraph(sample.getLoads(), prices, temperature);
+        graph = new PatternGraph(sample.getPatterns(), prices, temperature);
     }
 
     private static double clampMagnitude(double value, double limit) {
@@ -124,10 +125,13 @@ public final class SmoothedLp {
 
     public WarmStart createSnapshot() {
         return new WarmStart(
-                graph.loads.stream().map(load -> new WarmStart.Column(load, 0)).toList(), prices);
+                graph.patterns.stream()
+                        .map(pattern -> new WarmStart.Column(pattern, 0))
+                        .toList(),
+                prices);
     }
 
-    LoadGraph getGraph() {
+    PatternGraph getGraph() {
         return graph;
     }
 }

@@ -1,5 +1,5 @@
 /**
- * A placement heuristic for the last host. Placements are exact covers of the items by loads. Belief propagation
+ * A placement heuristic for the last host. Placements are exact covers of the items by patterns. Belief propagation
  * estimates how many good ones extend a partial placement, and a beam search keeps the partial placements with the most.
  */
 @NullMarked

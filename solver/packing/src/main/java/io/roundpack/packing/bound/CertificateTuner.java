@@ -1,6 +1,6 @@
 package io.roundpack.packing.bound;
 
-import static io.roundpack.packing.pricing.PriceVector.HOST_WORTH;
+import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /**
  * Spends the slack of a price total above {@code bound - 1} hosts on a small pricing tree. Unspent slack raises the
- * threshold for all loads alike; a discount on the types that fill the tree prunes far more. If the tree is still too
+ * threshold for all patterns alike; a discount on the types that fill the tree prunes far more. If the tree is still too
  * large, the tuner gives up hosts of the bound for more slack.
  */
 final class CertificateTuner {
@@ -20,7 +20,7 @@ final class CertificateTuner {
     private static final double MAX_TUNING_SHARE = 0.1;
 
     private static final double DISCOUNT_SHARE = 0.75;
-    /** The share of the slack that pays for loads which the LP did not know. */
+    /** The share of the slack that pays for patterns which the LP did not know. */
     private static final double REPAIR_SHARE = 0.15;
 
     private static final double MIN_REPAIR_WORK = 1e8;
@@ -34,21 +34,21 @@ final class CertificateTuner {
 
     private long threshold;
 
-    /** Creates a tuner that modifies {@code prices}, by which no known load may be worth more than a host. */
+    /** Creates a tuner that modifies {@code prices}, by which no known pattern may have a dual value above a host. */
     CertificateTuner(PriceVector prices, SeededRandom random) {
         this.prices = prices;
         draft = new CertificateDraft(prices, random);
-        total = (double) prices.computeTotal() / HOST_WORTH;
+        total = (double) prices.computeTotal() / HOST_DUAL_VALUE;
     }
 
     /**
      * Returns a certificate unless even the lowest bound of {@code goal} takes too much work. Its bound is below that of
-     * {@code goal} if loads above the threshold use up the slack.
+     * {@code goal} if patterns above the threshold use up the slack.
      *
      * @param goal its highest bound must be at most the rounded-up price total
-     * @param violatedLoads receives the loads that exact pricing finds
+     * @param violatedPatterns receives the patterns that exact pricing finds
      */
-    Optional<Proposal> tuneCertificate(RootProver.Goal goal, WorkBudget budget, Consumer<Pattern> violatedLoads) {
+    Optional<Proposal> tuneCertificate(RootProver.Goal goal, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
         double minSlack = total - (goal.maxBound() - 1);
         double maxSlack = total - (goal.minBound() - 1);
         double slack = minSlack;
@@ -70,14 +70,15 @@ final class CertificateTuner {
             work = draft.estimateWork(threshold, budget);
         } while (work > goal.maxWork());
         WorkBudget repair = budget.createSlice((long) (4 * work + MIN_REPAIR_WORK));
-        boolean isSearched = draft.repairPrices(threshold, repair, violatedLoads);
+        boolean isSearched = draft.repairPrices(threshold, repair, violatedPatterns);
         int repairedBound = Math.min(bound, prices.computeBound(threshold));
         return Optional.of(new Proposal(
                 draft.toCertificate(repairedBound), Math.max(isSearched ? 0 : work, (double) repair.getUsed())));
     }
 
     private void spendSlack(double slack, WorkBudget budget) {
-        draft.applyDiscount((long) (DISCOUNT_SHARE * slack * HOST_WORTH), budget);
-        threshold = (long) (((double) prices.computeTotal() - 1 - REPAIR_SHARE * slack * HOST_WORTH) / (total - slack));
+        draft.applyDiscount((long) (DISCOUNT_SHARE * slack * HOST_DUAL_VALUE), budget);
+        threshold = (long)
+                (((double) prices.computeTotal() - 1 - REPAIR_SHARE * slack * HOST_DUAL_VALUE) / (total - slack));
     }
 }

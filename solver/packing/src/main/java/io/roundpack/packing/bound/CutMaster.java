@@ -1,6 +1,6 @@
 package io.roundpack.packing.bound;
 
-import static io.roundpack.packing.pricing.PriceVector.HOST_WORTH;
+import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
 import com.google.common.primitives.Ints;
 import io.roundpack.packing.lp.WarmStart;
@@ -65,8 +65,8 @@ public final class CutMaster {
         return PriceVector.roundPrices(node, prices, cuts);
     }
 
-    public void addColumn(Pattern load) {
-        valuesByColumn.putIfAbsent(load, 0.0);
+    public void addColumn(Pattern pattern) {
+        valuesByColumn.putIfAbsent(pattern, 0.0);
     }
 
     /** Adds cuts that the last solution violates, and returns whether there were any. */
@@ -101,7 +101,7 @@ public final class CutMaster {
                 cutRowsByType.get(type).add(row);
             }
             demands[row] = Math.ceil(demands[row] / 2);
-            center[row] = (double) cut.getPenalty() / HOST_WORTH;
+            center[row] = (double) cut.getPenalty() / HOST_DUAL_VALUE;
         }
         List<Pattern> patterns = List.copyOf(valuesByColumn.keySet());
         List<SparseColumn> columns = patterns.stream()
@@ -120,17 +120,17 @@ public final class CutMaster {
                 .toArray();
         cuts = IntStream.range(0, cuts.size())
                 .mapToObj(cut -> cuts.get(cut).toBuilder()
-                        .setPenalty(Math.round(Math.min(MAX_PRICE, solver.duals[typeCount + cut]) * HOST_WORTH))
+                        .setPenalty(Math.round(Math.min(MAX_PRICE, solver.duals[typeCount + cut]) * HOST_DUAL_VALUE))
                         .build())
                 .filter(cut -> cut.getPenalty() >= MIN_PENALTY)
                 .toList();
-        double[] worths = columns.stream()
+        double[] dualValues = columns.stream()
                 .mapToDouble(column -> column.computeDotProduct(solver.duals))
                 .toArray();
         valuesByColumn.clear();
-        IntStream.range(0, worths.length)
+        IntStream.range(0, dualValues.length)
                 .boxed()
-                .sorted(Comparator.comparingDouble(column -> -worths[column]))
+                .sorted(Comparator.comparingDouble(column -> -dualValues[column]))
                 .limit(Math.max(MIN_KEPT_COLUMN_COUNT, KEPT_COLUMNS_PER_TYPE * typeCount))
                 .forEachOrdered(column -> valuesByColumn.put(
                         patterns.get(column), solver.values[column] > MIN_VALUE ? solver.values[column] : 0));

@@ -30,7 +30,7 @@ final class ProjectionProver {
         PackingNode node = projection.createNode();
         PackingNode compact = node.selectTypes(
                 classes, Arrays.stream(classes).map(node::getCount).toArray());
-        RootProver prover = new RootProver(compact, goal, random, load -> {});
+        RootProver prover = new RootProver(compact, goal, random, pattern -> {});
         prover.runProximalLp(WarmStart.createCold(compact), budget);
         return prover.getProposal().map(proposal -> {
             PriceArgument compactArgument = proposal.certificate().getPrices();

@@ -3,7 +3,7 @@ package io.roundpack.packing.bound;
 import io.roundpack.records.packing.BoundCertificate;
 
 /**
- * A certificate that no known load refutes.
+ * A certificate that no known pattern refutes.
  *
  * @param work the estimated work units of its pricing tree
  */

@@ -1,6 +1,6 @@
 package io.roundpack.packing.bound;
 
-import static io.roundpack.packing.pricing.PriceVector.HOST_WORTH;
+import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
@@ -29,21 +29,21 @@ public final class RootProver {
     private static final long INITIAL_LP_WORK_PER_TYPE = 400_000;
     private static final double FINAL_STEP_SIZE = 0.0002;
     private static final int MOVE_COUNT = 10;
-    /** Above the rounding errors of a load whose LP worth is exactly 1. */
-    private static final long PRICING_THRESHOLD = HOST_WORTH + 32;
+    /** Above the rounding errors of a pattern whose LP dual value is exactly 1. */
+    private static final long PRICING_THRESHOLD = HOST_DUAL_VALUE + 32;
 
     private final PackingNode root;
     private final Goal goal;
     private final SeededRandom random;
-    private final Consumer<Pattern> violatedLoads;
+    private final Consumer<Pattern> violatedPatterns;
     private @Nullable Proposal best;
 
-    /** Creates a prover that reports the loads which exact pricing finds to {@code violatedLoads}. */
-    public RootProver(PackingNode root, Goal goal, SeededRandom random, Consumer<Pattern> violatedLoads) {
+    /** Creates a prover that reports the patterns which exact pricing finds to {@code violatedPatterns}. */
+    public RootProver(PackingNode root, Goal goal, SeededRandom random, Consumer<Pattern> violatedPatterns) {
         this.root = root;
         this.goal = goal;
         this.random = random;
-        this.violatedLoads = violatedLoads;
+        this.violatedPatterns = violatedPatterns;
     }
 
     public Optional<Proposal> getProposal() {
@@ -62,7 +62,7 @@ public final class RootProver {
         do {
             annealPrices(lp, budget.createSlice(Math.min(lpWork, budget.getRemaining() / 2)));
             PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices(), List.of());
-            if (proposeCertificate(prices, lp.createSnapshot(2), budget, violatedLoads.andThen(lp::addColumn))
+            if (proposeCertificate(prices, lp.createSnapshot(2), budget, violatedPatterns.andThen(lp::addColumn))
                     && best != null) {
                 return;
             }
@@ -70,7 +70,7 @@ public final class RootProver {
         } while (budget.getRemaining() > lpWork / 4);
     }
 
-    /** Long steps cross the flat parts of the objective, and short ones leave few known loads above a worth of 1. */
+    /** Long steps cross the flat parts of the objective, and short ones leave few known patterns above a dual value of 1. */
     private static void annealPrices(ColumnGeneration lp, WorkBudget budget) {
         double totalWork = (double) budget.getRemaining();
         while (!budget.isExhausted()) {
@@ -86,7 +86,7 @@ public final class RootProver {
 
     /** Adds columns and cuts to {@code master} until it proves the lowest useful bound, or neither helps any more. */
     public void runCutLp(CutMaster master, WorkBudget budget) {
-        Consumer<Pattern> columns = violatedLoads.andThen(master::addColumn);
+        Consumer<Pattern> columns = violatedPatterns.andThen(master::addColumn);
         long previousTotal = 0;
         while (master.solveLp(budget)) {
             WarmStart solution = master.getSolution();
@@ -110,7 +110,7 @@ public final class RootProver {
             draft.selectMultipliers(PRICING_THRESHOLD, slice);
             draft.repairPrices(PRICING_THRESHOLD, slice.createSlice(200_000L * root.getTypeCount()), columns);
             boolean hasSettled =
-                    prices.computeTotal() == total && Math.abs(total - previousTotal) < HOST_WORTH / 10_000;
+                    prices.computeTotal() == total && Math.abs(total - previousTotal) < HOST_DUAL_VALUE / 10_000;
             if (!master.addCuts(budget) && hasSettled) {
                 return;
             }
@@ -122,10 +122,10 @@ public final class RootProver {
     private boolean proposeCertificate(
             PriceVector prices, WarmStart solution, WorkBudget budget, Consumer<Pattern> columns) {
         int promisedBound = Math.min(goal.maxBound(), prices.computeBound(PRICING_THRESHOLD));
-        solution.getColumns().forEach(column -> prices.repairPrices(column.pattern(), HOST_WORTH));
+        solution.getColumns().forEach(column -> prices.repairPrices(column.pattern(), HOST_DUAL_VALUE));
         budget.charge(200L * solution.getColumns().size());
         Goal remaining =
-                new Goal(getBound() + 1, Math.min(promisedBound, prices.computeBound(HOST_WORTH)), goal.maxWork());
+                new Goal(getBound() + 1, Math.min(promisedBound, prices.computeBound(HOST_DUAL_VALUE)), goal.maxWork());
         if (remaining.minBound() <= remaining.maxBound()) {
             new CertificateTuner(prices, random)
                     .tuneCertificate(remaining, budget, columns)

@@ -15,7 +15,7 @@ public final class UsableCapacities {
 
     private UsableCapacities() {}
 
-    /** Returns a node with the same loads as {@code node}. */
+    /** Returns a node with the same patterns as {@code node}. */
     public static PackingNode tightenCapacities(PackingNode node, WorkBudget budget) {
         return node.withCapacities(IntStream.range(0, node.getDimensionCount())
                 .mapToLong(dimension -> findHighestSum(node, dimension, budget))

@@ -28,7 +28,7 @@ public final class BacktrackingDive {
 
     static void searchPlacement(DiveNode start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
         Deque<DiveNode> path = new ArrayDeque<>(List.of(start));
-        double localSearchRatio = start.estimateLoadSize() < 4 ? 0.05 : 0.3;
+        double localSearchRatio = start.estimatePatternSize() < 4 ? 0.05 : 0.3;
         long diveStart = budget.getUsed();
         while (!budget.isExhausted() && start.mayImprove(incumbent)) {
             budget.charge(STEP_WORK);

@@ -10,16 +10,16 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Dives in stages: sample the good loads of the remaining items, fix some of them by beam search, and repeat. */
+/** Dives in stages: sample the good patterns of the remaining items, fix some of them by beam search, and repeat. */
 final class BeamDive {
     private static final double INITIAL_TEMPERATURE = 0.0025;
     private static final double MAX_INITIAL_TEMPERATURE = 0.02;
     private static final int STAGE_ITERATION_COUNT = 4;
-    /** The share of an item's sampled loads that survive one stage. */
+    /** The share of an item's sampled patterns that survive one stage. */
     private static final double SURVIVING_SHARE = 0.38;
 
     private static final double BEAM_WORK_SHARE = 0.2;
-    /** Multiplied by the square of the stages per checkpoint, since larger loads need more sampling. */
+    /** Multiplied by the square of the stages per checkpoint, since larger patterns need more sampling. */
     private static final long MAX_WORK_PER_ITEM = 700_000;
 
     private static final int MAX_FINAL_ITEM_COUNT = 125;
@@ -27,7 +27,7 @@ final class BeamDive {
     /** Placements are found up to this many temperatures below the free energy, which ignores their integrality. */
     private static final double ESTIMATE_TOLERANCE = 10;
 
-    /** A node with one type per item, and its sampled loads. */
+    /** A node with one type per item, and its sampled patterns. */
     record Stage(DiveNode node, SmoothedLp lp) {
         double estimateHostCount() {
             return node.fixedHosts.size() + lp.getFreeEnergy();
@@ -63,7 +63,7 @@ final class BeamDive {
         this.random = random;
         this.budget = budget;
         double stageCount =
-                (start.estimateLoadSize() - 1) * StrictMath.log(checkpointRatio) / StrictMath.log(SURVIVING_SHARE);
+                (start.estimatePatternSize() - 1) * StrictMath.log(checkpointRatio) / StrictMath.log(SURVIVING_SHARE);
         stagesPerCheckpoint = Math.max(1, (int) Math.round(stageCount));
         stageRatio = StrictMath.pow(checkpointRatio, 1.0 / stagesPerCheckpoint);
         double stageItemCount = start.residual.countItems() * (1 - checkpointRatio * stageRatio) / (1 - stageRatio);
@@ -101,11 +101,11 @@ final class BeamDive {
 
     private Stage solveStage(DiveNode node, double temperature) {
         long samplingWork = (long) ((1 - BEAM_WORK_SHARE) * workPerItem * node.residual.getTypeCount());
-        return sampleLoads(node, temperature, samplingWork, random, budget);
+        return samplePatterns(node, temperature, samplingWork, random, budget);
     }
 
     /** Solves the smoothed LP of {@code node}; {@code temperature} is that of its prices, or 0 for LP prices. */
-    static Stage sampleLoads(DiveNode node, double temperature, long work, SeededRandom random, WorkBudget budget) {
+    static Stage samplePatterns(DiveNode node, double temperature, long work, SeededRandom random, WorkBudget budget) {
         boolean isCold = temperature == 0;
         SmoothedLp lp =
                 new SmoothedLp(node.residual, node.solution, isCold ? INITIAL_TEMPERATURE : temperature, random);
@@ -128,23 +128,23 @@ final class BeamDive {
         DiveNode node = stage.node();
         int itemCount = stage.countItems();
         long beamWork = (long) (BEAM_WORK_SHARE * workPerItem * itemCount);
-        long levelWork = (long) (beamWork / Math.max(4, (1 - stageRatio) * itemCount / node.estimateLoadSize()));
+        long levelWork = (long) (beamWork / Math.max(4, (1 - stageRatio) * itemCount / node.estimatePatternSize()));
         BeamSearch beam = new BeamSearch(stage.lp(), random, budget);
         advanceBeam(beam, (int) (stageRatio * itemCount), levelWork);
-        List<Pattern> fixedLoads = beam.getFixedLoads();
+        List<Pattern> fixedPatterns = beam.getFixedPatterns();
         int remainingCount = beam.getUncoveredCount();
-        boolean isLast = fixedLoads.isEmpty() || remainingCount < MIN_STAGE_HOST_COUNT * node.estimateLoadSize();
+        boolean isLast = fixedPatterns.isEmpty() || remainingCount < MIN_STAGE_HOST_COUNT * node.estimatePatternSize();
         if (isLast || itemCount <= MAX_FINAL_ITEM_COUNT) {
             advanceBeam(beam, 0, levelWork);
-            node.completeByFirstFit(beam.getFixedLoads(), incumbent);
+            node.completeByFirstFit(beam.getFixedPatterns(), incumbent);
             if (isPromising(stage) && !incumbent.isOptimal()) {
-                node.completeByLocalSearch(beam.getFixedLoads(), incumbent, random, budget.createSlice(beamWork));
+                node.completeByLocalSearch(beam.getFixedPatterns(), incumbent, random, budget.createSlice(beamWork));
             }
         }
         if (isLast) {
             return null;
         }
         double temperature = stage.lp().getTemperature() * Math.sqrt((double) itemCount / remainingCount);
-        return solveStage(node.fixHosts(fixedLoads), temperature);
+        return solveStage(node.fixHosts(fixedPatterns), temperature);
     }
 }

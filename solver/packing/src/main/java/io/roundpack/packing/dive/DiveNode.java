@@ -48,16 +48,16 @@ final class DiveNode {
                 IntStream.range(0, root.getTypeCount()).toArray());
     }
 
-    /** Returns the node after fixing {@code loads}, which together must not exceed the residual counts. */
-    DiveNode fixHosts(List<Pattern> loads) {
+    /** Returns the node after fixing {@code patterns}, which together must not exceed the residual counts. */
+    DiveNode fixHosts(List<Pattern> patterns) {
         int[] counts = residual.copyCounts();
-        loads.forEach(load -> Arrays.stream(load.toArray()).forEach(type -> counts[type]--));
+        patterns.forEach(pattern -> Arrays.stream(pattern.toArray()).forEach(type -> counts[type]--));
         int[] types = IntStream.range(0, counts.length)
                 .filter(type -> counts[type] > 0)
                 .toArray();
         int[] typeCounts = Arrays.stream(types).map(type -> counts[type]).toArray();
         return new DiveNode(
-                appendHosts(loads),
+                appendHosts(patterns),
                 residual.selectTypes(types, typeCounts),
                 solution.selectTypes(types, typeCounts),
                 Arrays.stream(types).map(type -> rootTypes[type]).toArray());
@@ -102,39 +102,40 @@ final class DiveNode {
             }
         }
         candidates.sort(Comparator.comparingDouble(column -> -column.value()));
-        double loadCount = Math.max(1, share * solution.computeObjective(residual));
+        double patternCount = Math.max(1, share * solution.computeObjective(residual));
         int[] counts = residual.copyCounts();
-        List<Pattern> loads = new ArrayList<>();
-        for (int index = 0; index < candidates.size() && loads.size() + 1 <= loadCount; index++) {
+        List<Pattern> patterns = new ArrayList<>();
+        for (int index = 0; index < candidates.size() && patterns.size() + 1 <= patternCount; index++) {
             int[] types = candidates.get(index).pattern().toArray();
             Arrays.stream(types).forEach(type -> counts[type]--);
             if (Arrays.stream(types).allMatch(type -> counts[type] >= 0)) {
-                loads.add(candidates.get(index).pattern());
+                patterns.add(candidates.get(index).pattern());
             } else {
                 Arrays.stream(types).forEach(type -> counts[type]++);
             }
         }
-        return fixHosts(loads);
+        return fixHosts(patterns);
     }
 
     /** Offers the placement that local search finds with one host fewer than {@code incumbent}, if any. */
     void completeByLocalSearch(List<Pattern> start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
         LocalSearch.completePlacement(
                         residual, start, incumbent.getHostCount() - 1 - fixedHosts.size(), random.nextLong(), budget)
-                .ifPresent(loads -> incumbent.offer(appendHosts(loads)));
+                .ifPresent(patterns -> incumbent.offer(appendHosts(patterns)));
     }
 
     /** Offers the placement that adds the items outside {@code start} by first fit. */
     void completeByFirstFit(List<Pattern> start, Incumbent incumbent) {
-        incumbent.offer(appendHosts(FirstFitDecreasing.repairLoads(residual, start)));
+        incumbent.offer(appendHosts(FirstFitDecreasing.repairPatterns(residual, start)));
     }
 
-    /** Returns the fixed hosts followed by {@code loads}, over root types. */
-    List<Pattern> appendHosts(List<Pattern> loads) {
+    /** Returns the fixed hosts followed by {@code patterns}, over root types. */
+    List<Pattern> appendHosts(List<Pattern> patterns) {
         List<Pattern> hosts = new ArrayList<>(fixedHosts);
-        for (Pattern load : loads) {
-            hosts.add(Pattern.of(
-                    Arrays.stream(load.toArray()).map(type -> rootTypes[type]).toArray()));
+        for (Pattern pattern : patterns) {
+            hosts.add(Pattern.of(Arrays.stream(pattern.toArray())
+                    .map(type -> rootTypes[type])
+                    .toArray()));
         }
         return hosts;
     }
@@ -145,8 +146,8 @@ final class DiveNode {
             return this;
         }
         ColumnGeneration lp = new ColumnGeneration(residual, solution, random);
-        // One move tries all loads of up to three entries. Larger loads need longer walks and steadier prices.
-        int moveCount = (int) Math.max(1, Math.min(MAX_MOVE_COUNT, 2 * estimateLoadSize() - 5));
+        // One move tries all patterns of up to three entries. Larger patterns need longer walks and steadier prices.
+        int moveCount = (int) Math.max(1, Math.min(MAX_MOVE_COUNT, 2 * estimatePatternSize() - 5));
         int iteration = 0;
         do {
             lp.runIteration(maxStepSize / moveCount, moveCount, budget);
@@ -159,7 +160,7 @@ final class DiveNode {
         return !incumbent.isOptimal() && estimateHostCount() - MAX_ESTIMATE_ERROR < incumbent.getHostCount() - 1;
     }
 
-    double estimateLoadSize() {
+    double estimatePatternSize() {
         return Math.max(1, residual.countItems() / Math.max(1, solution.computeObjective(residual)));
     }
 

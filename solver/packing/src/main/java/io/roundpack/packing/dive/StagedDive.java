@@ -16,12 +16,12 @@ import java.util.Optional;
 public final class StagedDive {
     private static final double CHECKPOINT_RATIO = 0.62;
     private static final int MIN_CHECKPOINT_ITEM_COUNT = 75;
-    private static final int CHECKPOINT_LOADS_PER_ITEM = 15;
+    private static final int CHECKPOINT_PATTERNS_PER_ITEM = 15;
     private static final int CHECKPOINT_COLUMNS_PER_TYPE = 3;
     private static final int MAX_BEAM_ITEM_COUNT = 1600;
     private static final int MAX_BEAM_COPIES_PER_TYPE = 3;
-    private static final double MAX_BEAM_LOAD_SIZE = 7.5;
-    /** One task cannot sample the loads of a node whose item count to the power (load size - 2) exceeds this. */
+    private static final double MAX_BEAM_PATTERN_SIZE = 7.5;
+    /** One task cannot sample the patterns of a node whose item count to the power (pattern size - 2) exceeds this. */
     private static final double MAX_SAMPLED_PREFIX_COUNT = 1e6;
 
     private static final int MAX_BACKTRACKING_TYPE_COUNT = 500;
@@ -31,7 +31,7 @@ public final class StagedDive {
     /**
      * How thorough a dive is.
      *
-     * @param samplingRoundCount the rounds at each checkpoint in which the tasks only sample loads, for the merge to pool
+     * @param samplingRoundCount the rounds at each checkpoint in which the tasks only sample patterns, for the merge to pool
      */
     public record Options(boolean allowsBeam, int samplingRoundCount) {}
 
@@ -60,15 +60,15 @@ public final class StagedDive {
                     .withSolution(WarmStartRecords.toWarmStart(checkpoint.getWarmStart()));
         }
         if (checkpoint.getTemperature() > 0 || (options.allowsBeam() && suitsBeam(node))) {
-            if (checkpoint.getSamplingRoundCount() < options.samplingRoundCount() && hasManyLoads(node)) {
-                BeamDive.Stage stage = BeamDive.sampleLoads(
+            if (checkpoint.getSamplingRoundCount() < options.samplingRoundCount() && hasManyPatterns(node)) {
+                BeamDive.Stage stage = BeamDive.samplePatterns(
                         node.splitTypes(random), checkpoint.getTemperature(), budget.getRemaining(), random, budget);
-                WarmStart newLoads = stage.node()
+                WarmStart newPatterns = stage.node()
                         .solution
                         .removeColumns(WarmStartRecords.toPatterns(
                                 checkpoint.getWarmStart().getColumns()));
                 return toCheckpoint(
-                                stage.node().withSolution(newLoads),
+                                stage.node().withSolution(newPatterns),
                                 stage.lp().getTemperature(),
                                 stage.estimateHostCount())
                         .map(sampled -> sampled.toBuilder()
@@ -95,16 +95,16 @@ public final class StagedDive {
         return toCheckpoint(next, 0, next.estimateHostCount());
     }
 
-    private static boolean hasManyLoads(DiveNode node) {
+    private static boolean hasManyPatterns(DiveNode node) {
         int itemCount = node.residual.countItems();
         return itemCount > 3 * MIN_CHECKPOINT_ITEM_COUNT
-                && StrictMath.pow(itemCount, node.estimateLoadSize() - 2) > MAX_SAMPLED_PREFIX_COUNT;
+                && StrictMath.pow(itemCount, node.estimatePatternSize() - 2) > MAX_SAMPLED_PREFIX_COUNT;
     }
 
-    /** Equal copies fill the load sample with symmetric loads, and large loads are too many to sample. */
+    /** Equal copies fill the pattern sample with symmetric patterns, and large patterns are too many to sample. */
     private static boolean suitsBeam(DiveNode node) {
         int maxItemCount = Math.min(MAX_BEAM_ITEM_COUNT, MAX_BEAM_COPIES_PER_TYPE * node.residual.getTypeCount());
-        return node.residual.countItems() <= maxItemCount && node.estimateLoadSize() <= MAX_BEAM_LOAD_SIZE;
+        return node.residual.countItems() <= maxItemCount && node.estimatePatternSize() <= MAX_BEAM_PATTERN_SIZE;
     }
 
     private static DiveNode advanceByLp(DiveNode start, SeededRandom random, WorkBudget budget) {
@@ -121,7 +121,7 @@ public final class StagedDive {
         if (node.residual.countItems() < MIN_CHECKPOINT_ITEM_COUNT) {
             return Optional.empty();
         }
-        int columnCount = (temperature > 0 ? CHECKPOINT_LOADS_PER_ITEM : CHECKPOINT_COLUMNS_PER_TYPE)
+        int columnCount = (temperature > 0 ? CHECKPOINT_PATTERNS_PER_ITEM : CHECKPOINT_COLUMNS_PER_TYPE)
                 * node.residual.getTypeCount();
         return Optional.of(DiveCheckpoint.newBuilder()
                 .setFixedHosts(WarmStartRecords.toPatternList(node.fixedHosts))

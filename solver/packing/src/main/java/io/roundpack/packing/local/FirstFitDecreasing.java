@@ -34,14 +34,14 @@ public final class FirstFitDecreasing {
 
     /** Returns a feasible placement of every copy of every type. */
     public static List<Pattern> packItems(PackingNode node) {
-        return repairLoads(node, List.of());
+        return repairPatterns(node, List.of());
     }
 
     /**
      * Returns a feasible placement that keeps what fits of each load in {@code start} and adds all other copies by first
      * fit. The loads may be empty or infeasible, and may hold too few or too many copies of a type.
      */
-    public static List<Pattern> repairLoads(PackingNode node, List<Pattern> start) {
+    public static List<Pattern> repairPatterns(PackingNode node, List<Pattern> start) {
         FirstFitDecreasing packer = new FirstFitDecreasing(node);
         for (Pattern load : start) {
             packer.addFeasiblePart(load);

@@ -77,7 +77,7 @@ public final class LocalSearch {
                     random,
                     passBudget.createSlice(1 + (long) ((1 - OVERLOAD_SHARE) * passWork)));
             List<Pattern> partial = poolSearch.runPass();
-            List<Pattern> completed = FirstFitDecreasing.repairLoads(items.node, partial);
+            List<Pattern> completed = FirstFitDecreasing.repairPatterns(items.node, partial);
             if (completed.size() < upperBound) {
                 loads = completed;
                 upperBound = completed.size();

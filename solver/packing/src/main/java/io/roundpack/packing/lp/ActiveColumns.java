@@ -3,7 +3,7 @@ package io.roundpack.packing.lp;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 
-/** Coordinate descent on the columns of a pool that have a positive value or a worth above 1, copied contiguously. */
+/** Coordinate descent on the columns of a pool that have a positive value or a dual value above 1, copied contiguously. */
 final class ActiveColumns {
     private static final int MAX_SORTED_SIZE = 32;
 
@@ -28,7 +28,7 @@ final class ActiveColumns {
         int entryCount = 0;
         for (int column = 0; column < selected.length; column++) {
             if (pool.values[column] > 0
-                    || computeWorth(prices, pool.entries, pool.offsets[column], pool.offsets[column + 1]) > 1) {
+                    || computeDualValue(prices, pool.entries, pool.offsets[column], pool.offsets[column + 1]) > 1) {
                 selected[count++] = column;
                 entryCount += getSize(column);
                 sizeOffsets[Math.min(MAX_SORTED_SIZE, getSize(column)) + 1]++;
@@ -75,7 +75,7 @@ final class ActiveColumns {
         return entries.length;
     }
 
-    /** Moves each column's value until its worth is 1 or its value 0, {@code passCount} times. */
+    /** Moves each column's value until its dual value is 1 or its value 0, {@code passCount} times. */
     void updateValues(double[] prices, int passCount, WorkBudget budget) {
         for (int pass = 0; pass < passCount; pass++) {
             runPass(prices);
@@ -90,7 +90,8 @@ final class ActiveColumns {
         for (int index = 0; index < values.length; index++) {
             int start = offsets[index];
             int end = offsets[index + 1];
-            double value = values[index] + (computeWorth(prices, entries, start, end) - 1) * inverseCurvatures[index];
+            double value =
+                    values[index] + (computeDualValue(prices, entries, start, end) - 1) * inverseCurvatures[index];
             value = 0.5 * (value + Math.abs(value));
             double change = value - values[index];
             values[index] = value;
@@ -101,12 +102,12 @@ final class ActiveColumns {
     }
 
     /** Sums the positive prices. {@code Math.max} is several times slower because of its rules for NaN and -0. */
-    private static double computeWorth(double[] prices, int[] entries, int start, int end) {
-        double doubledWorth = 0;
+    private static double computeDualValue(double[] prices, int[] entries, int start, int end) {
+        double doubledDualValue = 0;
         for (int entry = start; entry < end; entry++) {
             double price = prices[entries[entry]];
-            doubledWorth += price + Math.abs(price);
+            doubledDualValue += price + Math.abs(price);
         }
-        return 0.5 * doubledWorth;
+        return 0.5 * doubledDualValue;
     }
 }

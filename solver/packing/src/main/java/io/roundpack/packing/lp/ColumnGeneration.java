@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnGeneration {
     private static final int MAX_COLUMNS_PER_TYPE = 12;
     private static final int KEPT_COLUMNS_PER_TYPE = 8;
-    private static final double MIN_COLUMN_WORTH = 0.99;
+    private static final double MIN_COLUMN_DUAL_VALUE = 0.99;
     private static final int CENTER_UPDATE_COUNT = 12;
     private static final int COLUMN_COPY_WORK = 100;
 
@@ -20,7 +20,7 @@ public final class ColumnGeneration {
     private final double[] prices;
     private final ProximalMaster master;
     private @Nullable SimplexMaster simplex;
-    private double maxWorth = Double.POSITIVE_INFINITY;
+    private double maxDualValue = Double.POSITIVE_INFINITY;
 
     /** Starts from {@code start}, whose columns must be feasible at {@code node}. */
     public ColumnGeneration(PackingNode node, WarmStart start, SeededRandom random) {
@@ -31,7 +31,7 @@ public final class ColumnGeneration {
         master = new ProximalMaster(node, pool, prices, random);
     }
 
-    /** Adds a feasible load and returns whether it is new. */
+    /** Adds a feasible pattern and returns whether it is new. */
     public boolean addColumn(Pattern pattern) {
         return pool.add(pattern, 0);
     }
@@ -62,7 +62,7 @@ public final class ColumnGeneration {
             }
         }
         HeuristicPricer pricer = new HeuristicPricer(node, prices, random, null);
-        maxWorth = 0;
+        maxDualValue = 0;
         for (int type = 0; type < prices.length; type++) {
             if (node.getCount(type) > 0) {
                 boolean isCovered = coverage[type] > 0;
@@ -70,8 +70,9 @@ public final class ColumnGeneration {
                 if (!isCovered) {
                     addColumn(start);
                 }
-                double minWorth = isCovered ? MIN_COLUMN_WORTH : 0;
-                maxWorth = Math.max(maxWorth, pricer.walk(start, type, moveCount, minWorth, budget, this::addColumn));
+                double minDualValue = isCovered ? MIN_COLUMN_DUAL_VALUE : 0;
+                maxDualValue = Math.max(
+                        maxDualValue, pricer.walk(start, type, moveCount, minDualValue, budget, this::addColumn));
             }
         }
     }
@@ -99,9 +100,9 @@ public final class ColumnGeneration {
         return WarmStart.computeObjective(node, prices);
     }
 
-    /** Returns the highest worth that the last pricing pass found. */
-    public double getMaxWorth() {
-        return maxWorth;
+    /** Returns the highest dual value that the last pricing pass found. */
+    public double getMaxDualValue() {
+        return maxDualValue;
     }
 
     public double[] copyPrices() {

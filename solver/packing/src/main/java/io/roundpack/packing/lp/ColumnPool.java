@@ -56,18 +56,18 @@ final class ColumnPool {
         return true;
     }
 
-    double computeWorth(int column, double[] prices) {
-        double worth = 0;
+    double computeDualValue(int column, double[] prices) {
+        double dualValue = 0;
         for (int entry = offsets[column]; entry < offsets[column + 1]; entry++) {
-            worth += prices[entries[entry]];
+            dualValue += prices[entries[entry]];
         }
-        return worth;
+        return dualValue;
     }
 
-    /** Returns the {@code count} columns with the highest value plus worth. */
+    /** Returns the {@code count} columns with the highest value plus dual value. */
     List<WarmStart.Column> selectBest(double[] prices, int count) {
         double[] scores = new double[size()];
-        Arrays.setAll(scores, column -> values[column] + computeWorth(column, prices));
+        Arrays.setAll(scores, column -> values[column] + computeDualValue(column, prices));
         return TopScores.selectIndexes(scores, count).stream()
                 .mapToObj(column -> new WarmStart.Column(patterns.get(column), values[column]))
                 .toList();

@@ -6,7 +6,7 @@ import io.roundpack.search.WorkBudget;
 
 /**
  * Solves the covering LP inexactly by the augmented Lagrangian method. With prices centered at {@code c}, the price of
- * a type is {@code max(0, c + step * (count - coverage))}; coordinate descent moves each column's value until its worth
+ * a type is {@code max(0, c + step * (count - coverage))}; coordinate descent moves each column's value until its dual value
  * is 1, and then the center moves to the prices. The proximal term also stabilizes column generation.
  */
 final class ProximalMaster {

@@ -61,7 +61,7 @@ final class RankedTypes {
     /**
      * Clears the lowest bits of {@code candidates}, the ranks from {@code firstRank} on, up to the first type that may
      * have a partner with which it gains more than {@code minGain}. It tests only the cheapest such partners, in {@code windowCount}
-     * windows of 64 ranks: near optimal prices, no load is worth much more than 1.
+     * windows of 64 ranks: near optimal prices, no pattern has a dual value far above 1.
      */
     long skipUnpairable(long candidates, int firstRank, long packedResidual, double minGain, int windowCount) {
         int gainLevel = PRICE_LEVEL_COUNT + toPriceLevel(minGain, 2 * PRICE_LEVEL_COUNT) - 1;

@@ -110,7 +110,7 @@ final class SimplexMaster {
     /** Returns the negated reduced cost. */
     private double computeGain(int variable) {
         work += 5;
-        return variable < 0 ? -prices[rowTypes[~variable]] : pool.computeWorth(variable, prices) - 1;
+        return variable < 0 ? -prices[rowTypes[~variable]] : pool.computeDualValue(variable, prices) - 1;
     }
 
     private boolean applyPivot(int entering, double gain) {

@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** An immutable snapshot of a pattern LP: its columns and the price of each type. */
 public final class WarmStart {
-    /** A load and the fractional number of hosts that hold it. */
+    /** A pattern and the fractional number of hosts that hold it. */
     public record Column(Pattern pattern, double value) {}
 
     private final List<Column> columns;
@@ -55,7 +55,7 @@ public final class WarmStart {
         return objective;
     }
 
-    /** Returns each load as often as its rounded value, highest value first. The loads may overlap or omit items. */
+    /** Returns each pattern as often as its rounded value, highest value first. The patterns may overlap or omit items. */
     public List<Pattern> roundColumns() {
         return columns.stream()
                 .filter(column -> column.value() > 0.5)
@@ -73,7 +73,7 @@ public final class WarmStart {
                 prices);
     }
 
-    /** Sums the values of equal columns and keeps the {@code count} with the highest value plus worth. */
+    /** Sums the values of equal columns and keeps the {@code count} with the highest value plus dual value. */
     public WarmStart limitColumns(int count) {
         ColumnPool pool = new ColumnPool();
         pool.replaceColumns(columns);

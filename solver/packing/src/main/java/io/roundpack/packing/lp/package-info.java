@@ -1,4 +1,4 @@
-/** The pattern LP by column generation. It only proposes prices and loads; no bound rests on its arithmetic. */
+/** The pattern LP by column generation. It only proposes prices and patterns; no bound rests on its arithmetic. */
 @NullMarked
 package io.roundpack.packing.lp;
 

@@ -15,7 +15,7 @@ public final class Incumbent {
     /** Keeps the feasible placement {@code candidate} if it uses fewer hosts. */
     public void offer(List<Pattern> candidate) {
         List<Pattern> usedHosts =
-                candidate.stream().filter(load -> load.size() > 0).toList();
+                candidate.stream().filter(pattern -> pattern.size() > 0).toList();
         if (usedHosts.size() < hosts.size()) {
             hosts = usedHosts;
         }

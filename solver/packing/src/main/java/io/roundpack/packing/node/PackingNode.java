@@ -153,7 +153,7 @@ public final class PackingNode {
         return new PackingNode(capacities, selectedDemands, typeCounts.clone(), selectedConflicts);
     }
 
-    /** Returns this node with {@code usableCapacities}, which must admit exactly the same loads. */
+    /** Returns this node with {@code usableCapacities}, which must admit exactly the same patterns. */
     public PackingNode withCapacities(long[] usableCapacities) {
         return new PackingNode(usableCapacities.clone(), demands, counts, conflicts);
     }

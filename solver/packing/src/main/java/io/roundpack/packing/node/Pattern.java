@@ -2,7 +2,7 @@ package io.roundpack.packing.node;
 
 import java.util.Arrays;
 
-/** An immutable host load: type ids in ascending order, one entry per copy. */
+/** An immutable pattern: type ids in ascending order, one entry per copy. */
 public final class Pattern {
     private final int[] types;
     private final int hash;

@@ -74,7 +74,7 @@ public final class RootTypes {
         return hostByItem;
     }
 
-    /** Returns the load of each host from 0 to the highest in {@code hostByItem}. Negative entries are skipped. */
+    /** Returns the pattern of each host from 0 to the highest in {@code hostByItem}. Negative entries are skipped. */
     public List<Pattern> groupItems(int[] hostByItem) {
         List<List<Integer>> typesByHost = new ArrayList<>();
         for (int item = 0; item < hostByItem.length; item++) {

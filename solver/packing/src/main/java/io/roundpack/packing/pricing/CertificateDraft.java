@@ -114,10 +114,10 @@ public final class CertificateDraft {
     /**
      * Runs a {@link PriceRepair} on the whole tree, small subtrees first.
      *
-     * @return whether the search finished, so that no load is worth more than {@code threshold} any more
+     * @return whether the search finished, so that no pattern has a dual value above {@code threshold} any more
      */
-    public boolean repairPrices(long threshold, WorkBudget budget, Consumer<Pattern> violatedLoads) {
-        LoadStack stack = new LoadStack(knapsack, bounds);
+    public boolean repairPrices(long threshold, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
+        PatternStack stack = new PatternStack(knapsack, bounds);
         double[] sizes = new double[knapsack.size()];
         for (TreeSample.Node node :
                 new TreeSample(knapsack, stack, threshold, STRATUM_SIZE, random, budget).getNodes()) {
@@ -132,7 +132,7 @@ public final class CertificateDraft {
         for (int rootChild : rootChildren) {
             stack.reset(threshold);
             WorkBudget slice = budget.createSlice(budget.getRemaining() / (3 + 4L * interruptedNodes.size()));
-            PriceRepair.repairChild(stack, rootChild, slice, violatedLoads)
+            PriceRepair.repairChild(stack, rootChild, slice, violatedPatterns)
                     .ifPresent(path -> interruptedNodes.add(new TreeSample.Node(path, 1)));
         }
         addMultipliers(2, List.of(), threshold, interruptedNodes, budget);
@@ -145,7 +145,7 @@ public final class CertificateDraft {
     }
 
     private TreeSample sampleTree(long threshold, int stratumSize, WorkBudget budget) {
-        return new TreeSample(knapsack, new LoadStack(knapsack, bounds), threshold, stratumSize, random, budget);
+        return new TreeSample(knapsack, new PatternStack(knapsack, bounds), threshold, stratumSize, random, budget);
     }
 
     private void reloadPrices(WorkBudget budget) {

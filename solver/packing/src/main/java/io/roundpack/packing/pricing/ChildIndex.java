@@ -6,10 +6,10 @@ import java.util.List;
 /**
  * The capacity, Lagrangian and conflict rules of one knapsack, precomputed for all positions.
  *
- * <p>Each dimension and each multiplier vector is one <em>lane</em> with a capacity and a weight per position. A load's
- * <em>slack</em> in a lane is its residual capacity, minus, in a multiplier lane, the worth that it lacks to exceed the
- * threshold. A position can extend the load only if the slack reaches the position's requirement in every lane. For
- * each lane and level of slack, one bitset holds the positions that may pass, so that the children of a load are the
+ * <p>Each dimension and each multiplier vector is one <em>lane</em> with a capacity and a weight per position. A pattern's
+ * <em>slack</em> in a lane is its residual capacity, minus, in a multiplier lane, the dual value that it lacks to exceed the
+ * threshold. A position can extend the pattern only if the slack reaches the position's requirement in every lane. For
+ * each lane and level of slack, one bitset holds the positions that may pass, so that the children of a pattern are the
  * intersection of one bitset per lane.
  */
 final class ChildIndex {
@@ -25,7 +25,7 @@ final class ChildIndex {
     final int levelCount;
     final int[] capacities;
     /** All bits set in multiplier lanes, 0 in the others. */
-    final int[] worthMasks;
+    final int[] dualValueMasks;
     /** Indexed by position * laneStride + lane, like {@link #requirements}. A last row of zeros serves the root. */
     final int[] weights;
 
@@ -52,7 +52,7 @@ final class ChildIndex {
         wordStride = roundUp(size, Long.SIZE * WORD_ALIGNMENT) / Long.SIZE;
         levelCount = Math.min(MAX_LEVEL_COUNT, 2 + size / 2);
         capacities = new int[laneStride];
-        worthMasks = new int[laneStride];
+        dualValueMasks = new int[laneStride];
         weights = new int[(size + 1) * laneStride];
         requirements = new int[size * laneStride];
         levelOrigins = new int[laneStride];
@@ -73,7 +73,7 @@ final class ChildIndex {
         }
         for (int lane = dimensionCount; lane < laneCount; lane++) {
             LagrangianBound bound = bounds.get(lane - dimensionCount);
-            worthMasks[lane] = -1;
+            dualValueMasks[lane] = -1;
             fillLane(lane, bound.capacity, bound.weights, bound.requirements);
         }
         fillCompatibleRows();
@@ -95,9 +95,9 @@ final class ChildIndex {
     }
 
     private void fillLane(int lane, int capacity, int[] laneWeights, int[] laneRequirements) {
-        // Most requirements of a multiplier lane are near 0, so its levels span only a quarter of a host's worth.
-        boolean isMultiplierLane = worthMasks[lane] != 0;
-        int origin = isMultiplierLane ? -PriceVector.HOST_WORTH / 8 : 0;
+        // Most requirements of a multiplier lane are near 0, so its levels span only a quarter of a host's dual value.
+        boolean isMultiplierLane = dualValueMasks[lane] != 0;
+        int origin = isMultiplierLane ? -PriceVector.HOST_DUAL_VALUE / 8 : 0;
         int shift = Knapsack.computeShift(isMultiplierLane ? -2 * origin - 1 : capacity * 2 / 3, levelCount - 1);
         int offset = (1 + lane * levelCount) * wordStride;
         capacities[lane] = capacity;

@@ -5,11 +5,11 @@ final class CompletionTable {
     private static final int MAX_CAPACITY = 1 << 18;
     private static final int MAX_CELL_COUNT = 1 << 22;
     /** Entries saturate here, and a saturated entry bounds nothing. */
-    private static final int MAX_WORTH = (1 << 30) - 1;
+    private static final int MAX_DUAL_VALUE = (1 << 30) - 1;
 
     private final int shift;
     private final int positionsPerRow;
-    /** Row r, column c: the highest worth of the positions from r * positionsPerRow on within capacity c. */
+    /** Row r, column c: the highest dual value of the positions from r * positionsPerRow on within capacity c. */
     private final int[][] rows;
 
     private long setupWork;
@@ -29,9 +29,9 @@ final class CompletionTable {
                 int copyCount = Math.min(batch, remaining);
                 remaining -= copyCount;
                 int demand = (knapsack.demands[0][position] >> shift) * copyCount;
-                long worth = Math.min(MAX_WORTH, knapsack.prices[position]) * copyCount;
+                long dualValue = Math.min(MAX_DUAL_VALUE, knapsack.prices[position]) * copyCount;
                 System.arraycopy(best, 0, shifted, demand, best.length - demand);
-                addItem(best, shifted, demand, (int) Math.min(MAX_WORTH, worth));
+                addItem(best, shifted, demand, (int) Math.min(MAX_DUAL_VALUE, dualValue));
                 setupWork += capacity / 6;
             }
             if (position % positionsPerRow == 0) {
@@ -45,15 +45,15 @@ final class CompletionTable {
         return setupWork;
     }
 
-    /** Returns false only if no load of positions from {@code position} on within {@code residual} exceeds {@code worth}. */
-    boolean canExceed(int position, int residual, long worth) {
+    /** Returns false only if no pattern of positions from {@code position} on within {@code residual} exceeds {@code dualValue}. */
+    boolean canExceed(int position, int residual, long dualValue) {
         int best = rows[position / positionsPerRow][residual >> shift];
-        return best > worth || best == MAX_WORTH;
+        return best > dualValue || best == MAX_DUAL_VALUE;
     }
 
-    private static void addItem(int[] best, int[] shifted, int demand, int worth) {
+    private static void addItem(int[] best, int[] shifted, int demand, int dualValue) {
         for (int capacity = demand; capacity < best.length; capacity++) {
-            best[capacity] = Math.max(best[capacity], Math.min(MAX_WORTH, shifted[capacity] + worth));
+            best[capacity] = Math.max(best[capacity], Math.min(MAX_DUAL_VALUE, shifted[capacity] + dualValue));
         }
     }
 }

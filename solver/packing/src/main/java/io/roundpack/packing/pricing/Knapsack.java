@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /**
  * The types of a node in branching order, with their prices. All arrays are indexed by position in that order.
- * Quantities are shifted right until they fit an int lane, which keeps every feasible load feasible.
+ * Quantities are shifted right until they fit an int lane, which keeps every feasible pattern feasible.
  */
 final class Knapsack {
     /** The upper limit of every capacity, real or surrogate. Sums of three such values do not overflow an int. */
@@ -19,13 +19,13 @@ final class Knapsack {
     final PriceVector priceVector;
     /** At least the prices in {@link #priceVector}. */
     final long[] prices;
-    /** The most copies that one feasible load can hold. */
+    /** The most copies that one feasible pattern can hold. */
     final int[] copyLimits;
 
     final int[] capacities;
     /** Indexed by dimension, then position. */
     final int[][] demands;
-    /** Whether any quantity was shifted, so that a load that fits {@link #capacities} may still be infeasible. */
+    /** Whether any quantity was shifted, so that a pattern that fits {@link #capacities} may still be infeasible. */
     final boolean isRelaxed;
 
     Knapsack(PriceVector priceVector, int[] order) {

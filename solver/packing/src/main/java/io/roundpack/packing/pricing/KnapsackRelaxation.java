@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * The LP relaxation of a knapsack's suffix, by the bounded-variable primal simplex method with an explicit inverse. A
- * capacity and a host's worth are both 1. Its duals only propose multipliers, so rounding errors cost pruning power and
+ * capacity and a host's dual value are both 1. Its duals only propose multipliers, so rounding errors cost pruning power and
  * nothing else.
  */
 final class KnapsackRelaxation {
@@ -39,7 +39,7 @@ final class KnapsackRelaxation {
         objective = new double[variableCount];
         upperLimits = new double[variableCount];
         for (int position = 0; position < size; position++) {
-            objective[position] = (double) knapsack.prices[position] / PriceVector.HOST_WORTH;
+            objective[position] = (double) knapsack.prices[position] / PriceVector.HOST_DUAL_VALUE;
             upperLimits[position] = knapsack.copyLimits[position];
         }
         for (int row = 0; row < rowCount; row++) {
@@ -59,21 +59,21 @@ final class KnapsackRelaxation {
         duals = new double[rowCount];
     }
 
-    /** Returns the tightest Lagrangian bound on extending the load {@code path} with positions from {@code start} on. */
+    /** Returns the tightest Lagrangian bound on extending the pattern {@code path} with positions from {@code start} on. */
     LagrangianBound computeBound(int[] path, int start, WorkBudget budget) {
         solveLp(path, start, budget);
         double total = 0;
         for (double dual : duals) {
             total += Math.max(0, dual);
         }
-        double scale = Math.min(PriceVector.HOST_WORTH, (Knapsack.MAX_LANE_VALUE - 1.0 - rowCount) / total);
+        double scale = Math.min(PriceVector.HOST_DUAL_VALUE, (Knapsack.MAX_LANE_VALUE - 1.0 - rowCount) / total);
         long[] multipliers = new long[rowCount];
         Arrays.setAll(multipliers, row -> (long) Math.ceil(Math.max(0, duals[row]) * scale));
         budget.charge(100 + (long) size * (2 + rowCount / 2));
         return new LagrangianBound(knapsack, multipliers);
     }
 
-    /** Solves the LP of extending the load {@code path} with positions from {@code start} on. */
+    /** Solves the LP of extending the pattern {@code path} with positions from {@code start} on. */
     private void solveLp(int[] path, int start, WorkBudget budget) {
         Arrays.fill(directions, start, size, 1);
         for (int row = 0; row < rowCount; row++) {

@@ -6,12 +6,12 @@ import java.util.Arrays;
 final class LagrangianBound {
     /** For each dimension, the price of one host's whole capacity. */
     final long[] multipliers;
-    /** No feasible load has a higher sum of {@link #weights}. */
+    /** No feasible pattern has a higher sum of {@link #weights}. */
     final int capacity;
 
     final int[] weights;
     /**
-     * A lower limit on weight minus worth of any feasible load whose lowest position is the index, but at least {@code
+     * A lower limit on weight minus dual value of any feasible pattern whose lowest position is the index, but at least {@code
      * -MAX_LANE_VALUE}, which every slack reaches.
      */
     final int[] requirements;

@@ -20,16 +20,16 @@ final class NodeTable {
             .mapToLong(clearedCount -> clearedCount >= Long.SIZE ? 0 : -1L << Math.max(0, clearedCount))
             .toArray();
 
-    /** The last position of each node's load; -1 at the root. */
+    /** The last position of each node's pattern; -1 at the root. */
     int[] positions = new int[0];
 
-    long[] worths = new long[0];
+    long[] dualValues = new long[0];
 
     private final Knapsack knapsack;
     private final ChildIndex index;
     private final int laneStride;
     private final int wordStride;
-    /** How many copies of its last position each load holds. */
+    /** How many copies of its last position each pattern holds. */
     private int[] copyCounts = new int[0];
     /** The deficit that {@link #slacks} accounts for. It is too low, and so still valid, after the threshold rises. */
     private int[] deficits = new int[0];
@@ -54,7 +54,7 @@ final class NodeTable {
         if (nodeCount > positions.length) {
             int capacity = 2 * nodeCount;
             positions = Arrays.copyOf(positions, capacity);
-            worths = Arrays.copyOf(worths, capacity);
+            dualValues = Arrays.copyOf(dualValues, capacity);
             copyCounts = Arrays.copyOf(copyCounts, capacity);
             deficits = Arrays.copyOf(deficits, capacity);
             slacks = Arrays.copyOf(slacks, capacity * laneStride);
@@ -63,7 +63,7 @@ final class NodeTable {
         }
     }
 
-    /** Makes node 0 the empty load. */
+    /** Makes node 0 the empty pattern. */
     void createRoot(long threshold) {
         positions[0] = -1;
         System.arraycopy(index.capacities, 0, slacks, 0, laneStride);
@@ -96,7 +96,7 @@ final class NodeTable {
     void createChild(int node, int parent, int position, long threshold) {
         positions[node] = position;
         copyCounts[node] = countCopies(parent, position) + 1;
-        worths[node] = Math.addExact(worths[parent], knapsack.prices[position]);
+        dualValues[node] = Math.addExact(dualValues[parent], knapsack.prices[position]);
         updateSlacks(node, parent, position, threshold);
     }
 
@@ -179,14 +179,14 @@ final class NodeTable {
     }
 
     private void updateSlacks(int node, int parent, int position, long threshold) {
-        // A lower limit on the worth that the load must gain to exceed the threshold.
-        int deficit = (int) Math.max(0, Math.min(Knapsack.MAX_LANE_VALUE - 1, threshold - worths[node]) + 1);
+        // A lower limit on the dual value that the pattern must gain to exceed the threshold.
+        int deficit = (int) Math.max(0, Math.min(Knapsack.MAX_LANE_VALUE - 1, threshold - dualValues[node]) + 1);
         IntVector gain = IntVector.broadcast(INTS, deficits[parent] - deficit);
         deficits[node] = deficit;
         for (int lane = 0; lane < laneStride; lane += INTS.length()) {
             IntVector slack = IntVector.fromArray(INTS, slacks, parent * laneStride + lane)
                     .sub(IntVector.fromArray(INTS, index.weights, position * laneStride + lane))
-                    .add(gain.and(IntVector.fromArray(INTS, index.worthMasks, lane)));
+                    .add(gain.and(IntVector.fromArray(INTS, index.dualValueMasks, lane)));
             slack.intoArray(slacks, node * laneStride + lane);
             slack.sub(IntVector.fromArray(INTS, index.levelOrigins, lane))
                     .max(0)

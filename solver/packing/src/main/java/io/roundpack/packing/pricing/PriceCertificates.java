@@ -20,9 +20,9 @@ public final class PriceCertificates {
 
     /**
      * Returns the claim that {@code prices} prove {@code bound} hosts for {@code node}. It is empty if {@code bound} is
-     * below 2, no price is positive, or a single VM is already worth more than the threshold.
+     * below 2, no price is positive, or a single VM already has a dual value above the threshold.
      *
-     * @param prices indexed by type; a full host is worth about 1, and a negative price counts as 0
+     * @param prices indexed by type; a full host has a dual value of about 1, and a negative price counts as 0
      */
     public static Optional<BoundCertificate> createCertificate(PackingNode node, double[] prices, int bound) {
         PriceVector rounded = PriceVector.roundPrices(node, prices, List.of());
@@ -46,11 +46,11 @@ public final class PriceCertificates {
                 argument.getCutsList());
     }
 
-    /** Keeps the loads of a projection that {@code node} cannot hold from becoming its columns. */
+    /** Keeps the patterns of a projection that {@code node} cannot hold from becoming its columns. */
     static Consumer<Pattern> filterFeasible(PackingNode node, Consumer<Pattern> consumer) {
-        return load -> {
-            if (node.isFeasible(load)) {
-                consumer.accept(load);
+        return pattern -> {
+            if (node.isFeasible(pattern)) {
+                consumer.accept(pattern);
             }
         };
     }

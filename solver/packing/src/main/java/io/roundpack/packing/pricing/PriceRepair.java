@@ -9,12 +9,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Searches a pricing tree and lowers the prices of each load above the threshold on the spot. Lower prices keep the
- * searched part valid, so one pass yields prices that no load refutes, and the loads that it reports are diverse. Passes
+ * Searches a pricing tree and lowers the prices of each pattern above the threshold on the spot. Lower prices keep the
+ * searched part valid, so one pass yields prices that no pattern refutes, and the patterns that it reports are diverse. Passes
  * over different parts of a tree combine by the minimum of each price.
  */
 public final class PriceRepair {
-    /** The share of the threshold's excess over a host's worth that pays for the lowered prices. */
+    /** The share of the threshold's excess over a host's dual value that pays for the lowered prices. */
     private static final double RESERVE_SHARE = 0.25;
 
     private PriceRepair() {}
@@ -30,22 +30,22 @@ public final class PriceRepair {
             double endShare,
             WorkBudget budget,
             Consumer<Pattern> columns) {
-        Consumer<Pattern> violatedLoads = PriceCertificates.filterFeasible(node, columns);
+        Consumer<Pattern> violatedPatterns = PriceCertificates.filterFeasible(node, columns);
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
         List<LagrangianBound> bounds = PriceCertificates.readBounds(knapsack, certificate);
         long threshold = computeRepairThreshold(node, certificate);
-        LoadStack stack = new LoadStack(knapsack, bounds);
+        PatternStack stack = new PatternStack(knapsack, bounds);
         for (int first = 0; first < knapsack.size() && !budget.isExhausted(); first++) {
             stack.reset(threshold);
             if (!stack.push(first)) {
                 continue;
             }
-            repairCurrentLoad(stack, budget, violatedLoads);
+            repairCurrentPattern(stack, budget, violatedPatterns);
             for (int second : stack.listChildren()) {
                 double share = ((((long) first * knapsack.size() + second) * 0x9E3779B97F4A7C15L) >>> 11) * 0x1.0p-53;
                 budget.charge(3);
                 if (startShare <= share && share < endShare) {
-                    repairChild(stack, second, budget.createSlice(budget.getRemaining() / 4), violatedLoads);
+                    repairChild(stack, second, budget.createSlice(budget.getRemaining() / 4), violatedPatterns);
                 }
             }
         }
@@ -75,12 +75,13 @@ public final class PriceRepair {
                 knapsack, PriceCertificates.readBounds(knapsack, original), Math.min(original.getBound(), bound));
     }
 
-    /** Repairs the subtree of one child of the stack's current load, and returns the path at which {@code budget} ran out, if any. */
-    static Optional<int[]> repairChild(LoadStack stack, int child, WorkBudget budget, Consumer<Pattern> violatedLoads) {
+    /** Repairs the subtree of one child of the stack's current pattern, and returns the path at which {@code budget} ran out, if any. */
+    static Optional<int[]> repairChild(
+            PatternStack stack, int child, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
         int[] parent = stack.copyPath();
         stack.skipChildrenBelow(child);
-        while (stack.advance(parent.length, child + 1, Math.min(BestLoads.WORK_QUANTUM, budget.getRemaining()))) {
-            repairCurrentLoad(stack, budget, violatedLoads);
+        while (stack.advance(parent.length, child + 1, Math.min(BestPatterns.WORK_QUANTUM, budget.getRemaining()))) {
+            repairCurrentPattern(stack, budget, violatedPatterns);
             if (budget.isExhausted()) {
                 int[] path = stack.copyPath();
                 stack.moveTo(parent, parent.length);
@@ -91,10 +92,11 @@ public final class PriceRepair {
         return Optional.empty();
     }
 
-    private static void repairCurrentLoad(LoadStack stack, WorkBudget budget, Consumer<Pattern> violatedLoads) {
+    private static void repairCurrentPattern(
+            PatternStack stack, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
         stack.chargeWork(budget);
         if (stack.isAboveThreshold()) {
-            violatedLoads.accept(stack.toPattern());
+            violatedPatterns.accept(stack.toPattern());
             stack.lowerPathPrices();
             budget.charge(1000);
         }
@@ -102,6 +104,6 @@ public final class PriceRepair {
 
     private static long computeRepairThreshold(PackingNode node, BoundCertificate certificate) {
         long threshold = PriceCertificates.readPrices(node, certificate).computeThreshold(certificate.getBound());
-        return threshold - (long) (RESERVE_SHARE * (double) Math.max(0, threshold - PriceVector.HOST_WORTH));
+        return threshold - (long) (RESERVE_SHARE * (double) Math.max(0, threshold - PriceVector.HOST_DUAL_VALUE));
     }
 }

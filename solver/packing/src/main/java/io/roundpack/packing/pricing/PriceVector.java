@@ -11,7 +11,7 @@ import java.util.List;
 /** Integer prices of a node's types, with the penalties of subset-row cuts. */
 public final class PriceVector {
     /** The integer price that stands for an LP price of 1. */
-    public static final int HOST_WORTH = 1 << 24;
+    public static final int HOST_DUAL_VALUE = 1 << 24;
 
     final PackingNode node;
     final List<SubsetRowCut> cuts;
@@ -33,10 +33,10 @@ public final class PriceVector {
         }
     }
 
-    /** Rounds LP prices, by which a full host is worth about 1. A negative price counts as 0. */
+    /** Rounds LP prices, by which a full host has a dual value of about 1. A negative price counts as 0. */
     public static PriceVector roundPrices(PackingNode node, double[] prices, List<SubsetRowCut> cuts) {
         long[] rounded = new long[node.getTypeCount()];
-        Arrays.setAll(rounded, type -> Math.round(Math.max(0, prices[type]) * HOST_WORTH));
+        Arrays.setAll(rounded, type -> Math.round(Math.max(0, prices[type]) * HOST_DUAL_VALUE));
         return new PriceVector(node, rounded, cuts);
     }
 
@@ -44,7 +44,7 @@ public final class PriceVector {
         return prices[type];
     }
 
-    /** Returns the worth of all the node's VMs, net of penalties. */
+    /** Returns the dual value of all the node's VMs, net of penalties. */
     public long computeTotal() {
         long total = 0;
         for (int type = 0; type < prices.length; type++) {
@@ -57,7 +57,7 @@ public final class PriceVector {
         return total;
     }
 
-    /** Returns the highest worth of a load with which these prices still prove {@code bound}. */
+    /** Returns the highest dual value of a pattern with which these prices still prove {@code bound}. */
     public long computeThreshold(int bound) {
         long total = computeTotal();
         if (total < 1 || bound < 2) {
@@ -67,32 +67,34 @@ public final class PriceVector {
         return (total - 1) / (bound - 1);
     }
 
-    /** Returns the bound that these prices prove if no load is worth more than {@code threshold}. */
+    /** Returns the bound that these prices prove if no pattern has a dual value above {@code threshold}. */
     public int computeBound(long threshold) {
         return Math.toIntExact(Math.floorDiv(computeTotal() - 1, threshold) + 1);
     }
 
-    /** Returns the worth of {@code load}, net of penalties. */
-    public long computeWorth(Pattern load) {
-        long worth = 0;
+    /** Returns the dual value of {@code pattern}, net of penalties. */
+    public long computeDualValue(Pattern pattern) {
+        long dualValue = 0;
         BitSet oddCuts = new BitSet();
-        for (int index = 0; index < load.size(); index++) {
-            worth = Math.addExact(worth, prices[load.getType(index)]);
+        for (int index = 0; index < pattern.size(); index++) {
+            dualValue = Math.addExact(dualValue, prices[pattern.getType(index)]);
             if (!cuts.isEmpty()) {
-                BitSet typeCuts = cutsByType.get(load.getType(index));
+                BitSet typeCuts = cutsByType.get(pattern.getType(index));
                 for (int cut = typeCuts.nextSetBit(0); cut >= 0; cut = typeCuts.nextSetBit(cut + 1)) {
-                    worth -= oddCuts.get(cut) ? cuts.get(cut).getPenalty() : 0;
+                    dualValue -= oddCuts.get(cut) ? cuts.get(cut).getPenalty() : 0;
                     oddCuts.flip(cut);
                 }
             }
         }
-        return worth;
+        return dualValue;
     }
 
-    /** Lowers the prices in {@code load} until it is worth at most {@code threshold}, sparing types with many copies. */
-    public void repairPrices(Pattern load, long threshold) {
-        for (long excess = computeWorth(load) - threshold; excess > 0; excess = computeWorth(load) - threshold) {
-            double[] shares = Arrays.stream(load.toArray())
+    /** Lowers the prices in {@code pattern} until it has a dual value of at most {@code threshold}, sparing types with many copies. */
+    public void repairPrices(Pattern pattern, long threshold) {
+        for (long excess = computeDualValue(pattern) - threshold;
+                excess > 0;
+                excess = computeDualValue(pattern) - threshold) {
+            double[] shares = Arrays.stream(pattern.toArray())
                     .mapToDouble(type -> (double) prices[type] / node.getCount(type))
                     .toArray();
             double totalShare = 0;
@@ -100,7 +102,7 @@ public final class PriceVector {
                 totalShare += share;
             }
             for (int index = 0; index < shares.length; index++) {
-                lowerPrice(load.getType(index), (long) Math.ceil(shares[index] / totalShare * (double) excess));
+                lowerPrice(pattern.getType(index), (long) Math.ceil(shares[index] / totalShare * (double) excess));
             }
         }
     }

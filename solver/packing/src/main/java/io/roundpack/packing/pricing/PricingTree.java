@@ -19,7 +19,7 @@ public final class PricingTree {
     private final PackingNode node;
     private final int childCount;
     private final long threshold;
-    private final LoadStack stack;
+    private final PatternStack stack;
 
     /** Builds the search tables. Their cost is charged to the first search, so keep the tree between searches. */
     public PricingTree(PackingNode node, BoundCertificate certificate) {
@@ -27,7 +27,7 @@ public final class PricingTree {
         this.node = node;
         childCount = knapsack.size();
         threshold = knapsack.priceVector.computeThreshold(certificate.getBound());
-        stack = new LoadStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
+        stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
     }
 
     public Subtree getRootChildren() {
@@ -35,10 +35,10 @@ public final class PricingTree {
     }
 
     /**
-     * Searches {@code subtree} depth-first until it is closed, a load exceeds the threshold or {@code budget} runs out.
+     * Searches {@code subtree} depth-first until it is closed, a pattern exceeds the threshold or {@code budget} runs out.
      * Even with an exhausted budget, it closes or splits the subtree's first node.
      *
-     * @param counterexamples receives loads above the threshold if the result is a refutation: at least one, unless they are feasible only in a projection
+     * @param counterexamples receives patterns above the threshold if the result is a refutation: at least one, unless they are feasible only in a projection
      */
     public BoundTreeResult search(Subtree subtree, WorkBudget budget, Consumer<Pattern> counterexamples) {
         List<Step> path = subtree.path();
@@ -58,7 +58,7 @@ public final class PricingTree {
         if (isOpen && !stack.isAboveThreshold()) {
             stack.skipChildrenBelow(start);
             do {
-                isOpen = stack.advance(baseDepth, end, Math.min(BestLoads.WORK_QUANTUM, budget.getRemaining()));
+                isOpen = stack.advance(baseDepth, end, Math.min(BestPatterns.WORK_QUANTUM, budget.getRemaining()));
                 stack.chargeWork(budget);
             } while (isOpen && !stack.isAboveThreshold() && !budget.isExhausted());
         }
@@ -68,17 +68,18 @@ public final class PricingTree {
             return new BoundTreeResult.Searched(List.of(subtree), List.of(), nodeCount);
         }
         if (!stack.isAboveThreshold()) {
-            return splitAtCurrentLoad(baseDepth, start, end, nodeCount);
+            return splitAtCurrentPattern(baseDepth, start, end, nodeCount);
         }
-        BestLoads loads = new BestLoads(stack, MAX_COUNTEREXAMPLE_COUNT);
-        loads.addCurrent();
-        loads.collectLoads(childCount, budget.createSlice(MIN_COUNTEREXAMPLE_WORK + (budget.getUsed() - initialWork)));
-        loads.reportLoads(PriceCertificates.filterFeasible(node, counterexamples));
+        BestPatterns patterns = new BestPatterns(stack, MAX_COUNTEREXAMPLE_COUNT);
+        patterns.addCurrent();
+        patterns.collectPatterns(
+                childCount, budget.createSlice(MIN_COUNTEREXAMPLE_WORK + (budget.getUsed() - initialWork)));
+        patterns.reportPatterns(PriceCertificates.filterFeasible(node, counterexamples));
         return new BoundTreeResult.Refuted(nodeCount);
     }
 
     /** Divides the children from {@code start} to {@code end} at {@code baseDepth} into searched and unsearched. */
-    private BoundTreeResult splitAtCurrentLoad(int baseDepth, int start, int end, long nodeCount) {
+    private BoundTreeResult splitAtCurrentPattern(int baseDepth, int start, int end, long nodeCount) {
         List<Subtree> closed = new ArrayList<>();
         List<Subtree> open = new ArrayList<>();
         int deepest = stack.getDepth();

@@ -17,7 +17,7 @@ final class TreeSample {
     private static final int MIN_CHILD_COUNT = 16;
     /** A tree with this many nodes is out of reach, so its deeper levels are not sampled. */
     private static final double MAX_NODE_COUNT = 1e30;
-    /** Limits memory and work where loads hold hundreds of VMs, at the cost of an estimate that is too low. */
+    /** Limits memory and work where patterns hold hundreds of VMs, at the cost of an estimate that is too low. */
     private static final int MAX_PATH_ENTRY_COUNT = 4_000_000;
 
     /** A node that stands for {@code weight} nodes of the tree. */
@@ -45,7 +45,7 @@ final class TreeSample {
     }
 
     private final Knapsack knapsack;
-    private final LoadStack stack;
+    private final PatternStack stack;
     private final long threshold;
     private final List<Node> nodes = new ArrayList<>();
     private double nodeCount;
@@ -54,7 +54,7 @@ final class TreeSample {
 
     TreeSample(
             Knapsack knapsack,
-            LoadStack stack,
+            PatternStack stack,
             long threshold,
             int stratumSize,
             SeededRandom random,
@@ -147,7 +147,7 @@ final class TreeSample {
             pathEntryCount += node.path.length;
             int[] children = stack.listChildren();
             budget.charge(100L + children.length);
-            sampled.add(new Parent(node, threshold - stack.getWorth(), children));
+            sampled.add(new Parent(node, threshold - stack.getDualValue(), children));
         }
     }
 

@@ -1,4 +1,4 @@
-/** Exact pricing: the search for host loads worth more than a threshold. The rules are in docs/pricing.md. */
+/** Exact pricing: the search for patterns with a dual value above a threshold. The rules are in docs/pricing.md. */
 @NullMarked
 package io.roundpack.packing.pricing;
 

@@ -174,7 +174,7 @@ final class BoundStrategy {
             findings.getCutLpBuilder()
                     .setSolution(WarmStartRecords.toRecord(master.getSolution()))
                     .addAllCuts(master.getCuts())
-                    .setObjective((double) master.roundPrices().computeTotal() / PriceVector.HOST_WORTH);
+                    .setObjective((double) master.roundPrices().computeTotal() / PriceVector.HOST_DUAL_VALUE);
         } else {
             if (hints.getAttemptRoundCount() < 2) {
                 prover.runProjection(budget.createSlice(budget.getRemaining() / 10));

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Carries the staged dive from one round to the next. */
 final class DiveProgress {
-    /** The estimate of a checkpoint may be too high by this many hosts, more so while its loads are too many to sample. */
+    /** The estimate of a checkpoint may be too high by this many hosts, more so while its patterns are too many to sample. */
     private static final double MIN_ESTIMATE_ERROR = 0.04;
 
     private static final double ESTIMATE_ERROR_PER_ITEM = 0.0005;
@@ -19,7 +19,7 @@ final class DiveProgress {
 
     private static final int MAX_SAMPLING_ROUND_COUNT = 2;
 
-    private static final int POOLED_LOADS_PER_ITEM = 80;
+    private static final int POOLED_PATTERNS_PER_ITEM = 80;
 
     private DiveProgress() {}
 
@@ -29,12 +29,12 @@ final class DiveProgress {
                 !hints.getBeamDiverged(), Math.min(MAX_SAMPLING_ROUND_COUNT, 1 + hints.getStagedDiveCount() / 2));
     }
 
-    /** Pools the loads of a sampling round, and otherwise keeps the best checkpoint. {@code findings} must not be empty. */
+    /** Pools the patterns of a sampling round, and otherwise keeps the best checkpoint. {@code findings} must not be empty. */
     static DiveCheckpoint combineCheckpoints(List<Findings> findings) {
         List<DiveCheckpoint> checkpoints =
                 findings.stream().map(Findings::getCheckpoint).toList();
         if (checkpoints.stream().allMatch(checkpoint -> checkpoint.getSamplingRoundCount() > 0)) {
-            return poolLoads(
+            return poolPatterns(
                     checkpoints,
                     findings.stream().map(Findings::getCheckpointWeight).toList());
         }
@@ -44,13 +44,13 @@ final class DiveProgress {
                 .orElseThrow();
     }
 
-    private static DiveCheckpoint poolLoads(List<DiveCheckpoint> checkpoints, List<Integer> weights) {
+    private static DiveCheckpoint poolPatterns(List<DiveCheckpoint> checkpoints, List<Integer> weights) {
         DiveCheckpoint first = checkpoints.get(0);
         return first.toBuilder()
                 .setWarmStart(WarmStartRecords.averageRecords(
                         checkpoints.stream().map(DiveCheckpoint::getWarmStart).toList(),
                         weights,
-                        POOLED_LOADS_PER_ITEM * first.getWarmStart().getPricesCount()))
+                        POOLED_PATTERNS_PER_ITEM * first.getWarmStart().getPricesCount()))
                 .build();
     }
 
@@ -65,7 +65,7 @@ final class DiveProgress {
                         + ESTIMATE_ERROR_PER_ITEM * reached.getWarmStart().getPricesCount());
         if (!hasDiverged && reached.getSamplingRoundCount() > 0) {
             hints.setCheckpoint(
-                    previous.getTemperature() > 0 ? poolLoads(List.of(reached, previous), List.of(1, 0)) : reached);
+                    previous.getTemperature() > 0 ? poolPatterns(List.of(reached, previous), List.of(1, 0)) : reached);
         } else if (!hasDiverged && reached.hasFixedHosts() && reached.getEstimate() - error < hostCount - 1) {
             hints.setCheckpoint(reached);
         } else if (!hasDiverged || previous.getTemperature() > 0) {

@@ -88,10 +88,10 @@ public final class HeuristicRunner {
                         .orElse(DiveCheckpoint.getDefaultInstance()));
     }
 
-    /** Reports a load over root types to the shared LP. */
-    public void addRootColumn(Pattern load) {
+    /** Reports a pattern over root types to the shared LP. */
+    public void addRootColumn(Pattern pattern) {
         if (rootColumns.size() < FindingsMerger.MAX_REPORTED_COLUMN_COUNT) {
-            rootColumns.add(load);
+            rootColumns.add(pattern);
         }
     }
 

@@ -40,7 +40,7 @@ final class RootLp {
         int maxIterationCount = 100 + root.getTypeCount();
         double totalWork = Math.max(1, budget.getRemaining());
         do {
-            // Shifting worth between resources needs large steps, and precise prices need small ones.
+            // Shifting dual value between resources needs large steps, and precise prices need small ones.
             double progress = Math.max(
                     1 - budget.getRemaining() / totalWork,
                     (double) (iterationCount - priorIterationCount) / maxIterationCount);

@@ -92,11 +92,11 @@ public final class RoundPlanner {
                 .mapToInt(BoundTree::bound)
                 .max()
                 .orElse(0);
-        boolean looksOptimal = lp.getObjective() > hostCount - 1;
+        boolean isLpBoundTight = lp.getObjective() > hostCount - 1;
         double boundShare = 0.5;
         if (claimedBound >= hostCount) {
             boundShare = 1;
-        } else if (looksOptimal) {
+        } else if (isLpBoundTight) {
             boundShare = 0.8;
         }
         BoundStrategy.Demand demand =
@@ -107,7 +107,7 @@ public final class RoundPlanner {
                 .forEach(prover -> heuristics.add(
                         Heuristic.newBuilder().setBound(prover).build().toByteString()));
         long budget = heuristics.isEmpty() ? heuristicBudget : Math.max(heuristicBudget, demand.minBudget());
-        if (looksOptimal && round == 0 && !heuristics.isEmpty() && !hasSlowLaunches()) {
+        if (isLpBoundTight && round == 0 && !heuristics.isEmpty() && !hasSlowLaunches()) {
             // The provers probably suffice, and the round then need not wait for any heuristic.
             return buildRequest(budget);
         }
@@ -123,7 +123,7 @@ public final class RoundPlanner {
         if (boundShare == 1) {
             return buildRequest(limits.suggestedBudget());
         }
-        fillSlots(SlotMix.forLoadSize((double) root.countItems() / hostCount), slotCount, 11 * round);
+        fillSlots(SlotMix.forPatternSize((double) root.countItems() / hostCount), slotCount, 11 * round);
         return buildRequest(budget);
     }
 

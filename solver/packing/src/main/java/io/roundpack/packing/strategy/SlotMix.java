@@ -9,19 +9,19 @@ record SlotMix(List<Share> shares) {
     static final SlotMix ROOT_LP =
             new SlotMix(List.of(new Share(Method.ROOT_LP, 0.7), new Share(Method.LOCAL_SEARCH, 0.3)));
 
-    private static final SlotMix SMALL_LOADS = new SlotMix(List.of(
+    private static final SlotMix SMALL_PATTERNS = new SlotMix(List.of(
             new Share(Method.BACKTRACKING_DIVE, 0.5),
             new Share(Method.ROOT_LP, 0.07),
             new Share(Method.LOCAL_SEARCH, 0.03),
             new Share(Method.STAGED_DIVE, 0.4)));
 
-    private static final SlotMix MEDIUM_LOADS = new SlotMix(List.of(
+    private static final SlotMix MEDIUM_PATTERNS = new SlotMix(List.of(
             new Share(Method.BACKTRACKING_DIVE, 0.15),
             new Share(Method.ROOT_LP, 0.1),
             new Share(Method.LOCAL_SEARCH, 0.1),
             new Share(Method.STAGED_DIVE, 0.65)));
 
-    private static final SlotMix LARGE_LOADS = new SlotMix(List.of(
+    private static final SlotMix LARGE_PATTERNS = new SlotMix(List.of(
             new Share(Method.BACKTRACKING_DIVE, 0.15),
             new Share(Method.ROOT_LP, 0.15),
             new Share(Method.LOCAL_SEARCH, 0.5),
@@ -31,12 +31,12 @@ record SlotMix(List<Share> shares) {
 
     record Share(Method method, double fraction) {}
 
-    /** Returns the mix for {@code loadSize} VMs per host. LP dives suit the smallest loads, then beam dives. */
-    static SlotMix forLoadSize(double loadSize) {
-        if (loadSize < 3) {
-            return SMALL_LOADS;
+    /** Returns the mix for {@code patternSize} VMs per host. LP dives suit the smallest patterns, then beam dives. */
+    static SlotMix forPatternSize(double patternSize) {
+        if (patternSize < 3) {
+            return SMALL_PATTERNS;
         }
-        return loadSize < 7.5 ? MEDIUM_LOADS : LARGE_LOADS;
+        return patternSize < 7.5 ? MEDIUM_PATTERNS : LARGE_PATTERNS;
     }
 
     /** Returns a value in [0, 1) that is 0 in round 0 and evenly spread over the rounds. */

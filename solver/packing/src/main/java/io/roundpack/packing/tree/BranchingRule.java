@@ -24,13 +24,15 @@ final class BranchingRule {
     private static Optional<TypePair> selectFromLp(WarmStart solution) {
         Map<TypePair, Double> sharedHosts = new LinkedHashMap<>();
         for (WarmStart.Column column : solution.getColumns()) {
-            Pattern load = column.pattern();
-            for (int first = 0; column.value() > 0 && first < load.size(); first++) {
-                boolean isFirstCopy = first == 0 || load.getType(first) != load.getType(first - 1);
-                for (int second = first + 1; isFirstCopy && second < load.size(); second++) {
-                    if (second == first + 1 || load.getType(second) != load.getType(second - 1)) {
+            Pattern pattern = column.pattern();
+            for (int first = 0; column.value() > 0 && first < pattern.size(); first++) {
+                boolean isFirstCopy = first == 0 || pattern.getType(first) != pattern.getType(first - 1);
+                for (int second = first + 1; isFirstCopy && second < pattern.size(); second++) {
+                    if (second == first + 1 || pattern.getType(second) != pattern.getType(second - 1)) {
                         sharedHosts.merge(
-                                new TypePair(load.getType(first), load.getType(second)), column.value(), Double::sum);
+                                new TypePair(pattern.getType(first), pattern.getType(second)),
+                                column.value(),
+                                Double::sum);
                     }
                 }
             }

@@ -89,7 +89,7 @@ final class NodeSolver {
         boolean hasNewColumn = true;
         while (hasNewColumn && lp.getObjective() > minObjective && !budget.isExhausted()) {
             lp.generateColumns(SIMPLEX_MOVE_COUNT, budget);
-            hasNewColumn = lp.getMaxWorth() > 1 + 1e-7;
+            hasNewColumn = lp.getMaxDualValue() > 1 + 1e-7;
             lp.solveMasterExactly(budget);
         }
     }

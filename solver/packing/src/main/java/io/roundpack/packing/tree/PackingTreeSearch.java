@@ -181,7 +181,7 @@ public final class PackingTreeSearch {
         private void branchNode(TreeNode node, WarmStart solution) {
             PackingNode problem = node.getProblem();
             if (usesHeuristics) {
-                offerPlacement(node, FirstFitDecreasing.repairLoads(problem, solution.roundColumns()));
+                offerPlacement(node, FirstFitDecreasing.repairPatterns(problem, solution.roundColumns()));
             }
             ancestors.push(new SolvedNode(node, solution));
             if ((long) ancestors.size() * problem.getTypeCount() > MAX_CACHED_TYPE_COUNT) {

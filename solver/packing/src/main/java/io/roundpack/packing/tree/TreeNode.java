@@ -51,11 +51,11 @@ public final class TreeNode {
         return path;
     }
 
-    /** Returns {@code load} over the root's types. */
-    public Pattern expandComposites(Pattern load) {
+    /** Returns {@code pattern} over the root's types. */
+    public Pattern expandComposites(Pattern pattern) {
         int rootTypeCount = problem.getTypeCount() - composites.size();
         List<Integer> pending =
-                new ArrayList<>(IntStream.of(load.toArray()).boxed().toList());
+                new ArrayList<>(IntStream.of(pattern.toArray()).boxed().toList());
         IntStream.Builder rootTypes = IntStream.builder();
         for (int index = 0; index < pending.size(); index++) {
             int type = pending.get(index);
@@ -98,20 +98,20 @@ public final class TreeNode {
         return composites.get(composite - problem.getTypeCount() + composites.size());
     }
 
-    private Pattern mergeMembers(Pattern load, int composite) {
+    private Pattern mergeMembers(Pattern pattern, int composite) {
         TypePair members = getMembers(composite);
         int firstIndex = -1;
-        for (int index = 0; index < load.size(); index++) {
-            if (firstIndex >= 0 && load.getType(index) == members.second()) {
-                int[] types = load.toArray();
+        for (int index = 0; index < pattern.size(); index++) {
+            if (firstIndex >= 0 && pattern.getType(index) == members.second()) {
+                int[] types = pattern.toArray();
                 types[firstIndex] = composite;
                 types[index] = types[types.length - 1];
                 return Pattern.copyOf(types, types.length - 1);
             }
-            if (load.getType(index) == members.first()) {
+            if (pattern.getType(index) == members.first()) {
                 firstIndex = index;
             }
         }
-        return load;
+        return pattern;
     }
 }

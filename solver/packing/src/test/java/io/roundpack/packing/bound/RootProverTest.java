@@ -41,12 +41,12 @@ class RootProverTest {
     }
 
     @Property(tries = 1000, seed = "1")
-    void usableCapacitiesAdmitEveryFeasibleLoad(@ForAll long seed) {
+    void usableCapacitiesAdmitEveryFeasiblePattern(@ForAll long seed) {
         RandomKnapsack knapsack = new RandomKnapsack(new SeededRandom(seed));
 
         PackingNode tightened = UsableCapacities.tightenCapacities(knapsack.node, new WorkBudget(Long.MAX_VALUE));
 
-        assertThat(knapsack.loads).allMatch(tightened::isFeasible);
+        assertThat(knapsack.patterns).allMatch(tightened::isFeasible);
     }
 
     @Test
@@ -76,7 +76,7 @@ class RootProverTest {
         long[][] demands = new long[140][];
         Arrays.setAll(demands, item -> new long[] {item < 131 ? 72 : 1, item});
         PackingNode node = new RootTypes(new Instance(new long[] {1000, 100_000}, demands)).getNode();
-        RootProver prover = new RootProver(node, new RootProver.Goal(11, 12, 1e9), new SeededRandom(1), load -> {});
+        RootProver prover = new RootProver(node, new RootProver.Goal(11, 12, 1e9), new SeededRandom(1), pattern -> {});
 
         prover.runProjection(new WorkBudget(100_000_000));
 
@@ -87,7 +87,7 @@ class RootProverTest {
         WorkBudget budget = new WorkBudget(5_000_000L * root.getTypeCount());
         PackingNode node = UsableCapacities.tightenCapacities(root, budget);
         RootProver prover = new RootProver(
-                node, new RootProver.Goal(minBound, node.countItems(), 1e9), new SeededRandom(1), load -> {});
+                node, new RootProver.Goal(minBound, node.countItems(), 1e9), new SeededRandom(1), pattern -> {});
         if (usesCuts) {
             prover.runCutLp(new CutMaster(node, WarmStart.createCold(node), List.of()), budget);
         } else {
@@ -99,7 +99,7 @@ class RootProverTest {
     private static void assertProven(PackingNode node, Optional<BoundCertificate> certificate, int expectedBound) {
         assertThat(certificate.map(BoundCertificate::getBound)).contains(expectedBound);
         PricingTree tree = new PricingTree(node, certificate.orElseThrow());
-        assertThat(tree.search(Subtree.ROOT, new WorkBudget(100_000_000), load -> {}))
+        assertThat(tree.search(Subtree.ROOT, new WorkBudget(100_000_000), pattern -> {}))
                 .isInstanceOfSatisfying(
                         BoundTreeResult.Searched.class,
                         searched -> assertThat(searched.open()).isEmpty());

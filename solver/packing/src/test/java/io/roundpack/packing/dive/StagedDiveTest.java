@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StagedDiveTest {
     @ParameterizedTest
     @CsvSource({"3, 2, 2", "40, 1, 3", "300, 5, 3", "250, 7, 4", "260, 5, 5", "200, 3, 12", "1650, 3, 2"})
-    void checkpointsLeadToAFeasiblePlacementNearTheLpValue(int itemCount, int dimensionCount, int loadSize) {
-        Instance instance = RandomInstances.create(itemCount, itemCount, dimensionCount, 1000, loadSize);
+    void checkpointsLeadToAFeasiblePlacementNearTheLpValue(int itemCount, int dimensionCount, int patternSize) {
+        Instance instance = RandomInstances.create(itemCount, itemCount, dimensionCount, 1000, patternSize);
         RootTypes rootTypes = new RootTypes(instance);
         PackingNode root = rootTypes.getNode();
         SeededRandom random = new SeededRandom(1);

@@ -36,7 +36,7 @@ class FirstFitDecreasingTest {
                         .limit(size)
                         .toArray()))
                 .toList();
-        List<Pattern> loads = FirstFitDecreasing.repairLoads(node, start);
+        List<Pattern> loads = FirstFitDecreasing.repairPatterns(node, start);
         assertFeasiblePlacement(node, loads);
         assertThat(loads).noneMatch(load -> load.size() == 0);
     }
@@ -45,6 +45,6 @@ class FirstFitDecreasingTest {
     void repairLeavesAFeasiblePlacementUnchanged() {
         PlantedInstance planted = new PlantedInstance(1, new Shape(20, 5, 4, Long.MAX_VALUE, Long.MAX_VALUE), 3);
         List<Pattern> loads = planted.rootTypes.groupItems(planted.hosts);
-        assertThat(FirstFitDecreasing.repairLoads(planted.node, loads)).isEqualTo(loads);
+        assertThat(FirstFitDecreasing.repairPatterns(planted.node, loads)).isEqualTo(loads);
     }
 }

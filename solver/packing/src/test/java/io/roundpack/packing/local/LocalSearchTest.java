@@ -67,7 +67,7 @@ class LocalSearchTest {
                         new ScaledItems(node), 50, 55, new SeededRandom(1), new WorkBudget(300_000_000))
                 .runPass();
         assertThat(partial).allMatch(node::isFeasible).hasSizeLessThanOrEqualTo(50);
-        assertThat(FirstFitDecreasing.repairLoads(node, partial)).hasSizeLessThanOrEqualTo(50);
+        assertThat(FirstFitDecreasing.repairPatterns(node, partial)).hasSizeLessThanOrEqualTo(50);
     }
 
     @Test

@@ -24,7 +24,7 @@ class ColumnGenerationTest {
     void simplexSolutionIsPrimalAndDualFeasibleWithEqualObjectives(
             @ForAll long seed, @ForAll @IntRange(min = 1, max = 7) int dimensionCount) {
         PackingNode node = new RootTypes(RandomInstances.create(seed, 14, dimensionCount, 30, 3)).getNode();
-        ColumnGeneration lp = solveOnAllLoads(node);
+        ColumnGeneration lp = solveOnAllPatterns(node);
         double[] prices = lp.copyPrices();
         double[] coverage = new double[prices.length];
         double hostCount = 0;
@@ -52,16 +52,16 @@ class ColumnGenerationTest {
             lp.runIteration(0.05, 10, budget);
         }
         assertThat(lp.createSnapshot(100).getColumns()).allMatch(column -> node.isFeasible(column.pattern()));
-        assertThat(lp.getObjective()).isCloseTo(solveOnAllLoads(node).getObjective(), within(0.05));
+        assertThat(lp.getObjective()).isCloseTo(solveOnAllPatterns(node).getObjective(), within(0.05));
     }
 
-    private ColumnGeneration solveOnAllLoads(PackingNode node) {
-        List<Pattern> loads = new ArrayList<>();
-        assertThat(PatternEnumerator.enumerateLoads(
-                        node, new double[node.getTypeCount()], 0, 100_000, budget, loads::add))
+    private ColumnGeneration solveOnAllPatterns(PackingNode node) {
+        List<Pattern> patterns = new ArrayList<>();
+        assertThat(PatternEnumerator.enumeratePatterns(
+                        node, new double[node.getTypeCount()], 0, 100_000, budget, patterns::add))
                 .isTrue();
         ColumnGeneration lp = new ColumnGeneration(node, WarmStart.createCold(node), new SeededRandom(0));
-        loads.forEach(lp::addColumn);
+        patterns.forEach(lp::addColumn);
         lp.solveMasterExactly(budget);
         return lp;
     }

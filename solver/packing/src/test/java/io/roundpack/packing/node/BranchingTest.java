@@ -151,10 +151,10 @@ class BranchingTest {
         int minHostCount = Integer.MAX_VALUE;
         for (int host = 0; host <= hosts.size(); host++) {
             List<Pattern> extended = new ArrayList<>(hosts);
-            Pattern load =
+            Pattern pattern =
                     concatenate(host < hosts.size() ? extended.remove(host) : Pattern.of(), Pattern.of(items[index]));
-            if (problem.isFeasible(load)) {
-                extended.add(load);
+            if (problem.isFeasible(pattern)) {
+                extended.add(pattern);
                 minHostCount = Math.min(minHostCount, countMinHosts(problem, items, index + 1, extended));
             }
         }

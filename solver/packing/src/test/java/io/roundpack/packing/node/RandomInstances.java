@@ -7,8 +7,8 @@ import java.util.Arrays;
 public final class RandomInstances {
     private RandomInstances() {}
 
-    /** Returns items whose mean demand is {@code 1 / loadSize} of {@code capacity} in each dimension. */
-    public static Instance create(long seed, int itemCount, int dimensionCount, long capacity, int loadSize) {
+    /** Returns items whose mean demand is {@code 1 / patternSize} of {@code capacity} in each dimension. */
+    public static Instance create(long seed, int itemCount, int dimensionCount, long capacity, int patternSize) {
         SeededRandom random = new SeededRandom(seed);
         long[] capacities = new long[dimensionCount];
         Arrays.fill(capacities, capacity);
@@ -20,7 +20,7 @@ public final class RandomInstances {
                 conflictGroups[item] = conflictGroups[item - 1];
             } else {
                 Arrays.setAll(
-                        demands[item], dimension -> Math.floorMod(random.nextLong(), capacity / loadSize * 2 + 1));
+                        demands[item], dimension -> Math.floorMod(random.nextLong(), capacity / patternSize * 2 + 1));
                 conflictGroups[item] =
                         random.nextInt(5) == 0 ? new int[] {random.nextInt(1 + itemCount / 15)} : new int[0];
             }

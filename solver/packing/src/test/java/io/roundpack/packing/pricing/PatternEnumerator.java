@@ -7,35 +7,35 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Lists the feasible loads of a node that reach a given worth. */
+/** Lists the feasible patterns of a node that reach a given dual value. */
 public final class PatternEnumerator {
     private PatternEnumerator() {}
 
     /**
-     * Reports the non-empty feasible loads worth at least {@code minWorth} by decreasing worth, or the best {@code
-     * maxCount} if there are more. Types with price 0 take part, and loads need not be maximal. Prices are rounded up
-     * to multiples of 2^-24, so a load may be reported that is below {@code minWorth} by that much per entry.
+     * Reports the non-empty feasible patterns with a dual value of at least {@code minDualValue} by decreasing dual value, or the best {@code
+     * maxCount} if there are more. Types with price 0 take part, and patterns need not be maximal. Prices are rounded up
+     * to multiples of 2^-24, so a pattern may be reported that is below {@code minDualValue} by that much per entry.
      *
-     * @param prices indexed by type; a full host is worth about 1, and a negative price counts as 0
-     * @return whether every such load was reported: false if there are more than {@code maxCount} or {@code budget} ran
+     * @param prices indexed by type; a full host has a dual value of about 1, and a negative price counts as 0
+     * @return whether every such pattern was reported: false if there are more than {@code maxCount} or {@code budget} ran
      *     out
      */
-    public static boolean enumerateLoads(
+    public static boolean enumeratePatterns(
             PackingNode node,
             double[] prices,
-            double minWorth,
+            double minDualValue,
             int maxCount,
             WorkBudget budget,
             Consumer<Pattern> consumer) {
         long[] integerPrices = new long[node.getTypeCount()];
-        Arrays.setAll(integerPrices, type -> (long) Math.ceil(Math.max(0, prices[type]) * PriceVector.HOST_WORTH));
-        long threshold = (long) Math.ceil(Math.max(0, minWorth) * PriceVector.HOST_WORTH) - 1;
+        Arrays.setAll(integerPrices, type -> (long) Math.ceil(Math.max(0, prices[type]) * PriceVector.HOST_DUAL_VALUE));
+        long threshold = (long) Math.ceil(Math.max(0, minDualValue) * PriceVector.HOST_DUAL_VALUE) - 1;
         Knapsack knapsack = Knapsack.sortByPrice(new PriceVector(node, integerPrices, List.of()), 0);
-        LoadStack stack = new LoadStack(knapsack, MultiplierSelector.selectInitial(knapsack, budget));
+        PatternStack stack = new PatternStack(knapsack, MultiplierSelector.selectInitial(knapsack, budget));
         stack.reset(threshold);
-        BestLoads loads = new BestLoads(stack, maxCount);
-        boolean isFinished = loads.collectLoads(knapsack.size(), budget);
-        loads.reportLoads(consumer);
-        return isFinished && !loads.isTruncated();
+        BestPatterns patterns = new BestPatterns(stack, maxCount);
+        boolean isFinished = patterns.collectPatterns(knapsack.size(), budget);
+        patterns.reportPatterns(consumer);
+        return isFinished && !patterns.isTruncated();
     }
 }

@@ -13,26 +13,27 @@ import net.jqwik.api.Property;
 
 class PatternEnumeratorTest {
     @Property(tries = 4000, seed = "1")
-    void reportsTheBestLoadsThatBruteForceFinds(@ForAll long seed) {
+    void reportsTheBestPatternsThatBruteForceFinds(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
-        double minWorth = knapsack.computeWorth(knapsack.loads.get(random.nextInt(knapsack.loads.size())));
+        double minDualValue =
+                knapsack.computeDualValue(knapsack.patterns.get(random.nextInt(knapsack.patterns.size())));
         int maxCount = random.nextInt(2) == 0 ? Integer.MAX_VALUE : random.nextInt(10);
-        List<Double> expectedWorths = knapsack.loads.stream()
-                .map(knapsack::computeWorth)
-                .filter(worth -> worth >= minWorth)
+        List<Double> expectedDualValues = knapsack.patterns.stream()
+                .map(knapsack::computeDualValue)
+                .filter(dualValue -> dualValue >= minDualValue)
                 .sorted(Comparator.reverseOrder())
                 .toList();
 
         List<Pattern> reported = new ArrayList<>();
-        boolean isComplete = PatternEnumerator.enumerateLoads(
-                knapsack.node, knapsack.prices, minWorth, maxCount, new WorkBudget(Long.MAX_VALUE), reported::add);
+        boolean isComplete = PatternEnumerator.enumeratePatterns(
+                knapsack.node, knapsack.prices, minDualValue, maxCount, new WorkBudget(Long.MAX_VALUE), reported::add);
 
-        assertThat(isComplete).isEqualTo(expectedWorths.size() <= maxCount);
+        assertThat(isComplete).isEqualTo(expectedDualValues.size() <= maxCount);
         assertThat(reported).allMatch(knapsack.node::isFeasible);
-        assertThat(reported.stream().distinct().map(knapsack::computeWorth).toList())
+        assertThat(reported.stream().distinct().map(knapsack::computeDualValue).toList())
                 .hasSameSizeAs(reported)
-                .isEqualTo(expectedWorths.subList(0, Math.min(maxCount, expectedWorths.size())));
+                .isEqualTo(expectedDualValues.subList(0, Math.min(maxCount, expectedDualValues.size())));
     }
 
     @Property(tries = 500, seed = "1")
@@ -42,9 +43,9 @@ class PatternEnumeratorTest {
         List<Pattern> reported = new ArrayList<>();
         WorkBudget budget = new WorkBudget(random.nextInt(20_000));
 
-        if (PatternEnumerator.enumerateLoads(
+        if (PatternEnumerator.enumeratePatterns(
                 knapsack.node, knapsack.prices, 0, Integer.MAX_VALUE, budget, reported::add)) {
-            assertThat(reported).hasSameSizeAs(knapsack.loads);
+            assertThat(reported).hasSameSizeAs(knapsack.patterns);
         } else {
             assertThat(budget.isExhausted()).isTrue();
         }

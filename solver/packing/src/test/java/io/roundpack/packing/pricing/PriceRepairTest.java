@@ -19,12 +19,13 @@ class PriceRepairTest {
     private final WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
 
     @Property(tries = 1500, seed = "1")
-    void treeWithCutsIsRefutedExactlyIfANetWorthExceedsTheThreshold(@ForAll long seed) {
+    void treeWithCutsIsRefutedExactlyIfANetDualValueExceedsTheThreshold(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
         BoundCertificate certificate = createCertificateWithCuts(knapsack, random);
 
-        BoundTreeResult result = new PricingTree(knapsack.node, certificate).search(Subtree.ROOT, budget, load -> {});
+        BoundTreeResult result =
+                new PricingTree(knapsack.node, certificate).search(Subtree.ROOT, budget, pattern -> {});
 
         assertThat(result instanceof BoundTreeResult.Searched).isEqualTo(knapsack.isProvenBy(certificate));
     }
@@ -37,8 +38,8 @@ class PriceRepairTest {
         double share = random.nextDouble();
 
         BoundCertificate combined = PriceRepair.combineParts(
-                PriceRepair.repairPart(knapsack.node, original, 0, share, budget, load -> {}),
-                PriceRepair.repairPart(knapsack.node, original, share, 1, budget, load -> {}));
+                PriceRepair.repairPart(knapsack.node, original, 0, share, budget, pattern -> {}),
+                PriceRepair.repairPart(knapsack.node, original, share, 1, budget, pattern -> {}));
         BoundCertificate repaired = PriceRepair.finishRepair(knapsack.node, original, combined);
 
         assertThat(repaired.getBound() < 2 || knapsack.isProvenBy(repaired)).isTrue();
@@ -50,12 +51,12 @@ class PriceRepairTest {
                                 .filter(type -> random.nextInt(2) == 0)
                                 .boxed()
                                 .toList())
-                        .setPenalty(random.nextInt(PriceVector.HOST_WORTH / 8))
+                        .setPenalty(random.nextInt(PriceVector.HOST_DUAL_VALUE / 8))
                         .build())
                 .limit(random.nextInt(3))
                 .toList();
         PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, cuts);
-        int bound = prices.computeBound(PriceVector.HOST_WORTH);
+        int bound = prices.computeBound(PriceVector.HOST_DUAL_VALUE);
         Assume.that(bound >= 2);
         CertificateDraft draft = new CertificateDraft(prices, random);
         draft.selectMultipliers(prices.computeThreshold(bound), budget);

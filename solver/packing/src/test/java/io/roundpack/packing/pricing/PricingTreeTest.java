@@ -22,18 +22,18 @@ import net.jqwik.api.statistics.Statistics;
 
 class PricingTreeTest {
     @Property(tries = 4000, seed = "1")
-    void closesExactlyTheSubtreesWithoutALoadAboveTheThresholdUnderAnyBudget(@ForAll long seed) {
+    void closesExactlyTheSubtreesWithoutAPatternAboveTheThresholdUnderAnyBudget(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
         double total = IntStream.range(0, knapsack.prices.length)
                 .mapToDouble(type -> knapsack.prices[type] * knapsack.node.getCount(type))
                 .sum();
-        double highestWorth = knapsack.loads.stream()
-                .mapToDouble(knapsack::computeWorth)
+        double highestDualValue = knapsack.patterns.stream()
+                .mapToDouble(knapsack::computeDualValue)
                 .max()
                 .orElseThrow();
         boolean isProvable = random.nextInt(2) == 0;
-        int bound = (int) Math.ceil(total / highestWorth) + (isProvable ? 0 : 1);
+        int bound = (int) Math.ceil(total / highestDualValue) + (isProvable ? 0 : 1);
         Optional<BoundCertificate> certificate =
                 PriceCertificates.createCertificate(knapsack.node, knapsack.prices, bound);
         Statistics.collect(certificate.isPresent() && isProvable);
@@ -54,23 +54,23 @@ class PricingTreeTest {
                 assertThat(counterexamples)
                         .isNotEmpty()
                         .allMatch(knapsack.node::isFeasible)
-                        .allMatch(load -> knapsack.computeWorth(load) * (bound - 1) >= total);
+                        .allMatch(pattern -> knapsack.computeDualValue(pattern) * (bound - 1) >= total);
                 isRefuted = true;
                 continue;
             }
             assertThat(counterexamples).isEmpty();
             assertThat(searched.open()).doesNotContain(subtree);
-            for (Pattern load : knapsack.loads) {
-                int[] positions = Arrays.stream(load.toArray())
+            for (Pattern pattern : knapsack.patterns) {
+                int[] positions = Arrays.stream(pattern.toArray())
                         .map(order::indexOf)
                         .sorted()
                         .toArray();
                 assertThat(Stream.concat(searched.closed().stream(), searched.open().stream())
-                                .filter(part -> containsLoad(part, positions))
+                                .filter(part -> containsPattern(part, positions))
                                 .count())
-                        .isEqualTo(containsLoad(subtree, positions) ? 1 : 0);
-                if (knapsack.computeWorth(load) * (bound - 1) >= total) {
-                    assertThat(searched.closed()).noneMatch(part -> containsLoad(part, positions));
+                        .isEqualTo(containsPattern(subtree, positions) ? 1 : 0);
+                if (knapsack.computeDualValue(pattern) * (bound - 1) >= total) {
+                    assertThat(searched.closed()).noneMatch(part -> containsPattern(part, positions));
                 }
             }
             frontier.addAll(searched.open());
@@ -78,8 +78,8 @@ class PricingTreeTest {
         assertThat(isRefuted).isEqualTo(!isProvable);
     }
 
-    /** A load at a node that was split counts toward the descendants that repeat its last position. */
-    private static boolean containsLoad(Subtree subtree, int[] positions) {
+    /** A pattern at a node that was split counts toward the descendants that repeat its last position. */
+    private static boolean containsPattern(Subtree subtree, int[] positions) {
         int last = subtree.path().size() - 1;
         return IntStream.rangeClosed(0, last).allMatch(index -> {
             int offset = positions[Math.min(index, positions.length - 1)]

@@ -13,13 +13,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A small priced node with equal VMs, zero demands, conflicts and near fits, and all its loads by brute force. */
+/** A small priced node with equal VMs, zero demands, conflicts and near fits, and all its patterns by brute force. */
 public final class RandomKnapsack {
     private static final int[] DIMENSION_COUNTS = {1, 1, 2, 3, 5, 20};
 
     public final PackingNode node;
     final double[] prices;
-    public final List<Pattern> loads = new ArrayList<>();
+    public final List<Pattern> patterns = new ArrayList<>();
 
     public RandomKnapsack(SeededRandom random) {
         long[] capacities = new long[DIMENSION_COUNTS[random.nextInt(DIMENSION_COUNTS.length)]];
@@ -46,43 +46,45 @@ public final class RandomKnapsack {
             double price = node.getRelativeDemand(type, 0) * (0.7 + random.nextDouble() / 2) + random.nextDouble() / 8;
             prices[type] = Math.floor(price * priceSteps) / priceSteps;
         }
-        addLoads(new int[0], 0);
+        addPatterns(new int[0], 0);
     }
 
     /** Exact, because every price is a multiple of 2^-20. */
-    double computeWorth(Pattern load) {
-        return Arrays.stream(load.toArray()).mapToDouble(type -> prices[type]).sum();
+    double computeDualValue(Pattern pattern) {
+        return Arrays.stream(pattern.toArray())
+                .mapToDouble(type -> prices[type])
+                .sum();
     }
 
-    /** Returns whether {@code bound - 1} times the worth of every load is below the worth of the node. */
+    /** Returns whether {@code bound - 1} times the dual value of every pattern is below the dual value of the node. */
     public boolean isProvenBy(BoundCertificate certificate) {
         int[] allCopies = IntStream.range(0, node.getTypeCount())
                 .flatMap(type -> IntStream.generate(() -> type).limit(node.getCount(type)))
                 .toArray();
-        long total = computeNetWorth(certificate.getPrices(), allCopies);
+        long total = computeNetDualValue(certificate.getPrices(), allCopies);
         return total > 0
-                && loads.stream()
-                        .allMatch(load ->
-                                computeNetWorth(certificate.getPrices(), load.toArray()) * (certificate.getBound() - 1)
-                                        < total);
+                && patterns.stream()
+                        .allMatch(pattern -> computeNetDualValue(certificate.getPrices(), pattern.toArray())
+                                        * (certificate.getBound() - 1)
+                                < total);
     }
 
-    private static long computeNetWorth(PriceArgument argument, int[] types) {
-        long worth = Arrays.stream(types).mapToLong(argument::getPrices).sum();
+    private static long computeNetDualValue(PriceArgument argument, int[] types) {
+        long dualValue = Arrays.stream(types).mapToLong(argument::getPrices).sum();
         for (SubsetRowCut cut : argument.getCutsList()) {
-            worth -= cut.getPenalty()
+            dualValue -= cut.getPenalty()
                     * (Arrays.stream(types).filter(cut.getTypesList()::contains).count() / 2);
         }
-        return worth;
+        return dualValue;
     }
 
-    private void addLoads(int[] prefix, int firstType) {
+    private void addPatterns(int[] prefix, int firstType) {
         for (int type = firstType; type < node.getTypeCount(); type++) {
             int[] types = Arrays.copyOf(prefix, prefix.length + 1);
             types[prefix.length] = type;
             if (node.isFeasible(Pattern.of(types))) {
-                loads.add(Pattern.of(types));
-                addLoads(types, type);
+                patterns.add(Pattern.of(types));
+                addPatterns(types, type);
             }
         }
     }

@@ -59,7 +59,7 @@ class BoundStrategyTest {
                     WarmStart.createCold(root),
                     new SeededRandom(1),
                     budget,
-                    load -> {});
+                    pattern -> {});
             conclusion = strategy.concludeRound(state, hints.build(), frontier, firstPart);
         }
 
@@ -69,6 +69,6 @@ class BoundStrategyTest {
 
     private BoundTreeResult searchProof(PackingNode root, SearchHints.Builder hints) {
         BoundCertificate certificate = hints.getBound().getProof().getCertificate();
-        return new PricingTree(root, certificate).search(Subtree.ROOT, budget, load -> {});
+        return new PricingTree(root, certificate).search(Subtree.ROOT, budget, pattern -> {});
     }
 }

@@ -12,7 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The claim of a price certificate: no feasible load is worth more than {@link #threshold}. Arrays are indexed by
+ * The claim of a price certificate: no feasible pattern has a dual value above {@link #threshold}. Arrays are indexed by
  * position in the certificate's order, and are never modified.
  */
 public final class Knapsack {
@@ -96,10 +96,10 @@ public final class Knapsack {
     }
 
     /**
-     * Searches one of {@code shardCount} disjoint parts of the feasible loads. The claim holds if every shard returns.
+     * Searches one of {@code shardCount} disjoint parts of the feasible patterns. The claim holds if every shard returns.
      *
      * @return the number of nodes searched
-     * @throws io.roundpack.verifier.VerificationException if a feasible load is worth more than the threshold
+     * @throws io.roundpack.verifier.VerificationException if a feasible pattern has a dual value above the threshold
      */
     public long searchShard(int shardIndex, int shardCount) {
         return new KnapsackSearch(this).searchShard(shardIndex, shardCount);

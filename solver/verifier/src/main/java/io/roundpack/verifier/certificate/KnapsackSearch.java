@@ -8,7 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
-/** Enumerates the feasible loads that no rule prunes, depth-first, and fails at the first one above the threshold. */
+/** Enumerates the feasible patterns that no rule prunes, depth-first, and fails at the first one above the threshold. */
 final class KnapsackSearch {
     private static final int NONE = -1;
     /** Subtree sizes are heavy-tailed, so each shard needs many of them for the shards to take similar time. */
@@ -25,7 +25,7 @@ final class KnapsackSearch {
     private @Nullable SuffixTable suffixTable;
     private long nodeCount;
 
-    /** The node at one depth of the current path. Its load is feasible and worth at most the threshold. */
+    /** The node at one depth of the current path. Its pattern is feasible and has a dual value of at most the threshold. */
     private final class Frame {
         final Frame parent;
         final int depth;
@@ -35,16 +35,16 @@ final class KnapsackSearch {
         final long[] candidates = filter.createBitset();
 
         final long[] compatibleBuffer = filter.createBitset();
-        /** A bitset of the cuts of which the load holds an odd number of copies. */
+        /** A bitset of the cuts of which the pattern holds an odd number of copies. */
         final long[] oddCuts = new long[(knapsack.penalties.length + Long.SIZE - 1) / Long.SIZE];
 
-        /** A bitset of the positions that do not conflict with the load: this frame's buffer or an ancestor's. */
+        /** A bitset of the positions that do not conflict with the pattern: this frame's buffer or an ancestor's. */
         long[] compatible = compatibleBuffer;
 
         @Nullable
         Frame child;
 
-        long worth;
+        long dualValue;
         int lastPosition = NONE;
         int lastCopyCount;
         int nextPosition;
@@ -142,8 +142,8 @@ final class KnapsackSearch {
             int position = findNextBit(frame.candidates, frame.nextPosition);
             if (position == NONE
                     || (suffixTable != null
-                            && suffixTable.getBestWorth(position, frame.residuals[0])
-                                    <= knapsack.threshold - frame.worth)) {
+                            && suffixTable.getBestDualValue(position, frame.residuals[0])
+                                    <= knapsack.threshold - frame.dualValue)) {
                 return NONE;
             }
             frame.nextPosition = position + 1;
@@ -170,15 +170,15 @@ final class KnapsackSearch {
         }
         frame.lastPosition = position;
         frame.lastCopyCount = position == parent.lastPosition ? parent.lastCopyCount + 1 : 1;
-        frame.worth = parent.worth + knapsack.prices[position];
+        frame.dualValue = parent.dualValue + knapsack.prices[position];
         if (frame.oddCuts.length > 0) {
             deductPenalties(frame);
         }
-        if (frame.worth > knapsack.threshold) {
+        if (frame.dualValue > knapsack.threshold) {
             throw createRefutation(frame);
         }
         excludeConflicts(frame);
-        tests.computeChildSlacks(parent.slacks, parent.worth, position, frame.slacks, frame.worth);
+        tests.computeChildSlacks(parent.slacks, parent.dualValue, position, frame.slacks, frame.dualValue);
         long[] demands = knapsack.demands[position];
         for (int dimension = 0; dimension < demands.length; dimension++) {
             frame.residuals[dimension] = parent.residuals[dimension] - demands[dimension];
@@ -202,7 +202,7 @@ final class KnapsackSearch {
     private void deductPenalties(Frame frame) {
         System.arraycopy(frame.parent.oddCuts, 0, frame.oddCuts, 0, frame.oddCuts.length);
         for (int cut : knapsack.cutIndexes[frame.lastPosition]) {
-            frame.worth -= ((frame.oddCuts[cut / Long.SIZE] >>> cut) & 1) * knapsack.penalties[cut];
+            frame.dualValue -= ((frame.oddCuts[cut / Long.SIZE] >>> cut) & 1) * knapsack.penalties[cut];
             frame.oddCuts[cut / Long.SIZE] ^= 1L << cut;
         }
     }
@@ -223,7 +223,7 @@ final class KnapsackSearch {
                 .map(position -> knapsack.types[position])
                 .toArray();
         return new VerificationException(
-                "the prices are refuted: the feasible load of types %s is worth %d, above the threshold (%d)",
-                Arrays.toString(types), frame.worth, knapsack.threshold);
+                "the prices are refuted: the feasible pattern of types %s has dual value %d, above the threshold (%d)",
+                Arrays.toString(types), frame.dualValue, knapsack.threshold);
     }
 }

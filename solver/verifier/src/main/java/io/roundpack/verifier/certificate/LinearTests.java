@@ -11,9 +11,9 @@ import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The capacity and Lagrangian rules in one form. Each rule is a <em>lane</em>, in which a load has a slack: {@link
- * #initialSlacks}, minus the costs of its entries, plus its worth if the rule is Lagrangian. A child whose requirement
- * exceeds the slack in some lane holds no feasible load above the threshold.
+ * The capacity and Lagrangian rules in one form. Each rule is a <em>lane</em>, in which a pattern has a slack: {@link
+ * #initialSlacks}, minus the costs of its entries, plus its dual value if the rule is Lagrangian. A child whose requirement
+ * exceeds the slack in some lane holds no feasible pattern above the threshold.
  *
  * <p>Values are scaled to {@link #VALUE_BITS} bits, always rounding in the direction that prunes less.
  */
@@ -27,14 +27,14 @@ final class LinearTests {
 
     private final int[][] costs;
     private final int[][] requirements;
-    /** Scales a worth to the finest scale that any lane uses. */
-    private final int worthShift;
+    /** Scales a dual value to the finest scale that any lane uses. */
+    private final int dualValueShift;
     /** The further shift to each lane's own scale. */
     private final int[] laneShifts;
 
     LinearTests(Knapsack knapsack) {
         int dimensionCount = knapsack.capacities.length;
-        // The zero vector bounds a load by the total price of the remaining positions.
+        // The zero vector bounds a pattern by the total price of the remaining positions.
         List<long[]> vectors = new ArrayList<>(List.of(new long[dimensionCount]));
         knapsack.multipliers.stream()
                 .map(vector -> Longs.toArray(vector.getValuesList()))
@@ -45,9 +45,9 @@ final class LinearTests {
         initialSlacks = new int[SPECIES.loopBound(laneCount + SPECIES.length() - 1)];
         costs = new int[knapsack.getPositionCount()][initialSlacks.length];
         requirements = new int[costs.length][initialSlacks.length];
-        worthShift = countBits(knapsack.threshold + 1) - VALUE_BITS;
+        dualValueShift = countBits(knapsack.threshold + 1) - VALUE_BITS;
         laneShifts = new int[initialSlacks.length];
-        // This shift turns every worth into 0, as the capacity lanes require.
+        // This shift turns every dual value into 0, as the capacity lanes require.
         Arrays.fill(laneShifts, VALUE_BITS);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             defineCapacityLane(knapsack, dimension);
@@ -81,8 +81,8 @@ final class LinearTests {
         long[] scaledMultipliers =
                 Arrays.stream(multipliers).map(value -> scaleDown(value, shift)).toArray();
         initialSlacks[lane] = (int) Arrays.stream(scaledMultipliers).sum();
-        laneShifts[lane] = Math.min(shift - worthShift, VALUE_BITS);
-        long targetWorth = scaleDown(knapsack.threshold + 1, shift);
+        laneShifts[lane] = Math.min(shift - dualValueShift, VALUE_BITS);
+        long targetDualValue = scaleDown(knapsack.threshold + 1, shift);
         long followingProfit = 0;
         for (int position = costs.length - 1; position >= 0; position--) {
             for (int dimension = 0; dimension < multipliers.length; dimension++) {
@@ -91,12 +91,15 @@ final class LinearTests {
                         knapsack.demands[position][dimension],
                         knapsack.capacities[dimension]);
             }
-            // One entry worth T + 1 already reaches the target, so higher prices can be capped. Negation rounds up.
+            // One entry with dual value T + 1 already reaches the target, so higher prices can be capped. Negation
+            // rounds
+            // up.
             long price = -scaleDown(-Math.min(knapsack.prices[position], knapsack.threshold + 1), shift);
             long reducedProfit = price - costs[position][lane];
             followingProfit += (knapsack.copyLimits[position] - 1) * Math.max(0, reducedProfit);
 
-            requirements[position][lane] = Math.toIntExact(Math.max(0, targetWorth - reducedProfit - followingProfit));
+            requirements[position][lane] =
+                    Math.toIntExact(Math.max(0, targetDualValue - reducedProfit - followingProfit));
             followingProfit += Math.max(0, reducedProfit);
         }
     }
@@ -124,29 +127,29 @@ final class LinearTests {
     boolean isChildPruned(int[] slacks, int position) {
         int[] required = requirements[position];
         for (int lane = 0; lane < slacks.length; lane += SPECIES.length()) {
-            if (loadVector(slacks, lane).lt(loadVector(required, lane)).anyTrue()) {
+            if (patternVector(slacks, lane).lt(patternVector(required, lane)).anyTrue()) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Both worths must be at most the threshold. A negative one counts as 0, so that no slack is negative. */
-    void computeChildSlacks(int[] slacks, long worth, int position, int[] childSlacks, long childWorth) {
-        int scaledWorth = (int) scaleDown(Math.max(0, worth), worthShift);
-        int scaledChildWorth = (int) scaleDown(Math.max(0, childWorth), worthShift);
+    /** Both dual values must be at most the threshold. A negative one counts as 0, so that no slack is negative. */
+    void computeChildSlacks(int[] slacks, long dualValue, int position, int[] childSlacks, long childDualValue) {
+        int scaledDualValue = (int) scaleDown(Math.max(0, dualValue), dualValueShift);
+        int scaledChildDualValue = (int) scaleDown(Math.max(0, childDualValue), dualValueShift);
         int[] cost = costs[position];
         for (int lane = 0; lane < slacks.length; lane += SPECIES.length()) {
-            IntVector shifts = loadVector(laneShifts, lane);
-            loadVector(slacks, lane)
-                    .sub(loadVector(cost, lane))
-                    .sub(IntVector.broadcast(SPECIES, scaledWorth).lanewise(VectorOperators.ASHR, shifts))
-                    .add(IntVector.broadcast(SPECIES, scaledChildWorth).lanewise(VectorOperators.ASHR, shifts))
+            IntVector shifts = patternVector(laneShifts, lane);
+            patternVector(slacks, lane)
+                    .sub(patternVector(cost, lane))
+                    .sub(IntVector.broadcast(SPECIES, scaledDualValue).lanewise(VectorOperators.ASHR, shifts))
+                    .add(IntVector.broadcast(SPECIES, scaledChildDualValue).lanewise(VectorOperators.ASHR, shifts))
                     .intoArray(childSlacks, lane);
         }
     }
 
-    private static IntVector loadVector(int[] values, int offset) {
+    private static IntVector patternVector(int[] values, int offset) {
         return IntVector.fromArray(SPECIES, values, offset);
     }
 }

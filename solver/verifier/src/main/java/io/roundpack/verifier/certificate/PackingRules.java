@@ -71,7 +71,7 @@ public final class PackingRules {
     /**
      * Checks all of a certificate that needs no search.
      *
-     * @return the knapsack that must have no load above its threshold; empty if the bound is already proved
+     * @return the knapsack that must have no pattern above its threshold; empty if the bound is already proved
      */
     public Optional<Knapsack> checkArithmetic(NodeCertificate claim) {
         BoundCertificate certificate = parsePayload(claim.getCertificate(), BoundCertificate.parser(), "certificate");

@@ -1,19 +1,19 @@
 package io.roundpack.verifier.certificate;
 
-/** The dynamic programming rule: the highest worth that the positions from j on can add within a residual capacity. */
+/** The dynamic programming rule: the highest dual value that the positions from j on can add within a residual capacity. */
 final class SuffixTable {
     /** 256 MB. Capacities are scaled down until the table fits. */
     private static final long MAX_CELL_COUNT = 1 << 25;
 
     private final int shift;
-    private final long[][] bestWorths;
+    private final long[][] bestDualValues;
 
     SuffixTable(Knapsack knapsack) {
         shift = computeShift(knapsack);
         int capacity = (int) (knapsack.capacities[0] >> shift);
-        bestWorths = new long[knapsack.getPositionCount()][];
+        bestDualValues = new long[knapsack.getPositionCount()][];
         long[] row = new long[capacity + 1];
-        for (int position = bestWorths.length - 1; position >= 0; position--) {
+        for (int position = bestDualValues.length - 1; position >= 0; position--) {
             row = row.clone();
             int demand = (int) (knapsack.demands[position][0] >> shift);
             long price = knapsack.prices[position];
@@ -23,7 +23,7 @@ final class SuffixTable {
                     row[residual] = Math.max(row[residual], row[residual - demand] + price);
                 }
             }
-            bestWorths[position] = row;
+            bestDualValues[position] = row;
         }
     }
 
@@ -35,7 +35,7 @@ final class SuffixTable {
         return ((knapsack.capacities[0] >> computeShift(knapsack)) + 1) * knapsack.getPositionCount();
     }
 
-    long getBestWorth(int firstPosition, long residual) {
-        return bestWorths[firstPosition][(int) (residual >> shift)];
+    long getBestDualValue(int firstPosition, long residual) {
+        return bestDualValues[firstPosition][(int) (residual >> shift)];
     }
 }

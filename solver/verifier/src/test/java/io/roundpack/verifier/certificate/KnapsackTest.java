@@ -43,11 +43,11 @@ class KnapsackTest {
                             .toList())
                     .setPenalty(random.nextInt(10) == 0 ? random.nextLong(maxPrice) : 0));
         }
-        long bestWorth = findBestWorth(instance, argument.build());
-        Assume.that(bestWorth > 0);
+        long bestDualValue = findBestDualValue(instance, argument.build());
+        Assume.that(bestDualValue > 0);
         for (int count = random.nextInt(20); count > 0; count--) {
             // Negative and huge multipliers are legal input that the search must ignore.
-            long limit = random.nextInt(20) == 0 ? Long.MAX_VALUE : bestWorth + 1;
+            long limit = random.nextInt(20) == 0 ? Long.MAX_VALUE : bestDualValue + 1;
             argument.addMultipliers(MultiplierVector.newBuilder()
                     .addAllValues(random.longs(instance.getDimensionCount(), -1, limit)
                             .boxed()
@@ -56,10 +56,10 @@ class KnapsackTest {
         int shardCount = 1 + random.nextInt(3);
 
         assertThatNoException()
-                .isThrownBy(() -> searchAllShards(new Knapsack(types, argument.build(), bestWorth), shardCount));
-        assertThatThrownBy(() -> searchAllShards(new Knapsack(types, argument.build(), bestWorth - 1), shardCount))
+                .isThrownBy(() -> searchAllShards(new Knapsack(types, argument.build(), bestDualValue), shardCount));
+        assertThatThrownBy(() -> searchAllShards(new Knapsack(types, argument.build(), bestDualValue - 1), shardCount))
                 .isInstanceOf(VerificationException.class)
-                .hasMessageContaining("is worth " + bestWorth + ",");
+                .hasMessageContaining("has dual value " + bestDualValue + ",");
     }
 
     /** These trees outgrow the breadth-first expansion and, in one dimension, build the dynamic programming table. */
@@ -75,13 +75,13 @@ class KnapsackTest {
                 .toArray();
 
         PriceArgument argument = createArgument(prices, random).build();
-        long bestWorth = findBestWorth(instance, argument);
+        long bestDualValue = findBestDualValue(instance, argument);
         int shardCount = 1 + random.nextInt(4);
 
-        assertThat(searchAllShards(new Knapsack(types, argument, bestWorth), shardCount))
+        assertThat(searchAllShards(new Knapsack(types, argument, bestDualValue), shardCount))
                 .isPositive();
-        assertThatThrownBy(() -> searchAllShards(new Knapsack(types, argument, bestWorth - 1), shardCount))
-                .hasMessageContaining("is worth " + bestWorth + ",");
+        assertThatThrownBy(() -> searchAllShards(new Knapsack(types, argument, bestDualValue - 1), shardCount))
+                .hasMessageContaining("has dual value " + bestDualValue + ",");
     }
 
     @Test
@@ -130,42 +130,42 @@ class KnapsackTest {
         return new Instance(capacities, demands, conflictGroups);
     }
 
-    private static long findBestWorth(Instance instance, PriceArgument argument) {
-        List<Integer> loads = new ArrayList<>();
-        listFeasibleLoads(instance, 0, instance.copyCapacities(), 0, loads);
+    private static long findBestDualValue(Instance instance, PriceArgument argument) {
+        List<Integer> patterns = new ArrayList<>();
+        listFeasiblePatterns(instance, 0, instance.copyCapacities(), 0, patterns);
         int[] typeByItem = TypeTable.groupItems(instance);
-        return loads.stream()
-                .mapToLong(load -> computeWorth(
+        return patterns.stream()
+                .mapToLong(pattern -> computeDualValue(
                         argument,
                         IntStream.range(0, typeByItem.length)
-                                .filter(item -> (load & (1 << item)) != 0)
+                                .filter(item -> (pattern & (1 << item)) != 0)
                                 .map(item -> typeByItem[item])
                                 .toArray()))
                 .max()
                 .orElseThrow();
     }
 
-    private static long computeWorth(PriceArgument argument, int[] types) {
-        long worth = Arrays.stream(types).mapToLong(argument::getPrices).sum();
+    private static long computeDualValue(PriceArgument argument, int[] types) {
+        long dualValue = Arrays.stream(types).mapToLong(argument::getPrices).sum();
         for (SubsetRowCut cut : argument.getCutsList()) {
-            worth -= cut.getPenalty()
+            dualValue -= cut.getPenalty()
                     * (Arrays.stream(types).filter(cut.getTypesList()::contains).count() / 2);
         }
-        return worth;
+        return dualValue;
     }
 
-    /** Adds {@code load}, a bitmask of items, and its feasible extensions with later items. */
-    private static void listFeasibleLoads(
-            Instance instance, int load, long[] residuals, int usedGroups, List<Integer> loads) {
-        loads.add(load);
-        for (int item = LinearTests.countBits(load); item < instance.getItemCount(); item++) {
+    /** Adds {@code pattern}, a bitmask of items, and its feasible extensions with later items. */
+    private static void listFeasiblePatterns(
+            Instance instance, int pattern, long[] residuals, int usedGroups, List<Integer> patterns) {
+        patterns.add(pattern);
+        for (int item = LinearTests.countBits(pattern); item < instance.getItemCount(); item++) {
             long[] nextResiduals = instance.copyDemands(item);
             Arrays.setAll(nextResiduals, dimension -> residuals[dimension] - nextResiduals[dimension]);
             int groups = Arrays.stream(instance.copyConflictGroups(item))
                     .map(group -> 1 << group)
                     .sum();
             if (Longs.min(nextResiduals) >= 0 && (groups & usedGroups) == 0) {
-                listFeasibleLoads(instance, load | (1 << item), nextResiduals, groups | usedGroups, loads);
+                listFeasiblePatterns(instance, pattern | (1 << item), nextResiduals, groups | usedGroups, patterns);
             }
         }
     }

@@ -41,7 +41,7 @@ enum InstanceFamily {
                 yield new Instance(capacities, drawCopies(types, itemCount, random), groups);
             }
             case NEAR_LONG_MAX_VALUE -> {
-                // Whether a load fits depends on the lowest bits, which any scaled arithmetic drops.
+                // Whether a pattern fits depends on the lowest bits, which any scaled arithmetic drops.
                 Arrays.setAll(capacities, dimension -> Long.MAX_VALUE - random.nextInt(3));
                 LongUnaryOperator nearFraction = capacity -> capacity / random.nextInt(2, 5) + random.nextInt(-1, 2);
                 yield new Instance(

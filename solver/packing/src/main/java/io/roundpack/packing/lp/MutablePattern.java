@@ -4,8 +4,8 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import java.util.Arrays;
 
-/** A feasible load under construction, over the ranks of {@link RankedTypes}. Feasibility is exact. */
-final class MutableLoad {
+/** A feasible pattern under construction, over the ranks of {@link RankedTypes}. Feasibility is exact. */
+final class MutablePattern {
     static final int NONE = -1;
 
     private static final int WORD_WORK = 7;
@@ -19,14 +19,14 @@ final class MutableLoad {
     private final boolean[] hasConflicts;
     private final long[] residual;
     private int size;
-    private double worth;
+    private double dualValue;
 
     /** A rank that may not be added, or {@link #NONE}. */
     int tabuRank = NONE;
 
     long work;
 
-    MutableLoad(PackingNode node, RankedTypes ranked) {
+    MutablePattern(PackingNode node, RankedTypes ranked) {
         this.node = node;
         this.ranked = ranked;
         residual = new long[node.getDimensionCount()];
@@ -48,8 +48,8 @@ final class MutableLoad {
         return size;
     }
 
-    double getWorth() {
-        return worth;
+    double getDualValue() {
+        return dualValue;
     }
 
     long packResidual() {
@@ -116,7 +116,7 @@ final class MutableLoad {
     void addEntry(int rank) {
         entries[size++] = rank;
         freeCounts[rank]--;
-        worth += ranked.prices[rank];
+        dualValue += ranked.prices[rank];
         for (int dimension = 0; dimension < residual.length; dimension++) {
             residual[dimension] -= demands[rank * residual.length + dimension];
         }
@@ -127,7 +127,7 @@ final class MutableLoad {
         int rank = entries[position];
         entries[position] = entries[--size];
         freeCounts[rank]++;
-        worth = size == 0 ? 0 : worth - ranked.prices[rank];
+        dualValue = size == 0 ? 0 : dualValue - ranked.prices[rank];
         for (int dimension = 0; dimension < residual.length; dimension++) {
             residual[dimension] += demands[rank * residual.length + dimension];
         }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The current path of a depth-first search of a pricing tree. Node k of its table is the prefix of length k. */
-final class LoadStack {
+final class PatternStack {
     private final Knapsack knapsack;
     private final ChildIndex index;
     private final @Nullable CompletionTable completions;
@@ -17,7 +17,7 @@ final class LoadStack {
     private long nodeCount;
     private long unchargedWork;
 
-    LoadStack(Knapsack knapsack, List<LagrangianBound> bounds) {
+    PatternStack(Knapsack knapsack, List<LagrangianBound> bounds) {
         this.knapsack = knapsack;
         index = new ChildIndex(knapsack, bounds);
         completions = knapsack.capacities.length == 1 ? new CompletionTable(knapsack) : null;
@@ -26,7 +26,7 @@ final class LoadStack {
         unchargedWork = index.getSetupWork() + (completions == null ? 0 : completions.getSetupWork());
     }
 
-    /** Empties the path and starts a search for loads worth more than {@code newThreshold}. */
+    /** Empties the path and starts a search for patterns with a dual value above {@code newThreshold}. */
     void reset(long newThreshold) {
         threshold = newThreshold;
         depth = 0;
@@ -51,25 +51,25 @@ final class LoadStack {
         return Arrays.copyOfRange(nodes.positions, 1, depth + 1);
     }
 
-    /** Lowers the current load's worth to the threshold. The bounds of the earlier prices remain valid. */
+    /** Lowers the current pattern's dual value to the threshold. The bounds of the earlier prices remain valid. */
     void lowerPathPrices() {
         knapsack.priceVector.repairPrices(toPattern(), threshold);
         for (int pathIndex = 0; pathIndex < depth; pathIndex++) {
             int position = getPosition(pathIndex);
             knapsack.prices[position] = knapsack.priceVector.getPrice(knapsack.types[position]);
-            nodes.worths[pathIndex + 1] = nodes.worths[pathIndex] + knapsack.prices[position];
+            nodes.dualValues[pathIndex + 1] = nodes.dualValues[pathIndex] + knapsack.prices[position];
         }
     }
 
-    /** Returns the current load's worth net of penalties. The pruning rules ignore penalties. */
-    long getWorth() {
+    /** Returns the current pattern's dual value net of penalties. The pruning rules ignore penalties. */
+    long getDualValue() {
         return knapsack.priceVector.cuts.isEmpty()
-                ? nodes.worths[depth]
-                : knapsack.priceVector.computeWorth(toPattern());
+                ? nodes.dualValues[depth]
+                : knapsack.priceVector.computeDualValue(toPattern());
     }
 
     boolean isAboveThreshold() {
-        return nodes.worths[depth] > threshold && getWorth() > threshold;
+        return nodes.dualValues[depth] > threshold && getDualValue() > threshold;
     }
 
     /** Returns the number of nodes created so far. */
@@ -92,14 +92,14 @@ final class LoadStack {
         return nodes.peekChild(prefixLength);
     }
 
-    /** Marks the children of the current load below {@code position} as visited. */
+    /** Marks the children of the current pattern below {@code position} as visited. */
     void skipChildrenBelow(int position) {
         nodes.skipChildrenBelow(depth, position);
     }
 
     /**
      * Continues the search among the descendants of the prefix of length {@code baseDepth} whose next position is below
-     * {@code endPosition}. Pauses at a load above the threshold, or after about {@code workLimit} units.
+     * {@code endPosition}. Pauses at a pattern above the threshold, or after about {@code workLimit} units.
      *
      * @return false if no such descendant is left
      */
@@ -140,7 +140,7 @@ final class LoadStack {
                 && !completions.canExceed(
                         firstChild,
                         nodes.computeResidual(depth, position, 0),
-                        threshold - nodes.worths[depth] - knapsack.prices[position])) {
+                        threshold - nodes.dualValues[depth] - knapsack.prices[position])) {
             return false;
         }
         nodes.ensureCapacity(depth + 2);
@@ -165,7 +165,7 @@ final class LoadStack {
         }
     }
 
-    /** Returns the unvisited children of the current load. */
+    /** Returns the unvisited children of the current pattern. */
     int[] listChildren() {
         return nodes.listChildren(depth);
     }
