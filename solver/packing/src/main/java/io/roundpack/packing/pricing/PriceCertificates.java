@@ -68,17 +68,31 @@ public final class PriceCertificates {
 
     static BoundCertificate toCertificate(Knapsack knapsack, List<LagrangianBound> bounds, int bound) {
         PriceArgument.Builder argument = PriceArgument.newBuilder().addAllCuts(knapsack.priceVector.cuts);
-        for (int type = 0; type < knapsack.node.getTypeCount(); type++) {
-            argument.addPrices(knapsack.priceVector.getPrice(type));
-        }
         for (int dimension = 0; dimension < knapsack.capacities.length; dimension++) {
             argument.addUsableCapacities(knapsack.node.getCapacity(dimension));
         }
-        Arrays.stream(knapsack.types).forEach(argument::addOrder);
         for (LagrangianBound lagrangian : bounds) {
             MultiplierVector.Builder vector = argument.addMultipliersBuilder();
             Arrays.stream(lagrangian.multipliers).forEach(vector::addValues);
         }
-        return BoundCertificate.newBuilder().setBound(bound).setPrices(argument).build();
+        return replacePrices(
+                        BoundCertificate.newBuilder()
+                                .setBound(bound)
+                                .setPrices(argument)
+                                .build(),
+                        knapsack)
+                .build();
+    }
+
+    /** Returns {@code certificate} with the prices and order of {@code knapsack}, and every other field unchanged. */
+    static BoundCertificate.Builder replacePrices(BoundCertificate certificate, Knapsack knapsack) {
+        BoundCertificate.Builder replaced = certificate.toBuilder();
+        PriceArgument.Builder argument =
+                replaced.getPricesBuilder().clearPrices().clearOrder();
+        for (int type = 0; type < knapsack.node.getTypeCount(); type++) {
+            argument.addPrices(knapsack.priceVector.getPrice(type));
+        }
+        Arrays.stream(knapsack.types).forEach(argument::addOrder);
+        return replaced;
     }
 }

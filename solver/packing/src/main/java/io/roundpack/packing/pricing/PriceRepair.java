@@ -4,7 +4,6 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -32,9 +31,8 @@ public final class PriceRepair {
             Consumer<Pattern> columns) {
         Consumer<Pattern> violatedPatterns = PriceCertificates.filterFeasible(node, columns);
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
-        List<LagrangianBound> bounds = PriceCertificates.readBounds(knapsack, certificate);
         long threshold = computeRepairThreshold(node, certificate);
-        PatternStack stack = new PatternStack(knapsack, bounds);
+        PatternStack stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
         for (int first = 0; first < knapsack.size() && !budget.isExhausted(); first++) {
             stack.reset(threshold);
             if (!stack.push(first)) {
@@ -49,7 +47,7 @@ public final class PriceRepair {
                 }
             }
         }
-        return PriceCertificates.toCertificate(knapsack, bounds, certificate.getBound());
+        return PriceCertificates.replacePrices(certificate, knapsack).build();
     }
 
     /** Returns {@code first} with the lower price of each type, for two repairs of one certificate. */
@@ -71,8 +69,9 @@ public final class PriceRepair {
             PackingNode node, BoundCertificate original, BoundCertificate repaired) {
         Knapsack knapsack = Knapsack.sortByDemand(PriceCertificates.readPrices(node, repaired));
         int bound = knapsack.priceVector.computeBound(computeRepairThreshold(node, original));
-        return PriceCertificates.toCertificate(
-                knapsack, PriceCertificates.readBounds(knapsack, original), Math.min(original.getBound(), bound));
+        return PriceCertificates.replacePrices(original, knapsack)
+                .setBound(Math.min(original.getBound(), bound))
+                .build();
     }
 
     /** Repairs the subtree of one child of the stack's current pattern, and returns the path at which {@code budget} ran out, if any. */

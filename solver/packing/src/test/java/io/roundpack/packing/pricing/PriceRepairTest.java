@@ -2,6 +2,8 @@ package io.roundpack.packing.pricing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Projection;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.SubsetRowCut;
@@ -9,6 +11,7 @@ import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Assume;
@@ -43,6 +46,29 @@ class PriceRepairTest {
         BoundCertificate repaired = PriceRepair.finishRepair(knapsack.node, original, combined);
 
         assertThat(repaired.getBound() < 2 || knapsack.isProvenBy(repaired)).isTrue();
+    }
+
+    @Property(tries = 1500, seed = "1")
+    void repairedProjectionIsTrueForTheProjectedNode(@ForAll long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        RandomKnapsack knapsack = new RandomKnapsack(random);
+        PackingNode projected = new Projection(knapsack.node, List.of(0)).createNode();
+        int bound = PriceVector.roundPrices(projected, knapsack.prices, List.of())
+                .computeBound(PriceVector.HOST_DUAL_VALUE);
+        Optional<BoundCertificate> draft = PriceCertificates.createCertificate(projected, knapsack.prices, bound);
+        Assume.that(draft.isPresent());
+        BoundCertificate.Builder original = draft.orElseThrow().toBuilder();
+        original.getPricesBuilder().addProjectedDimensions(0);
+
+        BoundCertificate part = PriceRepair.repairPart(knapsack.node, original.build(), 0, 1, budget, pattern -> {});
+        BoundCertificate repaired = PriceRepair.finishRepair(knapsack.node, original.build(), part);
+
+        assertThat(part.getPrices().getProjectedDimensionsList()).containsExactly(0);
+        assertThat(repaired.getPrices().getProjectedDimensionsList()).containsExactly(0);
+        assertThat(repaired.getBound() < 2
+                        || new PricingTree(knapsack.node, repaired).search(Subtree.ROOT, budget, pattern -> {})
+                                instanceof BoundTreeResult.Searched)
+                .isTrue();
     }
 
     private BoundCertificate createCertificateWithCuts(RandomKnapsack knapsack, SeededRandom random) {
