@@ -15,6 +15,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
+import io.roundpack.output.StoredProof;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.packing.PackingRecords;
 import io.roundpack.planning.Planner;
@@ -107,7 +108,7 @@ public final class Run implements Closeable {
                 LeaderStatus leader =
                         client.getLeaderStatus(RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
                                 .result());
-                checkCodeVersion("cluster", leader.getCodeVersion());
+                checkClusterVersion(leader.getCodeVersion());
                 workerCount = leader.getWorkerCount() > 0 ? leader.getWorkerCount() : workerCount;
                 launchCost = Duration.ofMillis(leader.getLaunchDelayMillis());
                 storedBackend = new Backend.Cluster(client.getMasters(), cluster.credentialsDirectory());
@@ -132,7 +133,7 @@ public final class Run implements Closeable {
         Optional<Long> deadlineMillis = options.deadline.map(deadline -> toUnixMillis(deadline, options));
         DirectoryStatus status = DirectoryStatus.readStatus(outputDirectory);
         RunDefinition definition = status.runFile().getDefinition();
-        checkCodeVersion("run", definition.getSpec().getCodeVersion());
+        StoredProof.auditEarlierBuild(outputDirectory, status);
         Backend backend = options.backend.orElseGet(() -> Backend.readSettings(status.runFile()));
         if (backend instanceof Backend.Cluster && !status.runFile().hasCluster()) {
             throw new BadInputException("The run in " + outputDirectory + " is not owned by a cluster, so it cannot be"
@@ -352,10 +353,10 @@ public final class Run implements Closeable {
         return InstanceJson.parseWorkload(definition.getAttachment().toByteArray());
     }
 
-    private static void checkCodeVersion(String owner, String codeVersion) throws IOException {
+    private static void checkClusterVersion(String codeVersion) throws IOException {
         if (!codeVersion.equals(TaskCode.getVersion())) {
-            throw new IOException("The " + owner + " has code version " + codeVersion + ", but this build has "
-                    + TaskCode.getVersion() + ". Use the same build as the " + owner + ". No data has changed.");
+            throw new IOException("The cluster has code version " + codeVersion + ", but this build has "
+                    + TaskCode.getVersion() + ". Use the same build as the cluster. No data has changed.");
         }
     }
 }

@@ -6,13 +6,22 @@ import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.packing.PackingProblem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 
 /** Binds the generic round engine to the packing problem. */
 public final class TaskCode {
     private static final int VERSION_LENGTH = 16;
     private static final String VERSION = computeVersion();
 
+    private static final Map<String, String> RELEASE_BY_VERSION = Map.of("0992e84f2885584b", "0.1.0");
+
     private TaskCode() {}
+
+    /** Names the build that has {@code codeVersion}, for a message. */
+    public static String describeVersion(String codeVersion) {
+        String release = RELEASE_BY_VERSION.get(codeVersion);
+        return "code version " + codeVersion + (release == null ? "" : " (release " + release + ")");
+    }
 
     /** Returns a hash of all sources and serialization libraries that a task's output depends on. */
     public static String getVersion() {

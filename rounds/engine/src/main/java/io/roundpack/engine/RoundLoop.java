@@ -1,5 +1,7 @@
 package io.roundpack.engine;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -14,13 +16,16 @@ import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.plan.RoundPlan;
 import io.roundpack.engine.plan.RoundPlanner;
+import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.engine.state.RoundState;
 import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.store.Blob;
+import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,7 +47,9 @@ final class RoundLoop {
     private final RoundClock clock;
     private final Cancellation cancellation;
     private final Consumer<RoundReport> listener;
+    /** The spec of the jobs, which has this build's code version even if another one started the run. */
     private final Blob spec;
+
     private final SearchProblem problem;
     private final CommitLog log;
 
@@ -66,7 +73,21 @@ final class RoundLoop {
         Blob specBlob = Blob.of(options.toSpec(function.getCodeVersion()).toByteString());
         this.spec = specBlob;
         this.problem = function.loadProblem(specBlob.id().bytes(), id -> specBlob.content());
-        this.log = CommitLog.openLog(environment.store(), specBlob);
+        RunStore store = environment.store();
+        this.log = CommitLog.openLog(
+                store,
+                store.countCommits() == 0 ? specBlob : readStoredSpec(store, options),
+                function.getCodeVersion());
+    }
+
+    /** Runs before the log is opened, because a caller with the wrong options must not fence the running driver. */
+    private static Blob readStoredSpec(RunStore store, RunOptions options) throws IOException {
+        ByteString content =
+                Blobs.readContent(store, new CommittedRun(store).readManifest(0).getSpec());
+        checkArgument(
+                RunOptions.fromSpec(RunSpec.parseFrom(content)).equals(options),
+                "The store holds a run with a different problem or different options.");
+        return Blob.of(content);
     }
 
     RunOutcome runRounds(int maxRound) throws IOException, InterruptedException {
@@ -81,7 +102,7 @@ final class RoundLoop {
                         RoundReport.fromManifest(log.getLastManifest()),
                         lastTaskError);
             }
-            state = runRound(state);
+            state = log.needsUpgrade() ? commitUpgradeRound(state) : runRound(state);
         }
     }
 
@@ -102,14 +123,27 @@ final class RoundLoop {
     }
 
     private RoundState commitInitialRound() throws IOException {
-        MergedRound round = RoundMerger.createInitialRound(problem, options.planning());
+        return commitWithoutTasks(RoundMerger.createInitialRound(problem, options.planning()));
+    }
+
+    private RoundState commitUpgradeRound(RoundState state) throws IOException {
+        LOGGER.info(
+                "Run {} changes its code version, which abandons its hints and {} bound trees",
+                environment.runId(),
+                state.proof().liveTrees().size());
+        return commitWithoutTasks(RoundMerger.createUpgradeRound(state, options.planning()));
+    }
+
+    private RoundState commitWithoutTasks(MergedRound round) throws IOException {
+        RoundTimings previous = log.getLastManifest().getTimings();
         long planNanos = clock.finishLap();
         commitRound(
                 round,
                 0,
                 RoundTimings.newBuilder()
                         .setPlanNanos(planNanos)
-                        .setTotalWallNanos(planNanos)
+                        .setTotalWallNanos(previous.getTotalWallNanos() + planNanos)
+                        .setTotalWorkerNanos(previous.getTotalWorkerNanos())
                         .build());
         return round.state();
     }

@@ -30,19 +30,16 @@ public final class RunDriver {
     }
 
     /**
-     * Commits round 0 unless the store holds it, and then runs rounds until a {@link StopReason} applies.
+     * Commits round 0 unless the store holds it, and then runs rounds until a {@link StopReason} applies. A run of
+     * another code version first gets a round without tasks, which drops its hints and its open bound trees.
      *
      * @param listener called on this thread after each commit of this driver
      * @throws IllegalArgumentException if the store holds a run with other options
-     * @throws CodeVersionException if the store holds a run of another code version
      * @throws WriteRejectedException if a later driver has fenced this one
      */
     public RunOutcome startRun(RunOptions options, RunLimits limits, Consumer<RoundReport> listener)
             throws IOException, InterruptedException {
         long startNanos = environment.ticker().read();
-        if (environment.store().countCommits() > 0) {
-            environment.function().checkCodeVersion(new CommittedRun(environment.store()).readSpec());
-        }
         RoundClock clock = new RoundClock(
                 environment.ticker(),
                 startNanos,

@@ -80,9 +80,11 @@ public final class SearchTaskFunction implements TaskFunction {
      * @param parent the manifest of the round before the task's
      * @param task a record whose {@code closed} is not empty
      * @param blobs supplies the spec, the incumbent and the hints of {@code parent}
+     * @throws CodeVersionException if another code version ran the task
      */
     public void replayTask(Manifest parent, TaskRecord task, BlobReader blobs, Consumer<NodeCertificate> stream)
             throws IOException {
+        checkCodeVersion(CommitLog.readCodeVersion(blobs, parent));
         new RoundContext(
                         loadProblem(parent.getSpec().getSha256(), blobs),
                         CommitLog.readSearchState(blobs, parent),
@@ -96,14 +98,17 @@ public final class SearchTaskFunction implements TaskFunction {
     SearchProblem loadProblem(ByteString specSha256, BlobReader blobs) throws IOException {
         return loadCached(problems, specSha256, () -> {
             RunSpec spec = RunSpec.parseFrom(blobs.readBlob(new BlobId(specSha256)));
-            checkCodeVersion(spec);
             return problemFactory.apply(spec.getProblem());
         });
     }
 
     public void checkCodeVersion(RunSpec spec) throws CodeVersionException {
-        if (!spec.getCodeVersion().equals(codeVersion)) {
-            throw new CodeVersionException(spec.getCodeVersion(), codeVersion);
+        checkCodeVersion(spec.getCodeVersion());
+    }
+
+    private void checkCodeVersion(String requiredVersion) throws CodeVersionException {
+        if (!requiredVersion.equals(codeVersion)) {
+            throw new CodeVersionException(requiredVersion, codeVersion);
         }
     }
 

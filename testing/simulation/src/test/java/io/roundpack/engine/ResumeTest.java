@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.testing.SyntheticProblem;
 import io.roundpack.engine.testing.SyntheticTree;
+import io.roundpack.records.ledger.BoundTreeEnd;
+import io.roundpack.records.ledger.Manifest;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.WriteRejectedException;
 import java.util.concurrent.CountDownLatch;
@@ -80,17 +82,46 @@ class ResumeTest {
     }
 
     @Test
-    void anotherCodeVersionOrOtherOptionsAreRefusedWithoutFencingTheDriver() throws Exception {
+    void anotherCodeVersionDropsHintsAndBoundTreesAndFinishesTheProof() throws Exception {
         TestRun run = TestRun.createMixed(TREE);
-        run.runUntilRound(2);
+        int round = 0;
+        while (run.runUntilRound(round).lastRound().boundNodeCount() == 0
+                || run.committed.readLedger(round).getOpenedTreesCount() == 0) {
+            round++;
+        }
         SearchTaskFunction otherVersion =
                 new SyntheticProblem(TREE, 1000, SyntheticProblem.Strategy.MIXED).createTaskFunction();
-        RunDriver otherDriver =
-                new InProcessBackend(otherVersion, 1, InProcessBackend.Faults.NONE).createDriver(run.store);
+
+        RunOutcome outcome = new InProcessBackend(otherVersion, 1, InProcessBackend.Faults.NONE)
+                .createDriver(run.store)
+                .resumeRun(RunLimits.NONE, report -> {});
+
+        Manifest before = run.committed.readManifest(round);
+        Manifest upgrade = run.committed.readManifest(round + 1);
+        assertThat(upgrade.getTaskCount()).isZero();
+        assertThat(upgrade.getHints().getSize()).isZero();
+        assertThat(upgrade.getIncumbent()).isEqualTo(before.getIncumbent());
+        assertThat(upgrade.getLowerBound()).isEqualTo(before.getLowerBound());
+        assertThat(run.committed.readLedger(round + 1).getEndedTreesList())
+                .isNotEmpty()
+                .allMatch(end -> end.getOutcome() == BoundTreeEnd.Outcome.ABANDONED);
+        assertThat(run.readReports())
+                .filteredOn(report -> report.taskCount() == 0)
+                .hasSize(2);
+        assertThat(run.committed.readManifest(outcome.lastRound().round()).getCodeVersion())
+                .isEqualTo(otherVersion.getCodeVersion());
+        assertThat(outcome.stopReason()).isEqualTo(StopReason.OPTIMAL);
+        assertThat(outcome.lastRound().incumbentObjective())
+                .isEqualTo(
+                        TestRun.createMixed(TREE).runUntilOptimal().lastRound().incumbentObjective());
+    }
+
+    @Test
+    void otherOptionsAreRefusedWithoutFencingTheDriver() throws Exception {
+        TestRun run = TestRun.createMixed(TREE);
+        run.runUntilRound(2);
         RunOptions otherSeed = new RunOptions(ByteString.EMPTY, 2, 4, run.options.planning());
 
-        assertThatThrownBy(() -> otherDriver.resumeRun(RunLimits.NONE, report -> {}))
-                .isInstanceOf(CodeVersionException.class);
         assertThatThrownBy(() -> run.createDriver(InProcessBackend.Faults.NONE)
                         .startRun(otherSeed, RunLimits.NONE, report -> {}))
                 .hasMessageContaining("different options");

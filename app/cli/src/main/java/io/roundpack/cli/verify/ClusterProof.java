@@ -30,9 +30,10 @@ final class ClusterProof {
 
     private ClusterProof() {}
 
-    static ProofCounts proveBounds(AuditedRun run, ClusterClient cluster) throws IOException {
+    static ProofCounts proveBounds(AuditedRun run, Iterator<ProofTask> tasks, ClusterClient cluster)
+            throws IOException {
         ProofCounts total = ProofCounts.ZERO;
-        for (Iterator<ProofTask> tasks = run.iterateProofTasks(); tasks.hasNext(); ) {
+        while (tasks.hasNext()) {
             JobRequest job = createNextJob(run, tasks);
             List<ByteString> results = cluster.runJob(job);
             checkValue("the number of task results", results.size(), job.getTaskInputsCount());

@@ -6,7 +6,6 @@ import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.DirectoryRunStore;
@@ -16,8 +15,10 @@ import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.ledger.ProofChecker;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.output.AuditedOutput;
+import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -82,10 +83,7 @@ public final class VerifyCommand implements Callable<Integer> {
             String claims = "price certificates in the ledger: "
                     + run.listPriceBounds().size() + ", closed packing subtrees: " + run.closedSubtreeCount();
             if (full) {
-                ProofCounts counts = proveBounds(run);
-                printFormatted(
-                        "Re-proved every bound (%s; certificates in all: %,d, knapsack nodes: %,d).",
-                        claims, counts.certificateCount(), counts.nodeCount());
+                proveBounds(run, claims, output.manifest().getLowerBound());
             } else {
                 printFormatted("Not checked without --full: the searches behind the bounds (%s).", claims);
             }
@@ -116,22 +114,31 @@ public final class VerifyCommand implements Callable<Integer> {
                 plan.getWorkload().hasCurrentHosts() ? ", migrations.csv, hosts.csv" : "");
     }
 
-    private ProofCounts proveBounds(AuditedRun run) throws IOException, InterruptedException {
-        String codeVersion = run.records()
-                .readMessage(run.manifests().get(0).getSpec(), RunSpec.parser())
-                .getCodeVersion();
-        if (run.closedSubtreeCount() > 0 && !codeVersion.equals(TaskCode.getVersion())) {
-            // The replay is untrusted, so another version can cause a false rejection but never a false acceptance.
-            Console.printWarning("The run has code version " + codeVersion + ", and this build has "
-                    + TaskCode.getVersion() + ". If a replayed task fails, verify with the run's build.");
+    private void proveBounds(AuditedRun run, String claims, int lowerBound) throws IOException, InterruptedException {
+        ProofTasks tasks = new ProofTasks(run);
+        ProofCounts counts = runTasks(run, tasks.iterateTasks());
+        long skippedCount = tasks.getSkippedSubtreeCount();
+        printFormatted(
+                "Re-proved every bound%s (%s; certificates in all: %,d, knapsack nodes: %,d).",
+                skippedCount == 0 ? "" : " except those of " + skippedCount + " subtrees that another build closed",
+                claims,
+                counts.certificateCount(),
+                counts.nodeCount());
+        if (skippedCount > 0 && tasks.computeRootBound() < lowerBound) {
+            throw new IOException("No defect was found, but this build proves a lower bound of only "
+                    + tasks.computeRootBound() + ". The bound " + lowerBound + " also depends on " + skippedCount
+                    + " closed packing subtrees, whose replay needs " + tasks.describeRequiredBuilds() + ".");
         }
+    }
+
+    private ProofCounts runTasks(AuditedRun run, Iterator<ProofTask> tasks) throws IOException, InterruptedException {
         if (cluster.hasMasters()) {
             try (ClusterClient client = cluster.getCluster().openClient()) {
-                return ClusterProof.proveBounds(run, client);
+                return ClusterProof.proveBounds(run, tasks, client);
             }
         }
         return new ProofChecker(run.rules(), run.records().blobs(), TaskCode.createTaskFunction()::replayTask)
-                .checkTasks(run.iterateProofTasks(), Runtime.getRuntime().availableProcessors());
+                .checkTasks(tasks, Runtime.getRuntime().availableProcessors());
     }
 
     @FormatMethod

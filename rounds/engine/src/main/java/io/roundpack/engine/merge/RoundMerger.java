@@ -99,6 +99,25 @@ public final class RoundMerger {
     }
 
     /**
+     * Returns the round with which a build takes over a run of another code version. It keeps the incumbent, the proven
+     * bounds and the main tree's frontier. Only the build that wrote them can interpret hints and bound tree paths.
+     */
+    public static MergedRound createUpgradeRound(RoundState previous, PlanningOptions options) {
+        int round = previous.round() + 1;
+        RoundLedger.Builder ledger = RoundLedger.newBuilder();
+        ProofUpdate proof =
+                new ProofUpdate(round, previous.proof(), previous.proof().frontier(), ledger);
+        proof.abandonTrees(proof.summarizeFrontier().boundTrees());
+        RoundState state = new RoundState(
+                round,
+                new SearchState(previous.search().incumbent(), previous.search().lowerBound(), ByteString.EMPTY),
+                proof.buildState(),
+                previous.rootCertificate(),
+                FeedbackController.createInitialFeedback(options));
+        return new MergedRound(state, ledger.build(), 0);
+    }
+
+    /**
      * Returns the next round. The inputs of a task without a result stay open.
      *
      * @param results by task index

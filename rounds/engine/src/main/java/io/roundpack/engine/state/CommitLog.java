@@ -1,6 +1,5 @@
 package io.roundpack.engine.state;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -17,6 +16,7 @@ import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.Solution;
@@ -39,10 +39,13 @@ import org.jspecify.annotations.Nullable;
 /** Appends the rounds of one driver epoch to a store, and reads the last one back. */
 public final class CommitLog {
     private static final int FORMAT_VERSION = 1;
+    /** Adds {@code code_version}. Release 0.1.0 refuses it, so it cannot misread a later build's hints and trees. */
+    private static final int UPGRADED_FORMAT_VERSION = 2;
 
     private final RunStore store;
     private final long epoch;
     private final Blob spec;
+    private final String codeVersion;
 
     /** The default instance until round 0 is committed. */
     private Manifest lastManifest = Manifest.getDefaultInstance();
@@ -51,42 +54,48 @@ public final class CommitLog {
     /** The blobs of the last commit of this epoch, which need no second upload. */
     private Set<Blob> lastBlobs = Set.of();
 
-    private CommitLog(RunStore store, long epoch, Blob spec) {
+    private CommitLog(RunStore store, Blob spec, String codeVersion) throws IOException {
         this.store = store;
-        this.epoch = epoch;
+        this.epoch = store.acquireEpoch();
         this.spec = spec;
+        this.codeVersion = codeVersion;
     }
 
-    /** Fences all earlier drivers, and only then reads the last manifest, which can no longer change. */
-    public static CommitLog openLog(RunStore store, Blob spec) throws IOException {
-        if (store.countCommits() > 0) {
-            // A caller with the wrong spec must not fence the running driver.
-            checkSpec(readManifest(store, store.readCommit(0).manifestId()), spec);
-        }
-        CommitLog log = new CommitLog(store, store.acquireEpoch(), spec);
+    /**
+     * Fences all earlier drivers, and only then reads the last manifest, which can no longer change.
+     *
+     * @param spec the stored spec, if the store holds a round
+     * @param codeVersion the driver's own, which may differ from that of {@code spec}
+     */
+    public static CommitLog openLog(RunStore store, Blob spec, String codeVersion) throws IOException {
+        CommitLog log = new CommitLog(store, spec, codeVersion);
         int commitCount = store.countCommits();
         if (commitCount > 0) {
             BlobId manifestId = store.readCommit(commitCount - 1).manifestId();
             log.lastManifestId = manifestId;
             log.lastManifest = readManifest(store, manifestId);
-            checkSpec(log.lastManifest, spec);
+            if (!log.lastManifest.getSpec().equals(Blobs.createReference(spec))) {
+                throw new IOException("Another driver has committed round 0 with a different spec.");
+            }
         }
         return log;
     }
 
-    private static void checkSpec(Manifest manifest, Blob spec) {
-        checkArgument(
-                manifest.getSpec().equals(Blobs.createReference(spec)),
-                "The store holds a run with a different problem or different options.");
-    }
-
     public static Manifest readManifest(BlobReader reader, BlobId manifestId) throws IOException {
         Manifest manifest = Manifest.parseFrom(reader.readBlob(manifestId));
-        if (manifest.getFormatVersion() != FORMAT_VERSION) {
+        if (manifest.getFormatVersion() != FORMAT_VERSION && manifest.getFormatVersion() != UPGRADED_FORMAT_VERSION) {
             throw new IOException("Manifest " + manifestId + " has format version " + manifest.getFormatVersion()
-                    + ", expected " + FORMAT_VERSION + ".");
+                    + ", expected " + FORMAT_VERSION + " or " + UPGRADED_FORMAT_VERSION + ".");
         }
         return manifest;
+    }
+
+    /** Returns the code version that wrote the hints of {@code manifest} and runs the tasks of the next round. */
+    public static String readCodeVersion(BlobReader reader, Manifest manifest) throws IOException {
+        return manifest.getCodeVersion().isEmpty()
+                ? RunSpec.parseFrom(Blobs.readContent(reader, manifest.getSpec()))
+                        .getCodeVersion()
+                : manifest.getCodeVersion();
     }
 
     public static Solution readIncumbent(BlobReader reader, Manifest manifest) throws IOException {
@@ -112,6 +121,12 @@ public final class CommitLog {
         return lastManifest;
     }
 
+    /** Returns whether a build of another code version committed the last round. */
+    public boolean needsUpgrade() throws IOException {
+        return !isEmpty()
+                && !readCodeVersion(id -> spec.content(), lastManifest).equals(codeVersion);
+    }
+
     /** Fails if a later driver has committed, which a driver that was paused past its deadline cannot know otherwise. */
     public void checkUpToDate() throws IOException {
         if (store.countCommits() != lastManifest.getRound() + 1) {
@@ -126,9 +141,12 @@ public final class CommitLog {
     public void commitRound(RoundState state, RoundLedger ledger, int taskCount, RoundTimings timings)
             throws IOException {
         Set<Blob> blobs = new LinkedHashSet<>();
-        Manifest manifest = buildManifest(state, ledger, taskCount, blobs)
-                .setTimings(timings)
-                .build();
+        Manifest.Builder builder =
+                buildManifest(state, ledger, taskCount, blobs).setTimings(timings);
+        if (lastManifest.getFormatVersion() == UPGRADED_FORMAT_VERSION || needsUpgrade()) {
+            builder.setFormatVersion(UPGRADED_FORMAT_VERSION).setCodeVersion(codeVersion);
+        }
+        Manifest manifest = builder.build();
         Blob manifestBlob = Blob.of(manifest.toByteString());
         blobs.add(manifestBlob);
         List<Blob> newBlobs = blobs.stream()

@@ -12,13 +12,14 @@ import io.roundpack.records.ledger.TaskRecord;
 
 /** Checks the fields of a manifest that follow from its predecessor and its ledger. */
 final class ManifestChain {
-    private static final int FORMAT_VERSION = 1;
-
     private ManifestChain() {}
 
     /** Checks the link to {@code previous}, which is the default instance in round 0. */
     static void checkLink(int round, Manifest manifest, Manifest previous, ByteString previousSha256) {
-        checkValue("format_version", manifest.getFormatVersion(), FORMAT_VERSION);
+        checkValue(
+                "format_version",
+                manifest.getFormatVersion(),
+                manifest.getCodeVersion().isEmpty() ? 1 : 2);
         checkValue("round", manifest.getRound(), round);
         checkCondition(
                 manifest.getParentSha256().equals(previousSha256),

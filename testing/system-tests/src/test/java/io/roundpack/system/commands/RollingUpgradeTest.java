@@ -58,7 +58,9 @@ class RollingUpgradeTest extends CommandTestBase {
     }
 
     private void checkOldAndNewRuns() throws IOException {
-        assertThat(harness.startCommand("resume", output).expectExit(1).readStderr())
+        assertThat(startSolve(new RunOutput(harness.resolvePath("refused")), cluster.getClusterOption())
+                        .expectExit(1)
+                        .readStderr())
                 .contains("code version");
         RunOutput fetchedOutput = new RunOutput(harness.resolvePath("fetched"));
         RoundpackProcess fetch = harness.startOtherVersion("fetch", output, "-o", fetchedOutput);

@@ -109,7 +109,7 @@ class SolveCommandTest extends CommandTestBase {
     }
 
     @Test
-    void neitherASecondSolveNorAnotherVersionChangesARun() throws IOException {
+    void aSecondSolveDoesNotChangeARun() throws IOException {
         RoundpackProcess solve =
                 startSolve(output, "--max-rounds=0", "--max-gap=0", "--quiet").expectExit(1);
         assertThat(solve.readStdout()).isEmpty();
@@ -118,10 +118,6 @@ class SolveCommandTest extends CommandTestBase {
         Map<Path, String> files = hashFiles(output.directory());
 
         assertThat(startSolve(output).expectExit(2).readStderr()).contains("already holds a run");
-        assertThat(harness.startOtherVersion("resume", output, "--deadline=1h")
-                        .expectExit(1)
-                        .readStderr())
-                .contains("code version");
 
         assertThat(hashFiles(output.directory())).isEqualTo(files);
     }

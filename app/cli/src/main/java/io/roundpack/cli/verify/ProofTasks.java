@@ -1,0 +1,74 @@
+package io.roundpack.cli.verify;
+
+import com.google.common.collect.Iterators;
+import io.roundpack.engine.state.CommitLog;
+import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.proto.ProofTask;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The proof tasks that this build can run. A task that closed packing subtrees replays only on its own code version. */
+final class ProofTasks {
+    private final AuditedRun run;
+    private final Set<Integer> skippedParentRounds = new HashSet<>();
+    private final Set<String> requiredVersions = new LinkedHashSet<>();
+    private long skippedSubtreeCount;
+
+    ProofTasks(AuditedRun run) throws IOException {
+        this.run = run;
+        String initialVersion =
+                CommitLog.readCodeVersion(run.records().blobs(), run.manifests().get(0));
+        for (Manifest manifest : run.manifests().subList(1, run.manifests().size())) {
+            Manifest parent = run.manifests().get(manifest.getRound() - 1);
+            String codeVersion = parent.getCodeVersion().isEmpty() ? initialVersion : parent.getCodeVersion();
+            long closedCount = codeVersion.equals(TaskCode.getVersion()) ? 0 : countClosedSubtrees(manifest);
+            if (closedCount > 0) {
+                skippedParentRounds.add(parent.getRound());
+                requiredVersions.add(codeVersion);
+                skippedSubtreeCount += closedCount;
+            }
+        }
+    }
+
+    private long countClosedSubtrees(Manifest manifest) throws IOException {
+        return run.records().readMessage(manifest.getLedger(), RoundLedger.parser()).getTasksList().stream()
+                .mapToLong(TaskRecord::getClosedBoundsCount)
+                .sum();
+    }
+
+    Iterator<ProofTask> iterateTasks() {
+        return Iterators.filter(
+                run.iterateProofTasks(),
+                task -> !task.hasClosingTask()
+                        || !skippedParentRounds.contains(
+                                task.getClosingTask().getParent().getRound()));
+    }
+
+    /** Returns the number of closed packing subtrees that {@link #iterateTasks} leaves out. */
+    long getSkippedSubtreeCount() {
+        return skippedSubtreeCount;
+    }
+
+    String describeRequiredBuilds() {
+        return requiredVersions.stream().map(TaskCode::describeVersion).collect(Collectors.joining(" and "));
+    }
+
+    /** Returns the greatest bound that depends on no closed packing subtree. */
+    int computeRootBound() {
+        return run.storedBounds().stream()
+                .map(AuditedRun.StoredBound::certificate)
+                .filter(certificate -> certificate.getNodeCount() == 0)
+                .mapToInt(NodeCertificate::getBound)
+                .max()
+                .orElseThrow();
+    }
+}
