@@ -37,11 +37,11 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline planning, Deadlin
     /** {@code startUpTime} measures how slow this machine is at present. The result takes less time than that. */
     static RunDeadlines create(long deadlineUnixMillis, Workload workload, Duration startUpTime) {
         long remainingMillis = deadlineUnixMillis - System.currentTimeMillis();
-        long slownessMillis = Math.max(
+        long startupOverheadMillis = Math.max(
                 Math.min(startUpTime.toMillis(), remainingMillis / 2),
                 Math.min(ASSUMED_START_UP_MILLIS, remainingMillis / ASSUMED_START_UP_DIVISOR));
         long reserveMillis = Longs.constrainToRange(
-                        Math.max(slownessMillis, remainingMillis / RESERVE_DIVISOR),
+                        Math.max(startupOverheadMillis, remainingMillis / RESERVE_DIVISOR),
                         MIN_RESERVE_MILLIS,
                         MAX_RESERVE_MILLIS)
                 + workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND;

@@ -29,7 +29,7 @@ public final class TaskCode {
     }
 
     public static SearchTaskFunction createTaskFunction() {
-        return new SearchTaskFunction(VERSION, PackingProblem::parse);
+        return new SearchTaskFunction(VERSION, PackingProblem::parse, VerifierChecks::parseProblem);
     }
 
     private static String computeVersion() {

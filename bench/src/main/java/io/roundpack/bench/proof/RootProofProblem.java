@@ -15,6 +15,7 @@ import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.InitialState;
 import io.roundpack.search.RoundConclusion;
 import io.roundpack.search.RoundLimits;
@@ -124,22 +125,23 @@ public class RootProofProblem implements SearchProblem {
     public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
         if (frontier.boundTrees().isEmpty()) {
             checkState(limits.round() == 1, "The tree is refuted.");
-            return new RoundRequest(1, List.of(ByteString.EMPTY), 0, 0);
+            return new RoundRequest(1, List.of(new HeuristicTask("open_tree", ByteString.EMPTY, 1)), 0, 0);
         }
         return new RoundRequest(
                 limits.suggestedBudget(),
-                Collections.nCopies(heuristicSlotCount, ByteString.EMPTY),
+                Collections.nCopies(
+                        heuristicSlotCount, new HeuristicTask("busy", ByteString.EMPTY, limits.suggestedBudget())),
                 0,
                 limits.slotCount() - heuristicSlotCount);
     }
 
     @Override
-    public ByteString combineFindings(List<ByteString> findings) {
+    public ByteString combineSummaries(List<ByteString> summaries) {
         return ByteString.EMPTY;
     }
 
     @Override
-    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString findings) {
+    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
         return new RoundConclusion(TREE_OPENED, state.hints().isEmpty() ? List.of(tree) : List.of(), List.of());
     }
 }

@@ -41,7 +41,7 @@ final class ClusterOptions {
     private boolean usesWallClockBudgets;
 
     @Option(names = "--findings-bytes", defaultValue = "0", description = "Per task.")
-    private int findingsByteCount;
+    private int summariesByteCount;
 
     int getSlotCount() {
         return machineCount * slotsPerMachine;
@@ -78,9 +78,9 @@ final class ClusterOptions {
         for (int index = 0; index < machineCount; index++) {
             double speed = computeSpeed(index);
             workers.get(index).setSlowdown(1 / speed);
-            if (usesWallClockBudgets || findingsByteCount > 0) {
+            if (usesWallClockBudgets || summariesByteCount > 0) {
                 workers.get(index)
-                        .startProcess(new TaskVariant(function, usesWallClockBudgets ? speed : 1, findingsByteCount));
+                        .startProcess(new TaskVariant(function, usesWallClockBudgets ? speed : 1, summariesByteCount));
             }
         }
         cluster.advanceTime(Duration.ofSeconds(1));

@@ -80,7 +80,7 @@ final class ScaledPricingProblem extends RootProofProblem implements SearchTask 
     }
 
     @Override
-    public ByteString getFindings() {
+    public ByteString getSummary() {
         return ByteString.EMPTY;
     }
 }

@@ -25,7 +25,7 @@ final class RoundClock {
     private final long startNanos;
     private final long timeLimitNanos;
     private final long configuredLaunchNanos;
-    private long lapStartNanos;
+    private long measurementStartNanos;
 
     /** The last round of this driver, which may run on other machines than the one before it. */
     private RoundTimings last = RoundTimings.getDefaultInstance();
@@ -38,17 +38,17 @@ final class RoundClock {
     RoundClock(Ticker ticker, long startNanos, Duration timeLimit, Duration launchCost) {
         this.ticker = ticker;
         this.startNanos = startNanos;
-        this.lapStartNanos = startNanos;
+        this.measurementStartNanos = startNanos;
         this.timeLimitNanos = TimeUnit.NANOSECONDS.convert(timeLimit);
         this.configuredLaunchNanos = launchCost.toNanos();
         this.launchNanos = configuredLaunchNanos;
     }
 
     /** Returns the time since the previous call, or since the start. */
-    long finishLap() {
-        long previousNanos = lapStartNanos;
-        lapStartNanos = ticker.read();
-        return lapStartNanos - previousNanos;
+    long measureElapsedNanos() {
+        long previousNanos = measurementStartNanos;
+        measurementStartNanos = ticker.read();
+        return measurementStartNanos - previousNanos;
     }
 
     /** Returns the time left for a job, after a reserve for its merge and commit. */

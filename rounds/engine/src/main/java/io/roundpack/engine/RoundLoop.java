@@ -4,13 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.Task;
-import io.roundpack.engine.merge.MergedRound;
 import io.roundpack.engine.merge.RoundMerger;
 import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
@@ -18,6 +16,7 @@ import io.roundpack.engine.plan.RoundPlan;
 import io.roundpack.engine.plan.RoundPlanner;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
+import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.state.RoundState;
 import io.roundpack.records.ledger.RoundTimings;
 import io.roundpack.records.ledger.RunSpec;
@@ -51,6 +50,7 @@ final class RoundLoop {
     private final Blob spec;
 
     private final SearchProblem problem;
+    private final CertificateChecker checker;
     private final CommitLog log;
 
     private long lastCommitNanos;
@@ -73,6 +73,7 @@ final class RoundLoop {
         Blob specBlob = Blob.of(options.toSpec(function.getCodeVersion()).toByteString());
         this.spec = specBlob;
         this.problem = function.loadProblem(specBlob.id().bytes(), id -> specBlob.content());
+        this.checker = function.createChecker(options.problem());
         RunStore store = environment.store();
         this.log = CommitLog.openLog(
                 store,
@@ -123,7 +124,7 @@ final class RoundLoop {
     }
 
     private RoundState commitInitialRound() throws IOException {
-        return commitWithoutTasks(RoundMerger.createInitialRound(problem, options.planning()));
+        return commitWithoutTasks(RoundMerger.createInitialRound(problem, checker, options.planning()));
     }
 
     private RoundState commitUpgradeRound(RoundState state) throws IOException {
@@ -136,10 +137,9 @@ final class RoundLoop {
 
     private RoundState commitWithoutTasks(MergedRound round) throws IOException {
         RoundTimings previous = log.getLastManifest().getTimings();
-        long planNanos = clock.finishLap();
+        long planNanos = clock.measureElapsedNanos();
         commitRound(
                 round,
-                0,
                 RoundTimings.newBuilder()
                         .setPlanNanos(planNanos)
                         .setTotalWallNanos(previous.getTotalWallNanos() + planNanos)
@@ -157,7 +157,7 @@ final class RoundLoop {
         RoundRequest request = requestRound(state, timings);
         RoundPlan plan = new RoundPlanner(spec, options.seed(), options.planning(), state, request).planRound();
         Job job = createJob(plan);
-        timings.setPlanNanos(clock.finishLap());
+        timings.setPlanNanos(clock.measureElapsedNanos());
 
         Optional<JobResult> finished =
                 cancellation.runCancellable(() -> environment.backend().runJob(job));
@@ -167,20 +167,20 @@ final class RoundLoop {
         }
         JobResult result = finished.get();
         checkJob(result, state.round() + 1);
-        long jobNanos = clock.finishLap();
+        long jobNanos = clock.measureElapsedNanos();
         int workerCount = Ints.constrainToRange(environment.backend().getWorkerCount(), 1, options.slotCount());
         JobTimings.recordJob(result, jobNanos, workerCount, timings);
 
-        MergedRound round = new RoundMerger(problem, options.planning(), state, plan)
-                .mergeResults(selectResults(result), result.combineSummaries(problem::combineFindings));
-        timings.setWorkUnits(round.workUnits()).setMergeNanos(clock.finishLap());
+        MergedRound round = new RoundMerger(problem, checker, options.planning(), state, plan)
+                .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries));
+        timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
         timings.setTotalWallNanos(previous.getTotalWallNanos()
                 + lastCommitNanos
                 + timings.getPlanNanos()
                 + jobNanos
                 + timings.getMergeNanos());
 
-        commitRound(round, plan.tasks().size(), timings.build());
+        commitRound(round, timings.build());
         int completeTaskCount = round.ledger().getTasksCount();
         boolean timedOut =
                 2 * completeTaskCount < plan.tasks().size() && result.elapsed().compareTo(job.timeLimit()) >= 0;
@@ -207,18 +207,14 @@ final class RoundLoop {
                 state.round() + 1,
                 options.slotCount(),
                 planning.minBudget(),
-                state.feedback().getSuggestedBudget());
-        RoundRequest request = problem.planRound(state.search(), state.proof().summarizeFrontier(), limits);
-        long budget = Longs.constrainToRange(
-                request.budget(), 1, FeedbackController.getBudgetLimit(planning, state.feedback()));
+                state.feedback().getSuggestedBudget(),
+                planning.objectiveTarget());
+        RoundRequest request = problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
+                .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback()));
         long affordableBudget = clock.getAffordableBudget(
-                RoundPlan.countSlots(request), environment.backend().getWorkerCount());
-        timings.setShortenedForDeadline(affordableBudget < budget);
-        return new RoundRequest(
-                Math.min(budget, affordableBudget),
-                request.heuristics(),
-                request.mainTreeSlotCount(),
-                request.boundTreeSlotCount());
+                request.countSlots(), environment.backend().getWorkerCount());
+        timings.setShortenedForDeadline(affordableBudget < request.getLength());
+        return request.limitLength(affordableBudget);
     }
 
     private Job createJob(RoundPlan plan) {
@@ -230,8 +226,8 @@ final class RoundLoop {
                 plan.sharedInputs(),
                 spec.id().bytes(),
                 clock.getJobTimeLimit(
-                        plan.request().budget(),
-                        RoundPlan.countSlots(plan.request()),
+                        plan.request().getLength(),
+                        plan.request().countSlots(),
                         environment.backend().getWorkerCount()));
     }
 
@@ -265,9 +261,9 @@ final class RoundLoop {
         failedRoundCount = allFailed ? failedRoundCount + 1 : 0;
     }
 
-    private void commitRound(MergedRound round, int taskCount, RoundTimings timings) throws IOException {
-        log.commitRound(round.state(), round.ledger(), taskCount, timings);
+    private void commitRound(MergedRound round, RoundTimings timings) throws IOException {
+        log.commitRound(round, timings);
         listener.accept(RoundReport.fromManifest(log.getLastManifest()));
-        lastCommitNanos = clock.finishLap();
+        lastCommitNanos = clock.measureElapsedNanos();
     }
 }

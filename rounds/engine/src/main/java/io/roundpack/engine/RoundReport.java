@@ -1,10 +1,15 @@
 package io.roundpack.engine;
 
 import io.roundpack.records.ledger.BlobReference;
+import io.roundpack.records.ledger.EstimatesRecord;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.records.ledger.TaskKindRecord;
+import io.roundpack.search.Estimates;
 import io.roundpack.store.BlobId;
 import java.time.Duration;
+import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +43,9 @@ public record RoundReport(
         Duration taskTime,
         int workerCount,
         Duration totalWallTime,
-        Duration totalWorkerTime) {
+        Duration totalWorkerTime,
+        List<TaskKindRecord> taskKinds,
+        Estimates estimates) {
 
     /**
      * The attempts of a round.
@@ -98,7 +105,15 @@ public record RoundReport(
                 Duration.ofNanos(timings.getTaskNanos()),
                 timings.getWorkerCount(),
                 Duration.ofNanos(timings.getTotalWallNanos()),
-                Duration.ofNanos(timings.getTotalWorkerNanos()));
+                Duration.ofNanos(timings.getTotalWorkerNanos()),
+                manifest.getTaskKindsList(),
+                decodeEstimates(manifest.getEstimates()));
+    }
+
+    private static Estimates decodeEstimates(EstimatesRecord record) {
+        return new Estimates(
+                record.hasRelaxationValue() ? OptionalDouble.of(record.getRelaxationValue()) : OptionalDouble.empty(),
+                record.hasFractionalBound() ? OptionalDouble.of(record.getFractionalBound()) : OptionalDouble.empty());
     }
 
     public boolean isOptimal() {

@@ -35,6 +35,7 @@ public final class SearchTaskFunction implements TaskFunction {
 
     private final String codeVersion;
     private final Function<ByteString, SearchProblem> problemFactory;
+    private final Function<ByteString, CertificateChecker> checkerFactory;
     private final Cache<ByteString, SearchProblem> problems = createCache();
     private final Cache<ByteString, RoundContext> contexts = createCache();
 
@@ -43,10 +44,20 @@ public final class SearchTaskFunction implements TaskFunction {
      *
      * @param codeVersion changes whenever the engine or the problem could give a different output
      * @param problemFactory builds a thread-safe problem from {@link RunOptions#problem()}
+     * @param checkerFactory builds the driver's checker from the same bytes
      */
-    public SearchTaskFunction(String codeVersion, Function<ByteString, SearchProblem> problemFactory) {
+    public SearchTaskFunction(
+            String codeVersion,
+            Function<ByteString, SearchProblem> problemFactory,
+            Function<ByteString, CertificateChecker> checkerFactory) {
         this.codeVersion = codeVersion;
         this.problemFactory = problemFactory;
+        this.checkerFactory = checkerFactory;
+    }
+
+    /** Creates the function for a problem whose certificates nothing checks. */
+    public SearchTaskFunction(String codeVersion, Function<ByteString, SearchProblem> problemFactory) {
+        this(codeVersion, problemFactory, definition -> CertificateChecker.ACCEPT_ALL);
     }
 
     private static <V> Cache<ByteString, V> createCache() {
@@ -67,11 +78,11 @@ public final class SearchTaskFunction implements TaskFunction {
                 .runTask(input, CertificateSink.DISCARD);
     }
 
-    /** Combines findings. {@code input} is the SHA-256 of the run's spec. */
+    /** Combines summaries. {@code input} is the SHA-256 of the run's spec. */
     @Override
     public ByteString combineSummaries(ByteString input, List<ByteString> summaries, BlobReader sharedInputs)
             throws IOException {
-        return loadProblem(input, sharedInputs).combineFindings(summaries);
+        return loadProblem(input, sharedInputs).combineSummaries(summaries);
     }
 
     /**
@@ -93,6 +104,10 @@ public final class SearchTaskFunction implements TaskFunction {
                         task.getReplayInput(),
                         (nodePath, bound, certificate) ->
                                 stream.accept(TreeRecords.encodeCertificate(nodePath, bound, certificate)));
+    }
+
+    CertificateChecker createChecker(ByteString definition) {
+        return checkerFactory.apply(definition);
     }
 
     SearchProblem loadProblem(ByteString specSha256, BlobReader blobs) throws IOException {

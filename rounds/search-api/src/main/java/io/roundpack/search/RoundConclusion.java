@@ -4,9 +4,14 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
- * What a problem derives from the findings of one round.
+ * What a problem derives from the summaries of one round.
  *
  * @param openedTrees new bound trees for the root of the main tree; no subtree waits for them
  * @param abandonedTrees unfinished bound trees that are no longer worth searching
  */
-public record RoundConclusion(ByteString hints, List<BoundTree> openedTrees, List<BoundTree> abandonedTrees) {}
+public record RoundConclusion(
+        ByteString hints, List<BoundTree> openedTrees, List<BoundTree> abandonedTrees, Estimates estimates) {
+    public RoundConclusion(ByteString hints, List<BoundTree> openedTrees, List<BoundTree> abandonedTrees) {
+        this(hints, openedTrees, abandonedTrees, Estimates.NONE);
+    }
+}

@@ -1,14 +1,48 @@
 package io.roundpack.search;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
- * How a problem divides the slots of one round. It may leave slots unused.
+ * The work of one round. It may leave slots unused. The engine may lower all budgets by a common factor, for example
+ * before the deadline.
  *
- * @param budget work units per slot; the engine may lower it, for example before the deadline
- * @param heuristics one task each, with a whole slot
+ * @param budget work units per slot
+ * @param heuristics any number of tasks, which workers take longest first
  * @param mainTreeSlotCount slots that the engine fills with subtrees of the main tree
  * @param boundTreeSlotCount slots that the engine fills with subtrees of bound trees
  */
-public record RoundRequest(long budget, List<ByteString> heuristics, int mainTreeSlotCount, int boundTreeSlotCount) {}
+public record RoundRequest(long budget, List<HeuristicTask> heuristics, int mainTreeSlotCount, int boundTreeSlotCount) {
+    public RoundRequest {
+        heuristics = List.copyOf(heuristics);
+    }
+
+    /** Returns the round's planned length: {@code budget}, unless a heuristic is longer. */
+    public long getLength() {
+        return heuristics.stream().mapToLong(HeuristicTask::budget).reduce(Math.max(1, budget), Math::max);
+    }
+
+    /** Returns how many slots the heuristics occupy for the round's length. */
+    public int countHeuristicSlots() {
+        return (int)
+                Math.ceil(heuristics.stream().mapToDouble(HeuristicTask::budget).sum() / getLength());
+    }
+
+    public int countSlots() {
+        return countHeuristicSlots() + mainTreeSlotCount + boundTreeSlotCount;
+    }
+
+    /** Returns a request in which all budgets are scaled so that its length is at most {@code maxLength}. */
+    public RoundRequest limitLength(long maxLength) {
+        long length = getLength();
+        LongUnaryOperator scale =
+                units -> Math.max(1, length <= maxLength ? units : (long) ((double) units / length * maxLength));
+        return new RoundRequest(
+                scale.applyAsLong(budget),
+                heuristics.stream()
+                        .map(task -> new HeuristicTask(task.kind(), task.input(), scale.applyAsLong(task.budget())))
+                        .toList(),
+                mainTreeSlotCount,
+                boundTreeSlotCount);
+    }
+}

@@ -22,17 +22,17 @@ public interface SearchProblem {
     SearchTask createTask(SearchState state, long seed);
 
     /**
-     * Reduces findings, in task order, to one value of bounded size. The result may be combined again. The reduction
+     * Reduces summaries, in task order, to one value of bounded size. The result may be combined again. The reduction
      * need not be associative, so the shape of a merge tree must depend on the plan alone.
      */
-    ByteString combineFindings(List<ByteString> findings);
+    ByteString combineSummaries(List<ByteString> summaries);
 
     /**
      * Finishes the merge of a round.
      *
      * @param state the merged incumbent and bound, with the hints that the round started from
      * @param frontier the merged frontier
-     * @param findings the combined findings of the complete tasks
+     * @param summary the combined summary of the complete tasks
      */
-    RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString findings);
+    RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary);
 }

@@ -8,7 +8,7 @@ import java.util.Optional;
  * progress even with an exhausted budget; the caller chooses the order of subtrees and splits sibling ranges.
  */
 public interface SearchTask {
-    /** Runs one of {@link RoundRequest#heuristics()}. A heuristic cannot close a subtree or raise a bound. */
+    /** Runs the input of one of {@link RoundRequest#heuristics()}. A heuristic cannot close a subtree or raise a bound. */
     void runHeuristic(ByteString heuristic, WorkBudget budget);
 
     MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates);
@@ -19,5 +19,5 @@ public interface SearchTask {
     Optional<Solution> getImprovedSolution();
 
     /** Returns this task's contribution to the next hints, of bounded size; may be empty. */
-    ByteString getFindings();
+    ByteString getSummary();
 }

@@ -89,7 +89,7 @@ public final class PackingProblem implements SearchProblem {
     }
 
     @Override
-    public ByteString combineFindings(List<ByteString> findings) {
+    public ByteString combineSummaries(List<ByteString> findings) {
         return merger.combineFindings(
                         findings.stream().map(PackingProblem::parseFindings).toList())
                 .toByteString();

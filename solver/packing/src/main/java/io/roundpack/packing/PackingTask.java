@@ -79,7 +79,7 @@ final class PackingTask implements SearchTask {
     }
 
     @Override
-    public ByteString getFindings() {
+    public ByteString getSummary() {
         return heuristics.buildFindings().toByteString();
     }
 }

@@ -77,13 +77,14 @@ final class ProofUpdate {
         endTrees(tree -> tree.openedRound() < round && trees.contains(tree.tree()), BoundTreeEnd.Outcome.ABANDONED);
     }
 
-    /** Opens those of {@code trees} that can raise a bound and are not live already. */
-    void openTrees(List<BoundTree> trees, boolean blocksNode, int incumbentObjective) {
+    /** Opens those of {@code trees} that can raise a bound, are not live already and pass {@code filter}. */
+    void openTrees(List<BoundTree> trees, boolean blocksNode, int incumbentObjective, CertificateFilter filter) {
         List<OpenRange> rootRanges = new ArrayList<>();
         for (BoundTree tree : trees) {
             if (canRaiseBound(tree, incumbentObjective)
                     && (blocksNode
-                            || liveTrees.stream().noneMatch(live -> live.tree().equals(tree)))) {
+                            || liveTrees.stream().noneMatch(live -> live.tree().equals(tree)))
+                    && filter.acceptTree(TreeRecords.encodeTree(nextTreeId, tree))) {
                 int treeId = nextTreeId++;
                 liveTrees.add(new LiveTree(treeId, tree, round, blocksNode, 0));
                 ledger.addOpenedTrees(TreeRecords.encodeTree(treeId, tree));

@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.roundpack.engine.CertificateChecker;
 import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.plan.RoundPlan;
 import io.roundpack.engine.proto.TaskResult;
 import io.roundpack.engine.state.Frontier;
 import io.roundpack.engine.state.LiveTree;
+import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.state.ProofState;
 import io.roundpack.engine.state.ProvenBound;
 import io.roundpack.engine.state.RoundState;
@@ -23,9 +25,11 @@ import io.roundpack.engine.tree.TreePath;
 import io.roundpack.engine.tree.TreeRecords;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.records.ledger.TreeSubtrees;
 import io.roundpack.search.BoundTree;
+import io.roundpack.search.Estimates;
 import io.roundpack.search.InitialState;
 import io.roundpack.search.RoundConclusion;
 import io.roundpack.search.SearchProblem;
@@ -40,13 +44,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Merges the results of one round, in task order. */
 public final class RoundMerger {
     private final SearchProblem problem;
+    private final CertificateFilter certificates;
     private final RoundState previous;
     private final RoundPlan plan;
     private final FeedbackController feedback;
@@ -57,16 +64,23 @@ public final class RoundMerger {
     private final Set<Integer> refutedTreeIds = new HashSet<>();
     private final Map<Integer, Long> workByTreeId = new HashMap<>();
     private final List<BoundTree> openedTrees = new ArrayList<>();
+    private final Map<String, Long> workByKind = new HashMap<>();
     private Solution incumbent;
     private NodeCertificate rootCertificate;
-    private long workUnits;
+    private Optional<Estimates> estimates = Optional.empty();
     private int minClosedBound = Integer.MAX_VALUE;
 
     /** A result whose covers have been checked against the task's inputs. */
     private record CheckedResult(int taskIndex, TaskResult result, List<Cover> covers, int coverByteCount) {}
 
-    public RoundMerger(SearchProblem problem, PlanningOptions options, RoundState previous, RoundPlan plan) {
+    public RoundMerger(
+            SearchProblem problem,
+            CertificateChecker checker,
+            PlanningOptions options,
+            RoundState previous,
+            RoundPlan plan) {
         this.problem = problem;
+        this.certificates = new CertificateFilter(checker, previous.round() + 1);
         this.previous = previous;
         this.plan = plan;
         this.feedback = new FeedbackController(options, previous.feedback(), plan);
@@ -77,25 +91,35 @@ public final class RoundMerger {
     }
 
     /** Returns round 0. */
-    public static MergedRound createInitialRound(SearchProblem problem, PlanningOptions options) {
+    public static MergedRound createInitialRound(
+            SearchProblem problem, CertificateChecker checker, PlanningOptions options) {
         InitialState initial = problem.createInitialState();
         Solution incumbent = initial.state().incumbent();
         problem.checkSolution(incumbent);
-        int bound = initial.state().lowerBound();
+        NodeCertificate certificate =
+                TreeRecords.encodeCertificate(List.of(), initial.state().lowerBound(), initial.boundCertificate());
+        if (!new CertificateFilter(checker, 0).acceptCertificate(certificate)) {
+            certificate = checker.createTrivialCertificate();
+        }
+        int bound = certificate.getBound();
         checkState(
                 bound <= incumbent.objective(),
                 "The initial bound (%s) exceeds the initial objective (%s).",
                 bound,
                 incumbent.objective());
-        NodeCertificate certificate = TreeRecords.encodeCertificate(List.of(), bound, initial.boundCertificate());
+
         RoundLedger.Builder ledger = RoundLedger.newBuilder().setInitialBound(certificate);
         ProofState start = new ProofState(
                 Frontier.createInitial(), List.of(), List.of(new ProvenBound(0, TreePath.ROOT, bound)), 1);
         ProofUpdate proof = new ProofUpdate(0, start, start.frontier(), ledger);
         proof.pruneNodes(incumbent.objective());
         RoundState state = new RoundState(
-                0, initial.state(), proof.buildState(), certificate, FeedbackController.createInitialFeedback(options));
-        return new MergedRound(state, ledger.build(), 0);
+                0,
+                new SearchState(incumbent, bound, initial.state().hints()),
+                proof.buildState(),
+                certificate,
+                FeedbackController.createInitialFeedback(options));
+        return new MergedRound(state, ledger.build(), List.of(), Optional.empty());
     }
 
     /**
@@ -114,7 +138,7 @@ public final class RoundMerger {
                 proof.buildState(),
                 previous.rootCertificate(),
                 FeedbackController.createInitialFeedback(options));
-        return new MergedRound(state, ledger.build(), 0);
+        return new MergedRound(state, ledger.build(), List.of(), Optional.empty());
     }
 
     /**
@@ -123,7 +147,7 @@ public final class RoundMerger {
      * @param results by task index
      * @throws IllegalStateException if a result does not cover the inputs of its task
      */
-    public MergedRound mergeResults(List<Optional<ByteString>> results, ByteString findings) {
+    public MergedRound mergeResults(List<Optional<ByteString>> results, ByteString summary) {
         checkState(
                 results.size() == plan.tasks().size(),
                 "The job returned %s results for %s tasks.",
@@ -148,14 +172,32 @@ public final class RoundMerger {
         CompletableFuture<List<TreeSubtrees>> closedBoundSubtrees = CompletableFuture.supplyAsync(
                 () -> roundCovers.encodeClosedBoundSubtrees(refutedTreeIds), ForkJoinPool.commonPool());
         RoundState state =
-                concludeRound(roundCovers.updateFrontier(previous.proof().frontier()), findings);
+                concludeRound(roundCovers.updateFrontier(previous.proof().frontier()), summary);
         return new MergedRound(
                 state,
                 ledger.addAllClosedBoundSubtrees(closedBoundSubtrees.join()).build(),
-                workUnits);
+                summarizeTaskKinds(),
+                estimates);
     }
 
-    private RoundState concludeRound(Frontier searchedFrontier, ByteString findings) {
+    private List<TaskKindRecord> summarizeTaskKinds() {
+        long length = plan.request().getLength();
+        List<TaskKindRecord> records = new ArrayList<>();
+        plan.tasks().stream()
+                .collect(Collectors.groupingBy(
+                        RoundPlan.PlannedTask::kind,
+                        TreeMap::new,
+                        Collectors.summarizingDouble(RoundPlan.PlannedTask::budget)))
+                .forEach((kind, budgets) -> records.add(TaskKindRecord.newBuilder()
+                        .setKind(kind)
+                        .setTaskCount((int) budgets.getCount())
+                        .setSlotCount(budgets.getSum() / length)
+                        .setWorkUnits(workByKind.getOrDefault(kind, 0L))
+                        .build()));
+        return records;
+    }
+
+    private RoundState concludeRound(Frontier searchedFrontier, ByteString summary) {
         int objective = incumbent.objective();
         int round = previous.round() + 1;
         ProofUpdate proof = new ProofUpdate(round, previous.proof(), searchedFrontier, ledger);
@@ -166,21 +208,22 @@ public final class RoundMerger {
             }
         }
         proof.pruneNodes(objective);
-        proof.openTrees(openedTrees, true, objective);
+        proof.openTrees(openedTrees, true, objective, certificates);
         int lowerBound = proof.computeBound(TreePath.ROOT, objective);
 
         RoundConclusion conclusion = new RoundConclusion(ByteString.EMPTY, List.of(), List.of());
         if (lowerBound < objective) {
             SearchState merged =
                     new SearchState(incumbent, lowerBound, previous.search().hints());
-            conclusion = problem.concludeRound(merged, proof.summarizeFrontier(), findings);
+            conclusion = problem.concludeRound(merged, proof.summarizeFrontier(), summary);
+            estimates = Optional.of(conclusion.estimates());
         }
         checkState(
                 conclusion.openedTrees().stream()
                         .allMatch(tree -> tree.nodePath().isEmpty()),
                 "concludeRound opened a bound tree for a node other than the root.");
         proof.abandonTrees(conclusion.abandonedTrees());
-        proof.openTrees(conclusion.openedTrees(), false, objective);
+        proof.openTrees(conclusion.openedTrees(), false, objective, certificates);
 
         boolean boundsMoved = objective < previous.search().incumbent().objective()
                 || lowerBound > previous.search().lowerBound();
@@ -200,6 +243,17 @@ public final class RoundMerger {
                     result.getTaskId().equals(BlobId.hashContent(task.input()).bytes()), "It belongs to another task.");
             if (result.getRefuted()) {
                 return new CheckedResult(taskIndex, result, List.of(), 0);
+            }
+            if (result.hasRootCertificate() && !certificates.acceptCertificate(result.getRootCertificate())) {
+                // The task closed the root on that certificate, so its inputs stay open.
+                return new CheckedResult(
+                        taskIndex,
+                        result.toBuilder()
+                                .clearRootCertificate()
+                                .clearOpenedTrees()
+                                .build(),
+                        List.of(),
+                        0);
             }
             List<OpenRange> inputs = plan.getSubtrees(task);
             List<Cover> taskCovers = TreeRecords.decodeCovers(inputs, result.getCovers());
@@ -222,7 +276,7 @@ public final class RoundMerger {
         RoundPlan.PlannedTask task = plan.tasks().get(checked.taskIndex());
         TaskResult result = checked.result();
 
-        workUnits += result.getWorkUnits();
+        workByKind.merge(task.kind(), result.getWorkUnits(), Long::sum);
         if (result.hasImprovedSolution() && result.getImprovedSolution().getObjective() < incumbent.objective()) {
             incumbent = RoundContext.decodeSolution(result.getImprovedSolution());
         }

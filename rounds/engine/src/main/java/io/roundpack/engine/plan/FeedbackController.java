@@ -103,7 +103,7 @@ public final class FeedbackController {
             next.setMainNodeCost(Math.max(1, mainUsage.workUnits / Math.max(mainUsage.nodeCount, mainUsage.taskCount)));
         }
         long budget = boundsMoved ? previous.getSuggestedBudget() / SHRINK_FACTOR : adaptBudget();
-        if (2 * plan.request().mainTreeSlotCount() >= RoundPlan.countSlots(plan.request())) {
+        if (2 * plan.request().mainTreeSlotCount() >= plan.request().countSlots()) {
             budget = Math.max(budget, MIN_MAIN_NODES_PER_ROUND * next.getMainNodeCost());
         }
         return next.setSuggestedBudget(constrainBudget(options, budget)).build();
@@ -112,8 +112,8 @@ public final class FeedbackController {
     /** Lengthens the round unless the trees had too few large subtrees to keep the requested slots busy. */
     private long adaptBudget() {
         RoundRequest request = plan.request();
-        double slotCount = RoundPlan.countSlots(request);
-        double heuristicShare = request.heuristics().size() / slotCount;
+        double slotCount = request.countSlots();
+        double heuristicShare = request.countHeuristicSlots() / slotCount;
         double busyShare = heuristicShare + (mainUsage.workUnits + boundUsage.workUnits) / slotCount / request.budget();
         double factor = Doubles.constrainToRange(
                 busyShare * busyShare / (TARGET_BUSY_SHARE * TARGET_BUSY_SHARE),
@@ -127,7 +127,7 @@ public final class FeedbackController {
     private long computeBudgetCap(int completeTaskCount) {
         if (2 * completeTaskCount < plan.tasks().size()) {
             long floor = Math.max(1, options.minBudget() / (SHRINK_FACTOR * SHRINK_FACTOR));
-            return Math.max(floor, plan.request().budget() / SHRINK_FACTOR);
+            return Math.max(floor, plan.request().getLength() / SHRINK_FACTOR);
         }
         return previous.getBudgetCap() > options.maxBudget() ? 0 : 2 * previous.getBudgetCap();
     }

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.engine.proto.PlanningRecord;
 import io.roundpack.search.WorkBudget;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
  * @param budgetLimit the greatest budget that the engine grants, whatever the problem requests
  * @param frontierByteLimit the encoded frontier size near which widening stops; no subtree is ever dropped
  * @param disabledPolicies empty by default; see {@link Policy}
+ * @param objectiveTarget if present, the run stops once the incumbent is at most this or the bound is above it
  */
 public record PlanningOptions(
         Duration launchCost,
@@ -27,7 +29,8 @@ public record PlanningOptions(
         long maxBudget,
         long budgetLimit,
         long frontierByteLimit,
-        Set<Policy> disabledPolicies) {
+        Set<Policy> disabledPolicies,
+        OptionalInt objectiveTarget) {
     private static final long DEFAULT_MIN_BUDGET = WorkBudget.UNITS_PER_SECOND / 4;
     private static final long DEFAULT_MAX_BUDGET = 16 * WorkBudget.UNITS_PER_SECOND;
     public static final long DEFAULT_FRONTIER_BYTE_LIMIT = 32L << 20;
@@ -70,21 +73,35 @@ public record PlanningOptions(
                 Math.max(DEFAULT_MAX_BUDGET, 6 * launchCost.toNanos()),
                 Long.MAX_VALUE,
                 DEFAULT_FRONTIER_BYTE_LIMIT,
-                Set.of());
+                Set.of(),
+                OptionalInt.empty());
     }
 
     /** Returns options that suggest budgets in the given range and never grant more than {@code newMaxBudget}. */
     public PlanningOptions withBudgetRange(long newMinBudget, long newMaxBudget) {
         return new PlanningOptions(
-                launchCost, newMinBudget, newMaxBudget, newMaxBudget, frontierByteLimit, disabledPolicies);
+                launchCost,
+                newMinBudget,
+                newMaxBudget,
+                newMaxBudget,
+                frontierByteLimit,
+                disabledPolicies,
+                objectiveTarget);
     }
 
     public PlanningOptions withFrontierByteLimit(long byteLimit) {
-        return new PlanningOptions(launchCost, minBudget, maxBudget, budgetLimit, byteLimit, disabledPolicies);
+        return new PlanningOptions(
+                launchCost, minBudget, maxBudget, budgetLimit, byteLimit, disabledPolicies, objectiveTarget);
     }
 
     public PlanningOptions withDisabledPolicies(Set<Policy> policies) {
-        return new PlanningOptions(launchCost, minBudget, maxBudget, budgetLimit, frontierByteLimit, policies);
+        return new PlanningOptions(
+                launchCost, minBudget, maxBudget, budgetLimit, frontierByteLimit, policies, objectiveTarget);
+    }
+
+    public PlanningOptions withObjectiveTarget(OptionalInt target) {
+        return new PlanningOptions(
+                launchCost, minBudget, maxBudget, budgetLimit, frontierByteLimit, disabledPolicies, target);
     }
 
     boolean isEnabled(Policy policy) {
@@ -92,8 +109,9 @@ public record PlanningOptions(
     }
 
     public ByteString toByteString() {
-        return PlanningRecord.newBuilder()
-                .setLaunchCostNanos(launchCost.toNanos())
+        PlanningRecord.Builder record = PlanningRecord.newBuilder();
+        objectiveTarget.ifPresent(record::setObjectiveTarget);
+        return record.setLaunchCostNanos(launchCost.toNanos())
                 .setMinBudget(minBudget)
                 .setMaxBudget(maxBudget)
                 .setBudgetLimit(budgetLimit)
@@ -112,6 +130,7 @@ public record PlanningOptions(
                 record.getMaxBudget(),
                 record.getBudgetLimit(),
                 record.getFrontierByteLimit(),
-                record.getDisabledPoliciesList().stream().map(Policy::valueOf).collect(Collectors.toSet()));
+                record.getDisabledPoliciesList().stream().map(Policy::valueOf).collect(Collectors.toSet()),
+                record.hasObjectiveTarget() ? OptionalInt.of(record.getObjectiveTarget()) : OptionalInt.empty());
     }
 }

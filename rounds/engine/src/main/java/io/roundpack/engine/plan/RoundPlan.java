@@ -25,11 +25,7 @@ public record RoundPlan(RoundRequest request, List<Input> inputs, List<PlannedTa
      * @param input a {@link TaskInput}
      * @param inputIndexes ascending indexes into {@link RoundPlan#inputs}, all of one tree; empty for a heuristic
      */
-    public record PlannedTask(ByteString input, long budget, List<Integer> inputIndexes) {}
-
-    public static int countSlots(RoundRequest request) {
-        return request.heuristics().size() + request.mainTreeSlotCount() + request.boundTreeSlotCount();
-    }
+    public record PlannedTask(String kind, ByteString input, long budget, List<Integer> inputIndexes) {}
 
     public List<OpenRange> getSubtrees(PlannedTask task) {
         return selectSubtrees(inputs, task.inputIndexes());

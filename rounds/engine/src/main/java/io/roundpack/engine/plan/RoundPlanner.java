@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import io.roundpack.engine.proto.RoundInput;
 import io.roundpack.engine.proto.TaskInput;
 import io.roundpack.engine.state.Blobs;
@@ -14,6 +13,7 @@ import io.roundpack.engine.state.RoundState;
 import io.roundpack.engine.task.RoundContext;
 import io.roundpack.engine.tree.OpenRange;
 import io.roundpack.engine.tree.TreeRecords;
+import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.Blob;
@@ -43,6 +43,9 @@ public final class RoundPlanner {
 
     private static final int MAX_WIDENING_SLICE_COUNT = 32;
 
+    private static final String MAIN_TREE_KIND = "main_tree";
+    private static final String BOUND_TREE_KIND = "bound_tree";
+
     private final Blob spec;
     private final PlanningOptions options;
     private final RoundState state;
@@ -55,7 +58,7 @@ public final class RoundPlanner {
     private final List<Draft> drafts = new ArrayList<>();
     private final RoundInput.Builder roundInput = RoundInput.newBuilder();
 
-    private record Draft(TaskInput.Builder input, List<Integer> inputIndexes) {}
+    private record Draft(String kind, TaskInput.Builder input, List<Integer> inputIndexes) {}
 
     public RoundPlanner(Blob spec, long runSeed, PlanningOptions options, RoundState state, RoundRequest request) {
         this.spec = spec;
@@ -72,8 +75,9 @@ public final class RoundPlanner {
     }
 
     public RoundPlan planRound() {
-        for (ByteString heuristic : request.heuristics()) {
-            drafts.add(new Draft(createInput(request.budget()).setHeuristic(heuristic), List.of()));
+        for (HeuristicTask heuristic : request.heuristics()) {
+            drafts.add(new Draft(
+                    heuristic.kind(), createInput(heuristic.budget()).setHeuristic(heuristic.input()), List.of()));
         }
         planMainTree(request.mainTreeSlotCount());
         planBoundTrees(request.boundTreeSlotCount());
@@ -117,7 +121,8 @@ public final class RoundPlanner {
         if (!draft.inputIndexes().isEmpty()) {
             input.setSubtrees(TreeRecords.encodeOpenRanges(RoundPlan.selectSubtrees(inputs, draft.inputIndexes())));
         }
-        return new RoundPlan.PlannedTask(input.build().toByteString(), input.getBudget(), draft.inputIndexes());
+        return new RoundPlan.PlannedTask(
+                draft.kind(), input.build().toByteString(), input.getBudget(), draft.inputIndexes());
     }
 
     private void planMainTree(int slotCount) {
@@ -153,7 +158,7 @@ public final class RoundPlanner {
                 Comparator.<Share>comparingDouble(share -> share.budgets().size() / share.weight())
                         .thenComparingInt(share -> share.tree().id()));
         queue.addAll(shares);
-        long slotBudget = request.heuristics().isEmpty()
+        long slotBudget = request.heuristics().stream().allMatch(heuristic -> heuristic.budget() < request.budget())
                 ? request.budget()
                 : Math.min(options.budgetLimit(), (long) (BUDGET_FACTOR_BESIDE_HEURISTICS * request.budget()));
         for (Long budget : divideBudget(slotBudget, slotCount, MIN_TASK_BUDGET, Integer.MAX_VALUE)) {
@@ -189,7 +194,7 @@ public final class RoundPlanner {
         Frontier frontier = state.proof().frontier();
         long windowSize = (long) taskWidth * budgets.size();
         boolean limitsWindow = options.isEnabled(PlanningOptions.Policy.DEPTH_FIRST_WINDOW);
-        List<RoundPlan.Input> window = SubtreeDealer.selectWindow(
+        List<RoundPlan.Input> window = SubtreeAssigner.selectWindow(
                 frontier, frontier.findTree(treeId), blocked, limitsWindow ? windowSize : Long.MAX_VALUE);
         if (!limitsWindow) {
             windowSize += window.size();
@@ -199,15 +204,17 @@ public final class RoundPlanner {
                 && window.size() < windowSize
                 && request.mainTreeSlotCount() + request.boundTreeSlotCount() > 1;
         if (widens) {
-            window = SubtreeDealer.splitRanges(window, windowSize - window.size());
+            window = SubtreeAssigner.splitRanges(window, windowSize - window.size());
         }
         int firstDraft = drafts.size();
         int taskCount = Math.min(budgets.size(), window.size());
         for (long budget : budgets.subList(0, taskCount)) {
             drafts.add(new Draft(
-                    createTreeInput(treeId, budget, widens ? windowSize / window.size() : 0), new ArrayList<>()));
+                    treeId == OpenRange.MAIN_TREE_ID ? MAIN_TREE_KIND : BOUND_TREE_KIND,
+                    createTreeInput(treeId, budget, widens ? windowSize / window.size() : 0),
+                    new ArrayList<>()));
         }
-        int[] tasks = SubtreeDealer.assignTasks(window.size(), taskCount, random);
+        int[] tasks = SubtreeAssigner.assignTasks(window.size(), taskCount, random);
         for (int index = 0; index < tasks.length; index++) {
             drafts.get(firstDraft + tasks[index]).inputIndexes().add(inputs.size());
             inputs.add(window.get(index));

@@ -12,12 +12,14 @@ import io.roundpack.engine.tree.TreePath;
 import io.roundpack.engine.tree.TreeRecords;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.BoundTreeRecord;
+import io.roundpack.records.ledger.EstimatesRecord;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.RoundTimings;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.search.Estimates;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.Solution;
 import io.roundpack.store.Blob;
@@ -138,15 +140,19 @@ public final class CommitLog {
     }
 
     /** Makes the manifest and everything that it names durable, and then appends it atomically. */
-    public void commitRound(RoundState state, RoundLedger ledger, int taskCount, RoundTimings timings)
-            throws IOException {
+    public void commitRound(MergedRound round, RoundTimings timings) throws IOException {
         Set<Blob> blobs = new LinkedHashSet<>();
-        Manifest.Builder builder =
-                buildManifest(state, ledger, taskCount, blobs).setTimings(timings);
+        RoundState state = round.state();
+        Manifest.Builder builder = buildManifest(state, round.ledger(), round.getTaskCount(), blobs)
+                .addAllTaskKinds(round.taskKinds())
+                .setEstimates(round.estimates().map(CommitLog::encodeEstimates).orElse(lastManifest.getEstimates()))
+                .setCertificatesChecked(isEmpty() || lastManifest.getCertificatesChecked())
+                .setTimings(timings);
         if (lastManifest.getFormatVersion() == UPGRADED_FORMAT_VERSION || needsUpgrade()) {
             builder.setFormatVersion(UPGRADED_FORMAT_VERSION).setCodeVersion(codeVersion);
         }
         Manifest manifest = builder.build();
+
         Blob manifestBlob = Blob.of(manifest.toByteString());
         blobs.add(manifestBlob);
         List<Blob> newBlobs = blobs.stream()
@@ -195,6 +201,13 @@ public final class CommitLog {
                 .setRootCertificate(
                         addBlob.apply(Blob.of(state.rootCertificate().toByteString())));
         return manifest.setStateDigest(computeStateDigest(manifest));
+    }
+
+    private static EstimatesRecord encodeEstimates(Estimates estimates) {
+        EstimatesRecord.Builder record = EstimatesRecord.newBuilder();
+        estimates.relaxationValue().ifPresent(record::setRelaxationValue);
+        estimates.fractionalBound().ifPresent(record::setFractionalBound);
+        return record.build();
     }
 
     private static ByteString computeStateDigest(Manifest.Builder manifest) {

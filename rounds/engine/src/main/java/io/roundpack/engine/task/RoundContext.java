@@ -55,7 +55,7 @@ public record RoundContext(SearchProblem problem, SearchState state, Map<Integer
         });
         return new TaskOutput(
                 result.setWorkUnits(budget.getUsed()).build().toByteString(),
-                task.getFindings(),
+                task.getSummary(),
                 Duration.ofNanos(budget.getUsed()));
     }
 

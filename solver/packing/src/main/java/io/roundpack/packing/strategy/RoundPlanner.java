@@ -8,6 +8,7 @@ import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchState;
@@ -165,7 +166,13 @@ public final class RoundPlanner {
     }
 
     private RoundRequest buildRequest(long budget) {
+        long slotBudget = Math.max(limits.minBudget(), budget);
         return new RoundRequest(
-                Math.max(limits.minBudget(), budget), heuristics, mainTreeSlotCount, boundTreeSlotCount);
+                slotBudget,
+                heuristics.stream()
+                        .map(input -> new HeuristicTask("heuristic", input, slotBudget))
+                        .toList(),
+                mainTreeSlotCount,
+                boundTreeSlotCount);
     }
 }

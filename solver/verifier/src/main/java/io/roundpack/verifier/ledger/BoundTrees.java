@@ -28,14 +28,14 @@ final class BoundTrees {
             this.record = record;
             this.openRound = openRound;
         }
+    }
 
-        NodeCertificate toCertificate() {
-            return NodeCertificate.newBuilder()
-                    .addAllNode(record.getNodeList())
-                    .setBound(record.getBound())
-                    .setCertificate(record.getDefinition())
-                    .build();
-        }
+    static NodeCertificate toCertificate(BoundTreeRecord record) {
+        return NodeCertificate.newBuilder()
+                .addAllNode(record.getNodeList())
+                .setBound(record.getBound())
+                .setCertificate(record.getDefinition())
+                .build();
     }
 
     /** Applies the ledger of the next round, and returns the trees that it declares proven. */

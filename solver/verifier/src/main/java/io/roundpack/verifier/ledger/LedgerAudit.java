@@ -1,5 +1,6 @@
 package io.roundpack.verifier.ledger;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 import static io.roundpack.verifier.ledger.RoundCoverage.MAIN_TREE_ID;
@@ -7,6 +8,7 @@ import static io.roundpack.verifier.ledger.RoundCoverage.MAIN_TREE_ID;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.records.ledger.BlobReference;
+import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
@@ -27,20 +29,23 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Checks every condition of docs/records.md that needs no search, for every round. */
+/** Checks every condition of docs/records.md that needs no search, for every round. It can follow a growing run. */
 public final class LedgerAudit {
     static final int INITIAL_BOUND_ID = 0;
 
     private final RecordReader records;
-    private final List<BlobId> manifestIds;
+    private final RunReader run;
+    private final List<BlobId> manifestIds = new ArrayList<>();
     private final List<Manifest> manifests = new ArrayList<>();
     private final BoundTrees boundTrees = new BoundTrees();
     private final List<StoredBound> storedBounds = new ArrayList<>();
 
-    /** The size of {@link #storedBounds} before each round and after the last. */
-    private final List<Integer> storedBoundOffsets = new ArrayList<>(List.of(0));
-
+    private final Map<Integer, Long> openCounts = new TreeMap<>();
+    private final NodeBounds provenBounds = new NodeBounds();
+    private @Nullable PackingRules parsedRules;
+    private int auditedCount;
     private long closedSubtreeCount;
 
     @FunctionalInterface
@@ -48,9 +53,9 @@ public final class LedgerAudit {
         void checkRound(int round) throws IOException;
     }
 
-    private LedgerAudit(RunReader run) throws IOException {
+    public LedgerAudit(RunReader run) {
+        this.run = run;
         records = new RecordReader(run);
-        manifestIds = run.listCommits(0).stream().map(Commit::manifestId).toList();
     }
 
     /**
@@ -59,14 +64,39 @@ public final class LedgerAudit {
      * @throws VerificationException if a record is missing, damaged or inconsistent
      */
     public static AuditedRun auditRun(RunReader run) throws IOException {
-        return new LedgerAudit(run).auditRounds();
+        return new LedgerAudit(run).auditRounds(Integer.MAX_VALUE);
     }
 
-    private AuditedRun auditRounds() throws IOException {
+    /** Checks that a complete search of {@code tree} proves its bound, and returns the knapsack to search, if any. */
+    @CanIgnoreReturnValue
+    public static Optional<Knapsack> checkTree(PackingRules rules, BoundTreeRecord tree) {
+        Optional<Knapsack> knapsack = rules.checkArithmetic(BoundTrees.toCertificate(tree));
+        knapsack.ifPresent(claim -> checkValue("root_child_count", tree.getRootChildCount(), claim.getPositionCount()));
+        return knapsack;
+    }
+
+    /**
+     * Audits the committed rounds below {@code endRound} that no earlier call has audited.
+     *
+     * @throws VerificationException if a record is missing, damaged or inconsistent, after which this audit is unusable
+     */
+    public AuditedRun auditRounds(int endRound) throws IOException {
+        run.listCommits(auditedCount).stream()
+                .limit(endRound - auditedCount)
+                .map(Commit::manifestId)
+                .forEach(manifestIds::add);
         checkCondition(!manifestIds.isEmpty(), "the store holds no committed round");
         checkRounds(streamRounds(), this::readManifest);
-        PackingRules rules = records.readRules(manifests.get(0).getSpec());
-        checkRounds(streamRounds(), round -> applyLedger(round, rules));
+        PackingRules rules = parsedRules != null
+                ? parsedRules
+                : records.readRules(manifests.get(0).getSpec());
+        parsedRules = rules;
+        List<List<StoredBound>> newBounds = new ArrayList<>();
+        checkRounds(streamRounds(), round -> {
+            int firstIndex = storedBounds.size();
+            applyLedger(round, rules);
+            newBounds.add(List.copyOf(storedBounds.subList(firstIndex, storedBounds.size())));
+        });
 
         Map<Integer, Map<Integer, Long>> openCountDeltas = new ConcurrentHashMap<>();
         checkRounds(streamRounds().parallel(), round -> {
@@ -74,21 +104,20 @@ public final class LedgerAudit {
             openCountDeltas.put(round, checkCoverage(round));
         });
 
-        Map<Integer, Long> openCounts = new TreeMap<>();
-        NodeBounds provenBounds = new NodeBounds();
         checkRounds(streamRounds(), round -> {
             openCountDeltas
                     .getOrDefault(round, Map.of())
                     .forEach((id, delta) -> openCounts.merge(id, delta, Long::sum));
-            checkOpenCounts(round, openCounts);
-            checkLowerBound(round, provenBounds);
+            checkOpenCounts(round);
+            checkLowerBound(round, newBounds.get(round - auditedCount));
         });
         checkRounds(streamRounds(), round -> checkRootCertificate(round, rules));
+        auditedCount = manifestIds.size();
         return new AuditedRun(records, rules, manifests, manifestIds, storedBounds, closedSubtreeCount);
     }
 
     private IntStream streamRounds() {
-        return IntStream.range(0, manifestIds.size());
+        return IntStream.range(auditedCount, manifestIds.size());
     }
 
     private static void checkRounds(IntStream rounds, RoundCheck check) {
@@ -129,18 +158,18 @@ public final class LedgerAudit {
         if (round == 0) {
             checkValue("task_count", manifest.getTaskCount(), 0);
             checkValue("the depth of initial_bound", ledger.getInitialBound().getNodeCount(), 0);
-            addStoredBound(ledger.getInitialBound(), rules, 0);
+            addStoredBound(ledger.getInitialBound(), rules);
         }
         ManifestChain.checkTasks(manifest, getPreviousManifest(round), ledger);
         closedSubtreeCount += ledger.getTasksList().stream()
                 .mapToLong(TaskRecord::getClosedBoundsCount)
                 .sum();
         for (BoundTrees.Tree tree : boundTrees.applyLedger(round, ledger)) {
-            addStoredBound(tree.toCertificate(), rules, tree.estimatedNodeCount)
-                    .ifPresent(knapsack -> checkValue(
-                            "root_child_count", tree.record.getRootChildCount(), knapsack.getPositionCount()));
+            storedBounds.add(new StoredBound(
+                    BoundTrees.toCertificate(tree.record),
+                    checkTree(rules, tree.record).isPresent(),
+                    tree.estimatedNodeCount));
         }
-        storedBoundOffsets.add(storedBounds.size());
         for (int treeId : ledger.getPruningTreeIdsList()) {
             int bound = treeId == INITIAL_BOUND_ID
                     ? storedBounds.get(0).certificate().getBound()
@@ -149,11 +178,9 @@ public final class LedgerAudit {
         }
     }
 
-    @CanIgnoreReturnValue
-    private Optional<Knapsack> addStoredBound(NodeCertificate certificate, PackingRules rules, long nodeCount) {
-        Optional<Knapsack> knapsack = rules.checkArithmetic(certificate);
-        storedBounds.add(new StoredBound(certificate, knapsack.isPresent(), nodeCount));
-        return knapsack;
+    private void addStoredBound(NodeCertificate certificate, PackingRules rules) {
+        storedBounds.add(
+                new StoredBound(certificate, rules.checkArithmetic(certificate).isPresent(), 0));
     }
 
     /** No lower bound depends on this copy, but root-prices.json publishes it, so it must be true as well. */
@@ -165,7 +192,7 @@ public final class LedgerAudit {
         NodeCertificate certificate = records.readMessage(reference, NodeCertificate.parser());
         checkValue("the depth of root_certificate", certificate.getNodeCount(), 0);
         if (storedBounds.stream().noneMatch(bound -> bound.certificate().equals(certificate))) {
-            addStoredBound(certificate, rules, 0);
+            addStoredBound(certificate, rules);
         }
     }
 
@@ -190,7 +217,7 @@ public final class LedgerAudit {
                         manifests.get(round).getFrontierList());
     }
 
-    private void checkOpenCounts(int round, Map<Integer, Long> openCounts) {
+    private void checkOpenCounts(int round) {
         Manifest manifest = manifests.get(round);
         openCounts.values().removeIf(count -> count == 0);
         openCounts.forEach((treeId, count) -> {
@@ -203,17 +230,16 @@ public final class LedgerAudit {
         checkValue("open_subtree_count", manifest.getOpenSubtreeCount(), openCount);
     }
 
-    private void checkLowerBound(int round, NodeBounds provenBounds) throws IOException {
-        for (StoredBound bound :
-                storedBounds.subList(storedBoundOffsets.get(round), storedBoundOffsets.get(round + 1))) {
+    private void checkLowerBound(int round, List<StoredBound> newBounds) throws IOException {
+        for (StoredBound bound : newBounds) {
             NodeCertificate certificate = bound.certificate();
             provenBounds.addBound(Step.decodeMainTreePath(certificate.getNodeList()), certificate.getBound());
         }
         Manifest manifest = manifests.get(round);
-        checkValue("lower_bound", manifest.getLowerBound(), computeLowerBound(manifest, provenBounds));
+        checkValue("lower_bound", manifest.getLowerBound(), computeLowerBound(manifest));
     }
 
-    private int computeLowerBound(Manifest manifest, NodeBounds provenBounds) throws IOException {
+    private int computeLowerBound(Manifest manifest) throws IOException {
         int lowerBound = manifest.getIncumbentObjective();
         for (BlobReference segment : manifest.getFrontierList()) {
             for (TreeSubtrees open : records.readSegment(segment)) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.InitialState;
 import io.roundpack.search.RoundConclusion;
 import io.roundpack.search.RoundLimits;
@@ -75,7 +76,7 @@ public record SyntheticProblem(SyntheticTree tree, long nodeCost, Strategy strat
     public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
         int slotCount = limits.slotCount();
         long budget = limits.suggestedBudget();
-        List<ByteString> heuristic = List.of(ByteString.EMPTY);
+        List<HeuristicTask> heuristic = List.of(new HeuristicTask("random_leaf", ByteString.EMPTY, budget));
         return switch (strategy) {
             case MAIN_TREE -> new RoundRequest(budget, List.of(), slotCount, 0);
             case BOUND_TREE ->
@@ -93,12 +94,12 @@ public record SyntheticProblem(SyntheticTree tree, long nodeCost, Strategy strat
 
     /** Returns a hash, so that a missing, duplicated or reordered finding changes all later rounds. */
     @Override
-    public ByteString combineFindings(List<ByteString> findings) {
-        return BlobId.hashContent(ByteString.copyFrom(findings)).bytes();
+    public ByteString combineSummaries(List<ByteString> summaries) {
+        return BlobId.hashContent(ByteString.copyFrom(summaries)).bytes();
     }
 
     @Override
-    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString findings) {
+    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
         int objective = state.incumbent().objective();
         List<BoundTree> liveTrees = frontier.boundTrees();
         if (strategy != Strategy.MIXED) {
@@ -108,7 +109,7 @@ public record SyntheticProblem(SyntheticTree tree, long nodeCost, Strategy strat
                     opensTree ? List.of(createBoundTree(List.of(), objective)) : List.of(),
                     List.of());
         }
-        ByteString hints = combineFindings(List.of(state.hints(), findings));
+        ByteString hints = combineSummaries(List.of(state.hints(), summary));
         SplittableRandom random = new SplittableRandom(Arrays.hashCode(hints.toByteArray()));
         int bound = 1 + random.nextInt(state.lowerBound(), objective);
         return new RoundConclusion(

@@ -111,7 +111,7 @@ final class SyntheticTask implements SearchTask {
     }
 
     @Override
-    public ByteString getFindings() {
+    public ByteString getSummary() {
         return isMixed ? ByteString.copyFrom(Longs.toByteArray(random.nextLong())) : ByteString.EMPTY;
     }
 }

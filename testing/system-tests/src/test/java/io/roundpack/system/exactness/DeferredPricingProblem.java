@@ -54,13 +54,13 @@ record DeferredPricingProblem(SearchProblem solver) implements SearchProblem {
     }
 
     @Override
-    public ByteString combineFindings(List<ByteString> findings) {
-        return solver.combineFindings(findings);
+    public ByteString combineSummaries(List<ByteString> summaries) {
+        return solver.combineSummaries(summaries);
     }
 
     @Override
-    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString findings) {
-        return solver.concludeRound(state, frontier, findings);
+    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
+        return solver.concludeRound(state, frontier, summary);
     }
 
     private record DeferringTask(SearchTask task) implements SearchTask {
@@ -116,8 +116,8 @@ record DeferredPricingProblem(SearchProblem solver) implements SearchProblem {
         }
 
         @Override
-        public ByteString getFindings() {
-            return task.getFindings();
+        public ByteString getSummary() {
+            return task.getSummary();
         }
     }
 }

@@ -11,14 +11,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Selects the subtrees of one tree for a round, splits their sibling ranges and deals them to tasks. */
-final class SubtreeDealer {
+/** Selects the subtrees of one tree for a round, splits their sibling ranges and assigns them to tasks. */
+final class SubtreeAssigner {
     /** A range gets twice the parts of one that is this many ranks smaller. The estimate deserves no more trust. */
     private static final int RANKS_PER_DOUBLING = 4;
 
     private static final int MAX_DOUBLING_COUNT = 30;
 
-    private SubtreeDealer() {}
+    private SubtreeAssigner() {}
 
     /** Returns the leftmost {@code maxCount} subtrees of {@code interval} whose indexes are not in {@code blocked}. */
     static List<RoundPlan.Input> selectWindow(

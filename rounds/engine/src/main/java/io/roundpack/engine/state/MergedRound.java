@@ -1,0 +1,26 @@
+package io.roundpack.engine.state;
+
+import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskKindRecord;
+import io.roundpack.search.Estimates;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A round that is ready to commit.
+ *
+ * @param taskKinds the work of the round's tasks, by ascending kind
+ * @param estimates empty if the problem was not asked, as in the round that ends the run
+ */
+public record MergedRound(
+        RoundState state, RoundLedger ledger, List<TaskKindRecord> taskKinds, Optional<Estimates> estimates) {
+    /** Returns the number of planned tasks. */
+    public int getTaskCount() {
+        return taskKinds.stream().mapToInt(TaskKindRecord::getTaskCount).sum();
+    }
+
+    /** Returns the work of the complete tasks. */
+    public long getWorkUnits() {
+        return taskKinds.stream().mapToLong(TaskKindRecord::getWorkUnits).sum();
+    }
+}
