@@ -33,11 +33,11 @@ def read_placement(path):
 
 def compute_capacity(resource):
     usable_fraction = resource["overcommit"] * (1 - resource["headroom"])
-    return math.floor(resource["host_capacity"] * resource["scale"] * usable_fraction)
+    return math.floor((resource["host_capacity"] - resource.get("reserved", 0)) * resource["scale"] * usable_fraction)
 
 
 def check_placement(instance, rows):
-    """Checks every capacity, affinity and anti-affinity rule, and returns the host count."""
+    """Checks every capacity, group, pin and host state, and returns the host count."""
     names = sorted(vm["name"] for vm in instance["vms"])
     check_condition(sorted(name for name, _ in rows) == names, "placement.csv must list each VM exactly once")
     host_by_name, host_by_group, vms_by_host = dict(rows), {}, defaultdict(list)
@@ -46,6 +46,11 @@ def check_placement(instance, rows):
         vms_by_host[host].append(vm)
         if group is not None:
             check_condition(host_by_group.setdefault(group, host) == host, f"affinity group {group!r} is split")
+        if vm.get("pinned"):
+            check_condition(host == vm["current_host"], f"pinned VM {vm['name']!r} is on host {host!r}")
+    for host in instance.get("hosts", []):
+        is_used = host["name"] in vms_by_host
+        check_condition(host["state"] != "maintenance" or not is_used, f"host {host['name']!r} is in maintenance")
     for host, vms in vms_by_host.items():
         for dimension, resource in enumerate(instance["resources"]):
             load, capacity = sum(vm["demands"][dimension] for vm in vms), compute_capacity(resource)
@@ -65,8 +70,10 @@ def check_volume_bound(instance, certificate):
 
 
 def check_conflict_bound(instance, certificate):
-    group, count = Counter(group for vm in instance["vms"] for group in vm["anti_affinity_groups"]).most_common(1)[0]
-    argument = f"anti-affinity group {group!r} has {count} VMs"
+    sizes = Counter(group for vm in instance["vms"] for group in vm["anti_affinity_groups"])
+    pinned_host_count = len({vm["current_host"] for vm in instance["vms"] if vm.get("pinned")})
+    arguments = [(size, f"anti-affinity group {group!r} has {size} VMs") for group, size in sizes.most_common(1)]
+    count, argument = max(arguments + [(pinned_host_count, f"{pinned_host_count} hosts have pinned VMs")])
     check_condition(certificate["bound"] <= count, f"bound {certificate['bound']} does not follow: {argument}")
     return f"At least {certificate['bound']} hosts are needed: {argument}."
 

@@ -127,6 +127,7 @@ public final class ResultFiles {
         fields.put("spare_hosts", workload.getSpareHostCount());
         if (workload.hasCurrentHosts()) {
             fields.put("migrations", result.plan().listMigrations().size());
+            fields.put("hosts_to_add", result.plan().listNewHosts().size());
         }
         fields.put("stop_reason", result.stop().formatReason());
         fields.put("cause", result.stop().cause());

@@ -2,6 +2,7 @@ package io.roundpack.planning;
 
 import com.google.common.base.Strings;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
@@ -49,9 +50,15 @@ public final class PlanSummary {
             return lines;
         }
         if (spareCount > 0) {
-            int missingCount = spareCount - plan.listSpareHosts().size();
-            lines.add("Hosts to keep on as spares: " + describeHosts(plan.listSpareHosts())
-                    + (missingCount > 0 ? "; " + missingCount + " more must be added" : ""));
+            lines.add("Hosts to keep on as spares: " + describeHosts(plan.listSpareHosts()));
+        }
+        List<String> poweredOnHosts = plan.listHosts(HostAction.Kind.POWER_ON);
+        if (!poweredOnHosts.isEmpty()) {
+            lines.add("Hosts to power on: " + describeHosts(poweredOnHosts));
+        }
+        List<String> maintenanceHosts = plan.listHosts(HostAction.Kind.MAINTENANCE);
+        if (!maintenanceHosts.isEmpty()) {
+            lines.add("Hosts in maintenance, left empty: " + describeHosts(maintenanceHosts));
         }
         if (!plan.listNewHosts().isEmpty()) {
             lines.add("Hosts to add: " + describeHosts(plan.listNewHosts()));
@@ -63,6 +70,16 @@ public final class PlanSummary {
                 + PlanCsv.MIGRATIONS_FILE_NAME
                 + (moveCount > 0 ? ". The moves are not ordered, and their count is not proven minimal." : ""));
         return lines;
+    }
+
+    /** Returns what the user must know even from a quiet command. */
+    public static List<String> listWarnings(Plan plan) {
+        List<String> warnings = new ArrayList<>();
+        if (plan.getWorkload().hasCurrentHosts() && !plan.listNewHosts().isEmpty()) {
+            warnings.add("The plan needs hosts that do not exist: " + describeHosts(plan.listNewHosts()) + ". "
+                    + PlanCsv.HOSTS_FILE_NAME + " lists them with the action add.");
+        }
+        return warnings;
     }
 
     private static String describeHosts(List<String> hosts) {

@@ -41,9 +41,7 @@ record PriceProof(
                 .limit(MAX_ITEM_COUNT)
                 .map(item -> {
                     List<Vm> vms = workload.getVmsOfItem(item);
-                    String name = vms.size() == 1
-                            ? vms.get(0).name()
-                            : "affinity group " + vms.get(0).affinityGroup();
+                    String name = vms.size() == 1 ? vms.get(0).name() : workload.describeItem(item);
                     return new PricedItem(
                             Formats.groupDigits(prices.get(item)),
                             Formats.formatPercent(prices.get(item).doubleValue(), threshold.doubleValue()),

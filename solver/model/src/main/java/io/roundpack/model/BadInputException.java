@@ -23,6 +23,13 @@ public final class BadInputException extends IllegalArgumentException {
         return new BadInputException("row " + row + ": " + message);
     }
 
+    /** Throws all {@code problems} as one exception, one a line, if there are any. */
+    public static void checkNoProblems(List<String> problems) {
+        if (!problems.isEmpty()) {
+            throw new BadInputException(String.join("\n", problems));
+        }
+    }
+
     /** Quotes a user's text for a terminal, with a bounded length and without control characters. */
     public static String quoteText(String text) {
         String shortened = Ascii.truncate(text, MAX_QUOTED_LENGTH, "...");

@@ -9,36 +9,90 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Merges the VMs of each item and rejects the rules that no placement can satisfy. */
+/**
+ * Reduces VMs and their rules to items, and rejects the rules that no placement can satisfy.
+ *
+ * <p>The VMs that are pinned to one host are one item, together with their affinity groups, and all such items share a
+ * conflict group. Hosts are identical, so every placement of the items can be renamed to one that keeps the pins, and
+ * every placement that keeps the pins is one of the items. A bound for the items therefore holds for the VMs.
+ */
 final class ItemMerger {
+    /** The key of the pinned items' conflict group, which equals no group name. */
+    private static final Object PINNED_ITEMS = new Object();
+
+    private record PinnedHost(String name) {}
+
     private ItemMerger() {}
+
+    /** Returns the item of each VM. Items are numbered from 0 by their first VM. */
+    static int[] assignItems(List<Vm> vms) {
+        Map<String, Vm> pinnedVmByGroup = new HashMap<>();
+        List<String> problems = new ArrayList<>();
+        for (Vm vm : vms) {
+            if (vm.pinned() && vm.affinityGroup() != null) {
+                Vm earlier = pinnedVmByGroup.putIfAbsent(vm.affinityGroup(), vm);
+                if (earlier != null && !Objects.equals(earlier.currentHost(), vm.currentHost())) {
+                    problems.add(describeAffinity(List.of(earlier, vm)) + ", but they are pinned to different hosts.");
+                }
+            }
+        }
+        BadInputException.checkNoProblems(problems);
+        Map<Object, Integer> itemByKey = new HashMap<>();
+        int[] itemByVm = new int[vms.size()];
+        for (int vmIndex = 0; vmIndex < itemByVm.length; vmIndex++) {
+            Vm vm = vms.get(vmIndex);
+            Vm pinnedVm = vm.pinned() ? vm : pinnedVmByGroup.get(vm.affinityGroup());
+            Object key = pinnedVm != null
+                    ? new PinnedHost(Objects.requireNonNull(pinnedVm.currentHost()))
+                    : vm.affinityGroup() != null ? vm.affinityGroup() : vmIndex;
+            itemByVm[vmIndex] = itemByKey.computeIfAbsent(key, unused -> itemByKey.size());
+        }
+        return itemByVm;
+    }
+
+    /** Returns the host to which one of {@code members} is pinned. */
+    static @Nullable String findPinnedHost(List<Vm> members) {
+        for (Vm vm : members) {
+            if (vm.pinned()) {
+                return vm.currentHost();
+            }
+        }
+        return null;
+    }
 
     static Instance createInstance(List<Resource> resources, List<List<Vm>> vmsByItem) {
         long[] capacities =
                 resources.stream().mapToLong(Resource::computeUsableCapacity).toArray();
         long[][] demands = new long[vmsByItem.size()][capacities.length];
         int[][] conflictGroups = new int[vmsByItem.size()][];
-        Map<String, Integer> groupIds = new HashMap<>();
+        Map<Object, Integer> groupIds = new HashMap<>();
+        List<String> problems = new ArrayList<>();
         for (int item = 0; item < demands.length; item++) {
             List<Vm> members = vmsByItem.get(item);
             for (int dimension = 0; dimension < capacities.length; dimension++) {
                 BigInteger demand = Workload.sumDemands(members, dimension);
                 if (demand.compareTo(BigInteger.valueOf(capacities[dimension])) > 0) {
                     Resource resource = resources.get(dimension);
-                    throw new BadInputException(describeAffinity(members) + ", but their total " + resource.name()
+                    problems.add(describeCause(members, members) + ", but their total " + resource.name()
                             + " (" + resource.formatQuantity(resource.toQuantity(demand))
                             + ") exceeds the usable host capacity ("
                             + resource.formatQuantity(resource.computeUsableQuantity()) + ").");
+                    break;
                 }
                 demands[item][dimension] = demand.longValueExact();
             }
-            conflictGroups[item] = mergeConflictGroups(members, groupIds);
+            conflictGroups[item] = mergeConflictGroups(members, problems).stream()
+                    .mapToInt(group -> groupIds.computeIfAbsent(group, key -> groupIds.size()))
+                    .toArray();
         }
+        BadInputException.checkNoProblems(problems);
         return new Instance(capacities, demands, conflictGroups);
     }
 
-    private static int[] mergeConflictGroups(List<Vm> members, Map<String, Integer> groupIds) {
+    private static List<Object> mergeConflictGroups(List<Vm> members, List<String> problems) {
         Map<String, List<Vm>> membersByGroup = new LinkedHashMap<>();
         for (Vm vm : members) {
             for (String group : vm.antiAffinityGroups()) {
@@ -47,20 +101,33 @@ final class ItemMerger {
         }
         membersByGroup.forEach((group, separated) -> {
             if (separated.size() > 1) {
-                throw new BadInputException(describeAffinity(separated) + ", but anti_affinity_group "
-                        + quoteText(group) + " requires separate hosts for them.");
+                problems.add(describeCause(members, separated) + ", but anti_affinity_group " + quoteText(group)
+                        + " requires separate hosts for them.");
             }
         });
-        return membersByGroup.keySet().stream()
-                .mapToInt(group -> groupIds.computeIfAbsent(group, key -> groupIds.size()))
-                .toArray();
+        List<Object> groups = new ArrayList<>(membersByGroup.keySet());
+        if (findPinnedHost(members) != null) {
+            groups.add(PINNED_ITEMS);
+        }
+        return groups;
+    }
+
+    /** Says why {@code subset} of an item's {@code members} must share a host. */
+    private static String describeCause(List<Vm> members, List<Vm> subset) {
+        String host = findPinnedHost(members);
+        if (host == null) {
+            return describeAffinity(subset);
+        }
+        return (subset.stream().allMatch(Vm::pinned) ? "pins" : "pins and affinity groups") + " require host "
+                + quoteText(host) + " for " + describeVms(subset);
     }
 
     private static String describeAffinity(List<Vm> members) {
-        List<String> names = members.stream()
-                .map(vm -> quoteText(vm.name()) + " (row " + vm.row() + ")")
-                .toList();
-        return "affinity_group " + quoteText(String.valueOf(members.get(0).affinityGroup()))
-                + " requires one host for VMs " + joinEntries(names);
+        return "affinity_group " + quoteText(String.valueOf(members.get(0).affinityGroup())) + " requires one host for "
+                + describeVms(members);
+    }
+
+    private static String describeVms(List<Vm> vms) {
+        return "VMs " + joinEntries(vms.stream().map(Vm::formatReference).toList());
     }
 }

@@ -5,7 +5,6 @@ import static io.roundpack.model.BadInputException.quoteText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +24,13 @@ public final class Plan {
     /**
      * Creates a plan from the host name of each VM, in file order.
      *
-     * @throws BadInputException if the plan violates a capacity, an affinity group or an anti-affinity group
+     * @throws BadInputException if the plan violates a capacity, a group, a pin or a host state
      */
     public Plan(Workload workload, List<String> hostByVm) {
         this.workload = workload;
         this.hostByVm = List.copyOf(hostByVm);
         this.hostNames = List.copyOf(new LinkedHashSet<>(hostByVm));
+        checkPinsAndHostStates(workload, hostByVm);
         this.placement = createPlacement(workload, hostByVm);
         placement.findViolation(workload.getInstance()).ifPresent(violation -> {
             throw new BadInputException(describeViolation(violation));
@@ -38,26 +38,32 @@ public final class Plan {
     }
 
     /**
-     * Names the hosts of a solution. An index of {@link Workload#getCurrentHostNames()} means that host, and other
-     * hosts are named new-1, new-2 and so on. Without current hosts, the names are 0, 1 and so on.
+     * Names the hosts of a solution. An index of {@link Workload#getCurrentHostNames()} means that host, unless
+     * a pin or its state forbids that. Other hosts are idle ones, then new-1, new-2 and so on. Without current hosts, the names are 0, 1 and so on.
      */
     public static Plan fromItemHosts(Workload workload, int[] hostByItem) {
-        List<String> currentNames = workload.getCurrentHostNames();
-        Set<String> reservedNames = Set.copyOf(currentNames);
-        Iterator<String> unusedNames = IntStream.iterate(0, index -> index + 1)
-                .mapToObj(index -> currentNames.isEmpty() ? Integer.toString(index) : "new-" + (index + 1))
-                .filter(name -> !reservedNames.contains(name))
-                .iterator();
-        Map<Integer, String> newNames = new HashMap<>();
-        List<String> hostByVm = new ArrayList<>();
-        for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
-            int host = hostByItem[workload.getItemOfVm(vmIndex)];
-            hostByVm.add(
-                    host < currentNames.size()
-                            ? currentNames.get(host)
-                            : newNames.computeIfAbsent(host, key -> unusedNames.next()));
+        Map<Integer, String> names = HostLabels.assignNames(workload, hostByItem);
+        return new Plan(
+                workload,
+                IntStream.range(0, workload.getVms().size())
+                        .mapToObj(vmIndex -> names.get(hostByItem[workload.getItemOfVm(vmIndex)]))
+                        .toList());
+    }
+
+    private static void checkPinsAndHostStates(Workload workload, List<String> hostByVm) {
+        for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
+            Vm vm = workload.getVms().get(vmIndex);
+            if (vm.pinned() && !hostByVm.get(vmIndex).equals(vm.currentHost())) {
+                throw new BadInputException("VM " + quoteText(vm.name()) + " is pinned to its current host but is on "
+                        + quoteText(hostByVm.get(vmIndex)) + ".");
+            }
         }
-        return new Plan(workload, hostByVm);
+        Set<String> usedHosts = Set.copyOf(hostByVm);
+        for (Host host : workload.getHosts()) {
+            if (!host.acceptsVms() && usedHosts.contains(host.name())) {
+                throw new BadInputException("host " + quoteText(host.name()) + " is in maintenance but runs VMs.");
+            }
+        }
     }
 
     /** Labels each host with the index of its first VM. */
@@ -89,18 +95,12 @@ public final class Plan {
         }
         Placement.Conflict conflict = (Placement.Conflict) violation;
         return describeHostOfItem(conflict.firstItem()) + " violates an anti_affinity_group: it holds both "
-                + describeItem(conflict.firstItem()) + " and " + describeItem(conflict.secondItem()) + ".";
+                + workload.describeItem(conflict.firstItem()) + " and " + workload.describeItem(conflict.secondItem())
+                + ".";
     }
 
     private String describeHostOfItem(int item) {
         return "host " + quoteText(hostNames.get(placement.getHostOfItem(item)));
-    }
-
-    private String describeItem(int item) {
-        Vm vm = workload.getVmsOfItem(item).get(0);
-        return vm.affinityGroup() == null
-                ? "VM " + quoteText(vm.name())
-                : "affinity_group " + quoteText(vm.affinityGroup());
     }
 
     public Workload getWorkload() {
@@ -133,27 +133,31 @@ public final class Plan {
         return migrations;
     }
 
+    /** Returns what happens to each existing host and to each host that must be added. */
+    public List<HostAction> listHostActions() {
+        return HostAction.listActions(workload, hostNames);
+    }
+
+    /** Returns the names of the hosts with this action. */
+    public List<String> listHosts(HostAction.Kind kind) {
+        return listHostActions().stream()
+                .filter(action -> action.kind() == kind)
+                .map(HostAction::hostName)
+                .toList();
+    }
+
     /** Returns the emptied current hosts that stay on as spares. There may be fewer than the policy asks for. */
     public List<String> listSpareHosts() {
-        return listEmptiedHosts().stream().limit(workload.getSpareHostCount()).toList();
+        return listHosts(HostAction.Kind.SPARE);
     }
 
     /** Returns the emptied current hosts that are not spares. */
     public List<String> listHostsToPowerOff() {
-        return listEmptiedHosts().stream().skip(workload.getSpareHostCount()).toList();
+        return listHosts(HostAction.Kind.POWER_OFF);
     }
 
-    /** Returns the hosts that run a VM and are not current hosts. */
+    /** Returns the hosts that do not exist and are needed for VMs or as spares. */
     public List<String> listNewHosts() {
-        return subtractHosts(hostNames, workload.getCurrentHostNames());
-    }
-
-    private List<String> listEmptiedHosts() {
-        return subtractHosts(workload.getCurrentHostNames(), hostNames);
-    }
-
-    private static List<String> subtractHosts(List<String> hosts, List<String> excludedHosts) {
-        Set<String> excluded = Set.copyOf(excludedHosts);
-        return hosts.stream().filter(host -> !excluded.contains(host)).toList();
+        return listHosts(HostAction.Kind.ADD);
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param affinityGroup VMs with the same value must share a host
  * @param antiAffinityGroups VMs with a value in common must not share a host
  * @param currentHost null for a VM that is not running yet
+ * @param pinned whether the VM must stay on {@code currentHost}
  */
 public record Vm(
         String name,
@@ -18,7 +19,8 @@ public record Vm(
         List<Long> demands,
         @Nullable String affinityGroup,
         List<String> antiAffinityGroups,
-        @Nullable String currentHost) {
+        @Nullable String currentHost,
+        boolean pinned) {
     public Vm {
         demands = List.copyOf(demands);
         antiAffinityGroups = List.copyOf(antiAffinityGroups);
@@ -27,5 +29,24 @@ public record Vm(
                 throw BadInputException.forRow(row, "demands (" + demands + ") must not be negative.");
             }
         }
+        if (pinned && currentHost == null) {
+            throw BadInputException.forRow(row, "a pinned VM must have a current_host.");
+        }
+    }
+
+    /** Creates a VM that is not pinned. */
+    public Vm(
+            String name,
+            int row,
+            List<Long> demands,
+            @Nullable String affinityGroup,
+            List<String> antiAffinityGroups,
+            @Nullable String currentHost) {
+        this(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, false);
+    }
+
+    /** Returns the quoted name and the row, for messages. */
+    public String formatReference() {
+        return BadInputException.quoteText(name) + " (row " + row + ")";
     }
 }

@@ -16,8 +16,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A planner's problem, with names, and the nameless {@link Instance} that it reduces to. Each affinity group is one
- * item, as is each other VM. Items and current hosts are numbered from 0 by their first VM.
+ * A planner's problem, with names, and the nameless {@link Instance} that it reduces to. An item is one VM, one
+ * affinity group, or all VMs that pins tie to one host. Items and current hosts are numbered from 0 by their first VM.
  */
 public final class Workload {
     /** The current host index of an item that is not running yet. */
@@ -29,33 +29,36 @@ public final class Workload {
     private final int[] itemByVm;
     private final List<List<Vm>> vmsByItem = new ArrayList<>();
     private final Map<String, Integer> currentHostIndexes = new LinkedHashMap<>();
+    private final List<Host> inventory;
+    private final List<Host> hosts;
     private final Instance instance;
+
+    /** Creates a workload in which exactly the current hosts of {@code vms} exist. */
+    public Workload(InputSource source, List<Resource> resources, List<Vm> vms) {
+        this(source, resources, vms, List.of());
+    }
 
     /**
      * Creates a workload.
      *
-     * @throws BadInputException if there is no VM, a name is repeated, or no placement exists
+     * @param inventory all existing hosts; empty if they are the current hosts of {@code vms}
+     * @throws BadInputException if there is no VM, a name is repeated, a VM contradicts {@code inventory}, or no
+     *     placement exists
      */
-    public Workload(InputSource source, List<Resource> resources, List<Vm> vms) {
+    public Workload(InputSource source, List<Resource> resources, List<Vm> vms, List<Host> inventory) {
         this.source = source;
         this.resources = List.copyOf(resources);
         this.vms = List.copyOf(vms);
+        this.inventory = List.copyOf(inventory);
         checkNames(vms);
-        itemByVm = new int[vms.size()];
-        Map<String, Integer> itemByAffinityGroup = new HashMap<>();
+        hosts = HostInventory.listHosts(vms, inventory);
+        hosts.forEach(host -> currentHostIndexes.put(host.name(), currentHostIndexes.size()));
+        itemByVm = ItemMerger.assignItems(vms);
         for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
-            Vm vm = vms.get(vmIndex);
-            int item = vm.affinityGroup() == null
-                    ? vmsByItem.size()
-                    : itemByAffinityGroup.computeIfAbsent(vm.affinityGroup(), group -> vmsByItem.size());
-            if (item == vmsByItem.size()) {
+            if (itemByVm[vmIndex] == vmsByItem.size()) {
                 vmsByItem.add(new ArrayList<>());
             }
-            vmsByItem.get(item).add(vm);
-            itemByVm[vmIndex] = item;
-            if (vm.currentHost() != null) {
-                currentHostIndexes.putIfAbsent(vm.currentHost(), currentHostIndexes.size());
-            }
+            vmsByItem.get(itemByVm[vmIndex]).add(vms.get(vmIndex));
         }
         vmsByItem.replaceAll(List::copyOf);
         instance = ItemMerger.createInstance(resources, vmsByItem);
@@ -118,29 +121,67 @@ public final class Workload {
         return sum;
     }
 
+    /** Returns the hosts that --hosts lists, in file order; empty without that option. */
+    public List<Host> getInventory() {
+        return inventory;
+    }
+
+    /** Returns the existing hosts by host index: those that run VMs, then the others in the order of their states. */
+    public List<Host> getHosts() {
+        return hosts;
+    }
+
+    /** Returns whether any host exists. It need not run a VM. */
     public boolean hasCurrentHosts() {
         return !currentHostIndexes.isEmpty();
     }
 
-    /** Returns the names of the current hosts, by host index. */
+    /** Returns the names of {@link #getHosts()}. */
     public List<String> getCurrentHostNames() {
         return List.copyOf(currentHostIndexes.keySet());
     }
 
-    /** Returns for each item the index of the host that runs most of its VMs, or {@link #NO_HOST}. */
+    /** Returns for each item the index of its pinned host, else of the host that runs most of its VMs, or {@link #NO_HOST}. */
     public int[] computeCurrentItemHosts() {
-        return vmsByItem.stream().mapToInt(this::findMostCommonHost).toArray();
+        return vmsByItem.stream().mapToInt(this::findCurrentHost).toArray();
+    }
+
+    /** Returns for each item the index of the host on which it must be placed, or {@link #NO_HOST}. */
+    public int[] computePinnedItemHosts() {
+        return vmsByItem.stream().mapToInt(this::findPinnedHost).toArray();
+    }
+
+    private int findPinnedHost(List<Vm> members) {
+        return currentHostIndexes.getOrDefault(ItemMerger.findPinnedHost(members), NO_HOST);
+    }
+
+    /** Returns what the VMs of {@code item} are, such as {@code affinity_group "db"}, for messages. */
+    public String describeItem(int item) {
+        List<Vm> members = vmsByItem.get(item);
+        String pinnedHost = ItemMerger.findPinnedHost(members);
+        if (pinnedHost != null && members.size() > 1) {
+            return "the VMs pinned to " + quoteText(pinnedHost);
+        }
+        Vm vm = members.get(0);
+        return vm.affinityGroup() == null
+                ? "VM " + quoteText(vm.name())
+                : "affinity_group " + quoteText(vm.affinityGroup());
+    }
+
+    private int findCurrentHost(List<Vm> members) {
+        int pinnedHost = findPinnedHost(members);
+        return pinnedHost != NO_HOST ? pinnedHost : findMostCommonHost(members);
     }
 
     private int findMostCommonHost(List<Vm> members) {
-        Multiset<Integer> hosts = LinkedHashMultiset.create();
+        Multiset<Integer> indexes = LinkedHashMultiset.create();
         for (Vm vm : members) {
             if (vm.currentHost() != null) {
-                hosts.add(currentHostIndexes.getOrDefault(vm.currentHost(), NO_HOST));
+                indexes.add(currentHostIndexes.getOrDefault(vm.currentHost(), NO_HOST));
             }
         }
-        return hosts.elementSet().stream()
-                .max(Comparator.comparingInt(hosts::count))
+        return indexes.elementSet().stream()
+                .max(Comparator.comparingInt(indexes::count))
                 .orElse(NO_HOST);
     }
 
@@ -149,11 +190,12 @@ public final class Workload {
         return other instanceof Workload workload
                 && source.equals(workload.source)
                 && resources.equals(workload.resources)
-                && vms.equals(workload.vms);
+                && vms.equals(workload.vms)
+                && inventory.equals(workload.inventory);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(source, resources, vms);
+        return Objects.hash(source, resources, vms, inventory);
     }
 }

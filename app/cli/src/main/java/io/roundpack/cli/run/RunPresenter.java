@@ -90,6 +90,7 @@ final class RunPresenter {
         printLine((result.isOptimal() ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
         PlanSummary.describePlan(result.plan()).forEach(this::printLine);
+        PlanSummary.listWarnings(result.plan()).forEach(Console::printWarning);
 
         if (result.stop().reason() == StopReason.FAILED) {
             Console.printError(explanation + " See " + OutputDirectory.getLogFile(directory) + ".");

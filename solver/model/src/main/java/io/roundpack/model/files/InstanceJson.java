@@ -1,8 +1,10 @@
 package io.roundpack.model.files;
 
 import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Instance;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,13 @@ public final class InstanceJson {
                         .map(InstanceJson::formatResource)
                         .toList());
         fields.put("vms", workload.getVms().stream().map(InstanceJson::formatVm).toList());
+        if (!workload.getInventory().isEmpty()) {
+            fields.put(
+                    "hosts",
+                    workload.getInventory().stream()
+                            .map(InstanceJson::formatHost)
+                            .toList());
+        }
         // The remaining fields derive from those above. They spare an outside checker that derivation.
         fields.put(
                 "vm_items",
@@ -83,7 +93,12 @@ public final class InstanceJson {
                             .toList(),
                     document.getObjects("vms").stream()
                             .map(InstanceJson::parseVm)
-                            .toList());
+                            .toList(),
+                    document.hasField("hosts")
+                            ? document.getObjects("hosts").stream()
+                                    .map(InstanceJson::parseHost)
+                                    .toList()
+                            : List.of());
             byte[] expected = formatWorkload(workload);
             if (!Arrays.equals(expected, content) && !CODEC.mapFrom(expected).equals(document.values())) {
                 throw new BadInputException("capacities, items or vm_items do not derive from resources and vms.");
@@ -149,6 +164,7 @@ public final class InstanceJson {
         fields.put("affinity_group", vm.affinityGroup());
         fields.put("anti_affinity_groups", vm.antiAffinityGroups());
         fields.put("current_host", vm.currentHost());
+        fields.put("pinned", vm.pinned() ? true : null);
         return fields;
     }
 
@@ -161,6 +177,16 @@ public final class InstanceJson {
                         .toList(),
                 fields.findText("affinity_group"),
                 fields.getList("anti_affinity_groups", String.class),
-                fields.findText("current_host"));
+                fields.findText("current_host"),
+                fields.isTrue("pinned"));
+    }
+
+    private static Map<String, Object> formatHost(Host host) {
+        return ImmutableMap.of(
+                "name", host.name(), "state", Ascii.toLowerCase(host.state().name()));
+    }
+
+    private static Host parseHost(JsonFields fields) {
+        return new Host(fields.getText("name"), Host.State.valueOf(Ascii.toUpperCase(fields.getText("state"))));
     }
 }

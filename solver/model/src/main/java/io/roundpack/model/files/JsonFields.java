@@ -9,6 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Typed access to a parsed JSON object. A missing or mistyped field is a {@link BadInputException} that names it. */
 record JsonFields(Map<?, ?> values) {
+    boolean hasField(String name) {
+        return values.get(name) != null;
+    }
+
+    /** Returns false for a missing field. */
+    boolean isTrue(String name) {
+        return hasField(name) && castValue(name, values.get(name), Boolean.class);
+    }
+
     String getText(String name) {
         return castValue(name, values.get(name), String.class);
     }

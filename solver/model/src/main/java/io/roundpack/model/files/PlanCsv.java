@@ -3,7 +3,9 @@ package io.roundpack.model.files;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
@@ -13,7 +15,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -56,14 +57,19 @@ public final class PlanCsv {
                         .toList());
     }
 
-    /** Lists every current or new host with its action: keep, add, spare or power_off. */
+    /** Lists every existing or new host with its action. */
     public static byte[] formatHosts(Plan plan) {
-        Set<String> newHosts = Set.copyOf(plan.listNewHosts());
-        List<List<String>> rows = new ArrayList<>();
-        plan.getHostNames().forEach(host -> rows.add(List.of(host, newHosts.contains(host) ? "add" : "keep")));
-        plan.listSpareHosts().forEach(host -> rows.add(List.of(host, "spare")));
-        plan.listHostsToPowerOff().forEach(host -> rows.add(List.of(host, "power_off")));
-        return formatTable(List.of("host", "action"), rows);
+        return formatHosts(plan.listHostActions());
+    }
+
+    public static byte[] formatHosts(List<HostAction> actions) {
+        return formatTable(
+                List.of("host", "action"),
+                actions.stream()
+                        .map(action -> List.of(
+                                action.hostName(),
+                                Ascii.toLowerCase(action.kind().name())))
+                        .toList());
     }
 
     private static byte[] formatTable(List<String> header, List<List<String>> rows) {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.HostAction;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
@@ -21,6 +22,7 @@ import io.roundpack.verifier.ledger.AuditedRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -58,6 +60,7 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 "placement_sha256", Hashing.sha256().hashBytes(placementCsv).toString());
         output.checkResult(result);
         output.checkDerivedFiles(directory, run);
+        output.checkHostsFile(directory, result);
         checkRoundLog(readText(directory, ROUNDS_FILE_NAME).lines().toList(), run.manifests(), round);
         return output;
     }
@@ -124,8 +127,22 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 RootPrices.formatCertificate(run.rules().getInstance(), certificate));
         if (plan.getWorkload().hasCurrentHosts()) {
             checkContent(directory, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
-            checkContent(directory, PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(plan));
         }
+    }
+
+    private void checkHostsFile(Path directory, JsonRecord result) throws IOException {
+        if (!plan.getWorkload().hasCurrentHosts()) {
+            return;
+        }
+        List<HostAction> actions = new ArrayList<>(plan.listHostActions());
+        if (result.fields().containsKey("hosts_to_add")) {
+            result.checkField("hosts_to_add", plan.listNewHosts().size());
+        } else {
+            // Version 0.1.0 wrote neither that field nor a row for a spare that does not exist.
+            actions.subList(plan.getHostCount(), actions.size())
+                    .removeIf(action -> action.kind() == HostAction.Kind.ADD);
+        }
+        checkContent(directory, PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(actions));
     }
 
     private static void checkContent(Path directory, String fileName, byte[] expected) throws IOException {
