@@ -14,7 +14,10 @@ public final class PackingNode {
     /** A symmetric relation. Rows are shared between nodes and never modified. */
     private final BitSet[] conflicts;
 
-    PackingNode(long[] capacities, long[][] demands, int[] counts, BitSet[] conflicts) {
+    private final int[][] groups;
+
+    PackingNode(long[] capacities, long[][] demands, int[] counts, BitSet[] conflicts, int[][] groups) {
+        this.groups = groups;
         this.capacities = capacities;
         this.demands = demands;
         this.counts = counts;
@@ -56,6 +59,14 @@ public final class PackingNode {
 
     public boolean hasConflict(int firstType, int secondType) {
         return conflicts[firstType].get(secondType);
+    }
+
+    /**
+     * Returns the ascending ids of conflict groups of {@code type}, which the caller must not modify. A host holds at most
+     * one copy from each group. Below the root, types may conflict without sharing a listed group.
+     */
+    public int[] getConflictGroups(int type) {
+        return groups[type];
     }
 
     public boolean hasAnyConflict(int type) {
@@ -117,7 +128,9 @@ public final class PackingNode {
         BitSet[] childConflicts = Arrays.copyOf(conflicts, composite + 1);
         childConflicts[composite] = inherited;
         inherited.stream().forEach(type -> addConflict(childConflicts, type, composite));
-        return new PackingNode(capacities, childDemands, childCounts, childConflicts);
+        int[][] childGroups = Arrays.copyOf(groups, composite + 1);
+        childGroups[composite] = groups[firstType];
+        return new PackingNode(capacities, childDemands, childCounts, childConflicts, childGroups);
     }
 
     /** Forbids any host to hold both types. Earlier composites that contain either type are not affected. */
@@ -125,7 +138,7 @@ public final class PackingNode {
         BitSet[] childConflicts = conflicts.clone();
         addConflict(childConflicts, firstType, secondType);
         addConflict(childConflicts, secondType, firstType);
-        return new PackingNode(capacities, demands, counts, childConflicts);
+        return new PackingNode(capacities, demands, counts, childConflicts, groups);
     }
 
     /**
@@ -150,12 +163,17 @@ public final class PackingNode {
                 }
             }
         }
-        return new PackingNode(capacities, selectedDemands, typeCounts.clone(), selectedConflicts);
+        return new PackingNode(
+                capacities,
+                selectedDemands,
+                typeCounts.clone(),
+                selectedConflicts,
+                Arrays.stream(types).mapToObj(type -> groups[type]).toArray(int[][]::new));
     }
 
     /** Returns this node with {@code usableCapacities}, which must admit exactly the same patterns. */
     public PackingNode withCapacities(long[] usableCapacities) {
-        return new PackingNode(usableCapacities.clone(), demands, counts, conflicts);
+        return new PackingNode(usableCapacities.clone(), demands, counts, conflicts, groups);
     }
 
     private static void addConflict(BitSet[] rows, int type, int otherType) {

@@ -52,6 +52,6 @@ public final class Projection {
         }
         BitSet[] conflicts = new BitSet[counts.length];
         Arrays.fill(conflicts, new BitSet(0));
-        return new PackingNode(capacities, demands, counts, conflicts);
+        return new PackingNode(capacities, demands, counts, conflicts, new int[counts.length][0]);
     }
 }

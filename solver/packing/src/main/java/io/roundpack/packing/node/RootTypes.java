@@ -45,8 +45,11 @@ public final class RootTypes {
                 conflicts[type].or(typesByGroup.get(group));
             }
         }
+        int[][] groups = itemsByType.stream()
+                .map(items -> instance.copyConflictGroups(items.get(0)))
+                .toArray(int[][]::new);
         int[] counts = itemsByType.stream().mapToInt(List::size).toArray();
-        node = new PackingNode(instance.copyCapacities(), demands, counts, conflicts);
+        node = new PackingNode(instance.copyCapacities(), demands, counts, conflicts, groups);
     }
 
     public PackingNode getNode() {
