@@ -72,13 +72,13 @@ final class ClusterExecution implements Execution {
         }
         // Without a mirrored commit it is unknown whether an earlier command's submission arrived.
         if (store.countCommits() == 0) {
-            client.submitRun(runFile.getDefinition(), searchDeadline, runFile.getMaxRound());
+            client.submitRun(runFile.getDefinition(), searchDeadline, RunFiles.getLimits(runFile));
         }
         if (mode != StartMode.CREATE) {
             client.resumeRun(
                     runFile.getDefinition().getRunId(),
                     mode == StartMode.RESUME_WITH_NEW_DEADLINE ? searchDeadline : null,
-                    runFile.getMaxRound());
+                    RunFiles.getLimits(runFile));
         }
         submitted = true;
     }

@@ -88,7 +88,8 @@ final class EmbeddedExecution implements Execution {
     public Stop runSearch(Runnable commitListener) throws IOException, InterruptedException {
         RunOutcome outcome = driver.startRun(
                 RunOptions.fromSpec(runFile.getDefinition().getSpec()),
-                new RunLimits(RunDeadlines.getRemainingTime(deadlines.search()), runFile.getMaxRound()),
+                new RunLimits(RunDeadlines.getRemainingTime(deadlines.search()), runFile.getMaxRound())
+                        .withMaxWorkerSeconds(runFile.getMaxWorkerSeconds()),
                 report -> commitListener.run());
         return new Stop(outcome.stopReason(), outcome.lastTaskError());
     }

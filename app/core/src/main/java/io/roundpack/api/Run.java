@@ -13,6 +13,7 @@ import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
+import io.roundpack.output.RoundLog;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
@@ -117,7 +118,8 @@ public final class Run implements Closeable {
                     RunFiles.createDefinition(workload, options, options.workerCount.orElse(workerCount), launchCost),
                     storedBackend,
                     deadlineMillis,
-                    options.maxRounds.orElse(Integer.MAX_VALUE));
+                    options.maxRounds.orElse(Integer.MAX_VALUE),
+                    options.maxWorkerSeconds.orElse(0));
             OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
             return new Run(workload, runFile, backend, StartMode.CREATE, startNanos, client, directory);
         });
@@ -125,7 +127,7 @@ public final class Run implements Closeable {
 
     /**
      * Opens the run in {@code outputDirectory}, which {@link #solve} continues from its last committed round. The
-     * deadline, the round limit and the backend are kept unless {@code options} sets them. A round limit at which the
+     * deadline, the limits and the backend are kept unless {@code options} sets them. A limit at which the
      * run has already stopped is removed.
      */
     public static Run open(Path outputDirectory, SolveOptions options) throws IOException {
@@ -144,7 +146,11 @@ public final class Run implements Closeable {
         if (status.stop().map(Stop::reason).equals(Optional.of(StopReason.MAX_ROUNDS))) {
             builder.setMaxRound(Integer.MAX_VALUE);
         }
+        if (status.stop().map(Stop::reason).equals(Optional.of(StopReason.MAX_WORKER_SECONDS))) {
+            builder.clearMaxWorkerSeconds();
+        }
         options.maxRounds.ifPresent(builder::setMaxRound);
+        options.maxWorkerSeconds.ifPresent(builder::setMaxWorkerSeconds);
         RunFile runFile = builder.build();
         StartMode mode = deadlineMillis.isPresent() ? StartMode.RESUME_WITH_NEW_DEADLINE : StartMode.RESUME;
         return createWithClient(
@@ -178,7 +184,8 @@ public final class Run implements Closeable {
                     definition,
                     cluster,
                     System.currentTimeMillis() + status.getRemainingMillis(),
-                    status.getMaxRound());
+                    status.getMaxRound(),
+                    status.getMaxWorkerSeconds());
             try (OutputDirectory directory = exists
                     ? OutputDirectory.openRun(outputDirectory, runFile)
                     : OutputDirectory.createRun(outputDirectory, runFile)) {
@@ -210,7 +217,7 @@ public final class Run implements Closeable {
         if (client == null) {
             throw new IllegalStateException("Only a run with a cluster backend can be submitted.");
         }
-        client.submitRun(runFile.getDefinition(), deadlines.search(), runFile.getMaxRound());
+        client.submitRun(runFile.getDefinition(), deadlines.search(), RunFiles.getLimits(runFile));
     }
 
     /**
@@ -269,7 +276,7 @@ public final class Run implements Closeable {
 
     private boolean isFinal(RunResult result) {
         return switch (result.stop().reason()) {
-            case OPTIMAL -> true;
+            case OPTIMAL, TARGET_DECIDED -> true;
             case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
                 mode == StartMode.RESUME && deadlines.search().isExpired();
             default -> false;
@@ -294,14 +301,23 @@ public final class Run implements Closeable {
 
     private void reportRounds(ProgressListener listener) {
         try {
-            directory.getRoundLog().appendNewRounds().forEach(listener::onRoundCommitted);
+            RoundLog log = directory.getRoundLog();
+            log.appendNewRounds().forEach(listener::onRoundCommitted);
+            if (log.getRejection().isPresent()) {
+                monitor.requestCancel();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private RunResult writeResult(Stop stop) throws IOException {
+    private RunResult writeResult(Stop searchStop) throws IOException {
         List<RoundReport> rounds = directory.getRoundLog().finishLog();
+        Stop stop = directory
+                .getRoundLog()
+                .getRejection()
+                .map(cause -> new Stop(StopReason.FAILED, cause))
+                .orElse(searchStop);
         if (rounds.isEmpty()) {
             throw new IOException(("Run " + getId() + " has no result, because no round is committed ("
                             + stop.formatReason() + "). " + stop.cause())
@@ -317,7 +333,8 @@ public final class Run implements Closeable {
             reason = StopReason.DEADLINE_WITHOUT_SEARCH;
         }
         Duration wallTime = Comparators.max(round.totalWallTime(), Duration.ofNanos(System.nanoTime() - originNanos));
-        RunResult result = new RunResult(plan, round, new Stop(reason, stop.cause()), wallTime);
+        RunResult result = new RunResult(
+                plan, round, new Stop(reason, stop.cause()), wallTime, resultFiles.readMaxHosts(workload));
         resultFiles.writeResult(result);
         LOGGER.info(
                 "Run {} has the result of round {}: {}",

@@ -10,6 +10,7 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.planning.Planner;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunMetadata;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -17,6 +18,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.OptionalInt;
 
 /** Builds the content of run.pb. */
 final class RunFiles {
@@ -31,6 +33,10 @@ final class RunFiles {
                 .build()
                 .toByteString();
         PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));
+        if (options.maxHosts.isPresent()) {
+            planning = planning.withObjectiveTarget(
+                    OptionalInt.of(options.maxHosts.getAsInt() - workload.getSpareHostCount()));
+        }
         return RunDefinition.newBuilder()
                 .setRunId(generateRunId())
                 .setSpec(new RunOptions(problem, options.seed, workerCount, planning).toSpec(TaskCode.getVersion()))
@@ -38,12 +44,21 @@ final class RunFiles {
                 .build();
     }
 
-    static RunFile createRunFile(RunDefinition definition, Backend backend, long deadlineUnixMillis, int maxRound) {
+    static RunFile createRunFile(
+            RunDefinition definition, Backend backend, long deadlineUnixMillis, int maxRound, int maxWorkerSeconds) {
         return backend.writeSettings(RunFile.newBuilder())
                 .setFormatVersion(OutputDirectory.FORMAT_VERSION)
                 .setDefinition(definition)
                 .setDeadlineUnixMillis(deadlineUnixMillis)
                 .setMaxRound(maxRound)
+                .setMaxWorkerSeconds(maxWorkerSeconds)
+                .build();
+    }
+
+    static RunMetadata getLimits(RunFile runFile) {
+        return RunMetadata.newBuilder()
+                .setMaxRound(runFile.getMaxRound())
+                .setMaxWorkerSeconds(runFile.getMaxWorkerSeconds())
                 .build();
     }
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 
-/** The options of {@link Run#create}. {@link Run#open} uses only the deadline, the round limit and the backend. */
+/** The options of {@link Run#create}. {@link Run#open} uses only the deadline, the limits on rounds and worker-seconds, and the backend. */
 public final class SolveOptions {
     public static final Duration DEFAULT_DEADLINE = Duration.ofMinutes(30);
     public static final int MAX_WORKER_COUNT = 10_000;
@@ -16,6 +16,8 @@ public final class SolveOptions {
     Optional<Duration> deadline = Optional.empty();
     Duration elapsedTime = Duration.ZERO;
     OptionalInt maxRounds = OptionalInt.empty();
+    OptionalInt maxWorkerSeconds = OptionalInt.empty();
+    OptionalInt maxHosts = OptionalInt.empty();
     Optional<Backend> backend = Optional.empty();
     OptionalInt workerCount = OptionalInt.empty();
     long seed;
@@ -47,6 +49,27 @@ public final class SolveOptions {
         }
         this.maxRounds = OptionalInt.of(maxRounds);
         return this;
+    }
+
+    /** Stops the run once its attempts have been busy for about {@code seconds} in all. */
+    @CanIgnoreReturnValue
+    public SolveOptions setMaxWorkerSeconds(int seconds) {
+        this.maxWorkerSeconds = requirePositive("max-worker-seconds", seconds);
+        return this;
+    }
+
+    /** Stops the run as soon as it is known whether {@code hostCount} hosts suffice for the VMs and the spare hosts. */
+    @CanIgnoreReturnValue
+    public SolveOptions setMaxHosts(int hostCount) {
+        this.maxHosts = requirePositive("max-hosts", hostCount);
+        return this;
+    }
+
+    private static OptionalInt requirePositive(String name, int value) {
+        if (value < 1) {
+            throw new BadInputException(name + " (" + value + ") must be positive.");
+        }
+        return OptionalInt.of(value);
     }
 
     /** Sets where the rounds execute. The default is {@link Backend.Local}. */

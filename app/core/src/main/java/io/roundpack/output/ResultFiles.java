@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
+import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** The files that present a run's result. While result.json exists, all of them describe the same round. */
 public final class ResultFiles {
@@ -88,7 +90,14 @@ public final class ResultFiles {
         }
         Plan plan = PlanCsv.parsePlacement(Files.readAllBytes(placementFile), workload);
         return Optional.of(new RunResult(
-                plan, lastRound.orElseThrow(), stored.get().stop(), stored.get().wallTime()));
+                plan, lastRound.orElseThrow(), stored.get().stop(), stored.get().wallTime(), readMaxHosts(workload)));
+    }
+
+    /** Returns the value of {@link RunResult#maxHosts}. */
+    public OptionalInt readMaxHosts(Workload workload) throws IOException {
+        return PlanningOptions.parseFrom(definition.getSpec().getPlanningOptions()).objectiveTarget().stream()
+                .map(target -> target + workload.getSpareHostCount())
+                .findFirst();
     }
 
     /** The fields of result.json that the store does not hold. */
@@ -124,6 +133,9 @@ public final class ResultFiles {
         fields.put("hosts", result.getHostCount());
         fields.put("lower_bound", result.getLowerBound());
         fields.put("gap", result.getGap());
+        RoundLog.putEstimates(round.estimates(), fields);
+        result.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));
+        result.getAnswer().ifPresent(answer -> fields.put("max_hosts_answer", Ascii.toLowerCase(answer.name())));
         fields.put("spare_hosts", workload.getSpareHostCount());
         if (workload.hasCurrentHosts()) {
             fields.put("migrations", result.plan().listMigrations().size());

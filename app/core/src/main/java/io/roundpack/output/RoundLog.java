@@ -2,8 +2,11 @@ package io.roundpack.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableMap;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.records.ledger.TaskKindRecord;
+import io.roundpack.search.Estimates;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.RunReader;
 import java.io.IOException;
@@ -14,26 +17,32 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
-/** Keeps rounds.jsonl equal to the commit log. The file is rebuilt when it is opened, so appends need no fsync. */
+/**
+ * Keeps rounds.jsonl equal to the commit log, up to the first round that the ledger audit rejects. Results and progress
+ * come from these rounds only. The file is rebuilt when it is opened, so appends need no fsync.
+ */
 public final class RoundLog {
     static final String FILE_NAME = "rounds.jsonl";
 
     private final Path file;
     private final CommittedRun run;
-    private final List<RoundReport> reports;
+    private final AuditedRounds audit;
+    private final List<RoundReport> reports = new ArrayList<>();
     private boolean finished;
 
     RoundLog(Path directory, RunReader store) throws IOException {
         file = directory.resolve(FILE_NAME);
         run = new CommittedRun(store);
-        reports = new ArrayList<>(run.readReports(0));
+        audit = new AuditedRounds(store);
+        reports.addAll(readNewReports());
         AtomicFiles.writeFile(file, formatLines(reports).getBytes(UTF_8));
     }
 
     /** Appends the rounds that were committed since the last call, and returns them. */
     public synchronized List<RoundReport> appendNewRounds() throws IOException {
-        List<RoundReport> newReports = finished ? List.of() : run.readReports(reports.size());
+        List<RoundReport> newReports = finished ? List.of() : readNewReports();
         Files.writeString(file, formatLines(newReports), StandardOpenOption.APPEND);
         reports.addAll(newReports);
         return newReports;
@@ -51,6 +60,16 @@ public final class RoundLog {
         return List.copyOf(reports);
     }
 
+    /** Returns why the audit rejects the committed round that follows {@link #getReports}, if it does. */
+    public synchronized Optional<String> getRejection() {
+        return audit.getRejection();
+    }
+
+    private List<RoundReport> readNewReports() throws IOException {
+        int newCount = audit.countAcceptedRounds() - reports.size();
+        return run.readReports(reports.size()).subList(0, newCount);
+    }
+
     private static String formatLines(List<RoundReport> reports) throws IOException {
         StringBuilder text = new StringBuilder();
         for (RoundReport report : reports) {
@@ -64,7 +83,9 @@ public final class RoundLog {
         fields.put("round", report.round());
         fields.put("hosts", report.incumbentObjective());
         fields.put("lower_bound", report.lowerBound());
+        putEstimates(report.estimates(), fields);
         fields.put("tasks", report.taskCount());
+        fields.put("task_kinds", describeTaskKinds(report.taskKinds()));
         fields.put("attempts", report.attempts().total());
         fields.put("failed_attempts", report.attempts().failed());
         fields.put("speculative_attempts", report.attempts().speculative());
@@ -80,6 +101,27 @@ public final class RoundLog {
         fields.put("utilization", (float) report.getUtilization());
         fields.put("phase_seconds", describePhases(report.phases()));
         fields.put("state_digest", report.stateDigest());
+        return fields;
+    }
+
+    static void putEstimates(Estimates estimates, Map<String, Object> fields) {
+        estimates.relaxationValue().ifPresent(value -> fields.put("lp_estimate", value));
+        estimates.fractionalBound().ifPresent(value -> fields.put("fractional_bound", value));
+    }
+
+    private static Map<String, Object> describeTaskKinds(List<TaskKindRecord> taskKinds) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (TaskKindRecord kind : taskKinds) {
+            fields.put(
+                    kind.getKind(),
+                    ImmutableMap.of(
+                            "tasks",
+                            kind.getTaskCount(),
+                            "slots",
+                            (float) kind.getSlotCount(),
+                            "work_units",
+                            kind.getWorkUnits()));
+        }
         return fields;
     }
 

@@ -3,13 +3,35 @@ package io.roundpack.output;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.model.Plan;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * A feasible plan and what has been proven about it.
  *
  * @param wallTime the time of all commands that worked on the run
+ * @param maxHosts the hosts, spare ones included, of which the run asks whether they suffice
  */
-public record RunResult(Plan plan, RoundReport lastRound, Stop stop, Duration wallTime) {
+public record RunResult(Plan plan, RoundReport lastRound, Stop stop, Duration wallTime, OptionalInt maxHosts) {
+    /** Whether a number of hosts suffices. Both {@code YES} and {@code NO} are proven. */
+    public enum Answer {
+        YES,
+        NO,
+        UNKNOWN
+    }
+
+    /** Returns whether {@link #maxHosts} hosts suffice, if the run asks that. */
+    public Optional<Answer> getAnswer() {
+        if (maxHosts.isEmpty()) {
+            return Optional.empty();
+        }
+        int usableCount = maxHosts.getAsInt() - plan.getWorkload().getSpareHostCount();
+        if (getHostCount() <= usableCount) {
+            return Optional.of(Answer.YES);
+        }
+        return Optional.of(getLowerBound() > usableCount ? Answer.NO : Answer.UNKNOWN);
+    }
+
     public int getHostCount() {
         return plan.getHostCount();
     }

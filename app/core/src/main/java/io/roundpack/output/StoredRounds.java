@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,10 @@ import java.util.Optional;
 final class StoredRounds {
     private StoredRounds() {}
 
-    /** Returns the last committed round, and throws if the store lacks one that {@code directory} has reported. */
+    /**
+     * Returns the last committed round that the ledger audit accepts, and throws if the store lacks one that {@code
+     * directory} has reported. Reported rounds have passed the audit.
+     */
     static Optional<RoundReport> readLastRound(Path directory) throws IOException {
         // Read first: a running command commits a round before it reports it.
         int reportedCount = countReportedRounds(directory);
@@ -24,14 +28,18 @@ final class StoredRounds {
             return Optional.empty();
         }
         Path store = directory.resolve(OutputDirectory.STORE_NAME);
-        Optional<RoundReport> lastRound = new CommittedRun(DirectoryRunStore.openReadOnly(store)).readLastReport();
-        int storedCount = lastRound.map(report -> report.round() + 1).orElse(0);
+        RunReader reader = DirectoryRunStore.openReadOnly(store);
+        int storedCount = reader.countCommits();
         if (storedCount < reportedCount) {
             throw new IOException("The log entries of rounds " + storedCount + " to " + (reportedCount - 1)
                     + " are missing from " + store + ". Restore them, or fetch the run into another directory."
                     + " No data has changed.");
         }
-        return lastRound;
+        int acceptedCount =
+                storedCount == reportedCount ? storedCount : new AuditedRounds(reader).countAcceptedRounds();
+        return acceptedCount == 0
+                ? Optional.empty()
+                : Optional.of(RoundReport.fromManifest(new CommittedRun(reader).readManifest(acceptedCount - 1)));
     }
 
     private static int countReportedRounds(Path directory) throws IOException {

@@ -65,6 +65,8 @@ public final class RunReports {
                 round.cutShort(),
                 phases.plan().plus(phases.launch()).plus(phases.input()),
                 phases.search(),
-                round.totalWallTime());
+                round.totalWallTime(),
+                round.taskKinds(),
+                round.estimates());
     }
 }

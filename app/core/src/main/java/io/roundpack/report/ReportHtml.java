@@ -32,7 +32,9 @@ public final class ReportHtml {
             ProgressChart chart,
             @Nullable PlacementChanges changes,
             List<LoadRow> hosts,
-            List<TimelineRow> timeline) {}
+            List<TimelineRow> timeline,
+            List<TaskKindRow> taskKinds,
+            @Nullable String gapDiagnosis) {}
 
     private ReportHtml() {}
 
@@ -69,6 +71,12 @@ public final class ReportHtml {
                 ProgressChart.createChart(report),
                 PlacementChanges.createChanges(plan),
                 LoadRow.createHostRows(plan, resources),
-                TimelineRow.createRows(report));
+                TimelineRow.createRows(report),
+                TaskKindRow.createRows(report),
+                GapDiagnosis.explainGap(
+                                plan.getHostCount(),
+                                lowerBound,
+                                report.getLastRound().estimates())
+                        .orElse(null));
     }
 }

@@ -1,6 +1,8 @@
 package io.roundpack.report;
 
 import io.roundpack.model.Plan;
+import io.roundpack.records.ledger.TaskKindRecord;
+import io.roundpack.search.Estimates;
 import java.time.Duration;
 import java.util.List;
 
@@ -44,7 +46,9 @@ public record RunReport(
             boolean cutShort,
             Duration launchTime,
             Duration searchTime,
-            Duration endTime) {}
+            Duration endTime,
+            List<TaskKindRecord> taskKinds,
+            Estimates estimates) {}
 
     Round getLastRound() {
         return rounds.get(rounds.size() - 1);

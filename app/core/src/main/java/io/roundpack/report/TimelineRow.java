@@ -4,12 +4,22 @@ import io.roundpack.report.RunReport.Round;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
 
 /**
  * One round of the timeline. {@code start} and {@code width} are percentages of the run's wall time, and {@code launch}
  * and {@code search} of the round's.
  */
-record TimelineRow(Round round, String seconds, String start, String width, String launch, String search) {
+record TimelineRow(
+        Round round,
+        String seconds,
+        String start,
+        String width,
+        String launch,
+        String search,
+        String slots,
+        String lpEstimate) {
     static List<TimelineRow> createRows(RunReport report) {
         Duration runTime = report.getLastRound().endTime();
         List<TimelineRow> rows = new ArrayList<>();
@@ -22,7 +32,13 @@ record TimelineRow(Round round, String seconds, String start, String width, Stri
                     formatShare(startTime, runTime),
                     formatShare(duration, runTime),
                     formatShare(round.launchTime(), duration),
-                    formatShare(round.searchTime(), duration)));
+                    formatShare(round.searchTime(), duration),
+                    round.taskKinds().stream()
+                            .map(kind -> kind.getKind() + " " + TaskKindRow.formatSlotCount(kind.getSlotCount()))
+                            .collect(Collectors.joining(", ")),
+                    round.estimates().relaxationValue().stream()
+                            .mapToObj(value -> String.format(Locale.ROOT, "%.2f", value))
+                            .collect(Collectors.joining())));
             startTime = round.endTime();
         }
         return rows;

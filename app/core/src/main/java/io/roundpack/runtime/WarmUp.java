@@ -19,6 +19,7 @@ import io.roundpack.planning.RunReports;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.rpc.Transport;
 import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -81,6 +82,7 @@ public final class WarmUp {
         new InProcessBackend(TaskCode.createTaskFunction(), 1, InProcessBackend.Faults.NONE)
                 .createDriver(store)
                 .startRun(options, RunLimits.NONE.withMaxRound(1), round -> {});
+        var unused = LedgerAudit.auditRun(store);
         return new CommittedRun(store);
     }
 

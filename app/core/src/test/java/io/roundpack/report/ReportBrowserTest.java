@@ -9,9 +9,11 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.report.RunReport.Argument;
 import io.roundpack.report.RunReport.RootBound;
 import io.roundpack.report.RunReport.Round;
+import io.roundpack.search.Estimates;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -66,9 +69,37 @@ class ReportBrowserTest {
 
     private void openReport(Plan plan, RootBound rootBound, int lowerBound) throws IOException {
         List<Round> rounds = List.of(
-                new Round(0, plan.getHostCount() + 1, 1, 0, 0, 0, false, Duration.ZERO, Duration.ZERO, ofSeconds(2)),
                 new Round(
-                        1, plan.getHostCount(), lowerBound, 32, 5, 7, true, ofSeconds(1), ofSeconds(4), ofSeconds(10)));
+                        0,
+                        plan.getHostCount() + 1,
+                        1,
+                        0,
+                        0,
+                        0,
+                        false,
+                        Duration.ZERO,
+                        Duration.ZERO,
+                        ofSeconds(2),
+                        List.of(),
+                        Estimates.NONE),
+                new Round(
+                        1,
+                        plan.getHostCount(),
+                        lowerBound,
+                        32,
+                        5,
+                        7,
+                        true,
+                        ofSeconds(1),
+                        ofSeconds(4),
+                        ofSeconds(10),
+                        List.of(TaskKindRecord.newBuilder()
+                                .setKind("dive")
+                                .setTaskCount(32)
+                                .setSlotCount(8)
+                                .setWorkUnits(3_000_000_000L)
+                                .build()),
+                        new Estimates(OptionalDouble.of(lowerBound - 0.5), OptionalDouble.empty())));
         byte[] html =
                 ReportHtml.formatReport(new RunReport("run-1", "deadline", plan, rootBound, rounds, ofSeconds(128)));
         browser.get(Files.write(directory.resolve(ReportHtml.FILE_NAME), html)
@@ -121,7 +152,11 @@ class ReportBrowserTest {
         openReport(createPlan(LARGE_VMS, 0, 1, 2), VOLUME_BOUND, 2);
 
         assertThat(findElement("h1").getText()).isEqualTo("3 VMs on 3 hosts: at most 1 above the optimum");
-        assertThat(findElement("header").getText()).contains("Stop reason: deadline");
+        assertThat(findElement("header").getText())
+                .contains(
+                        "Stop reason: deadline",
+                        "LP estimate, which is no bound, is 1.50",
+                        "a placement on fewer hosts may exist");
     }
 
     @Test
@@ -132,7 +167,8 @@ class ReportBrowserTest {
         Rectangle secondBar = findElement("#rounds tr:last-child .round").getRect();
         assertThat(secondBar.x).isCloseTo(firstBar.x + firstBar.width, within(2));
         assertThat(secondBar.width).isCloseTo(4 * firstBar.width, within(5));
-        assertThat(findElement("#rounds tbody").getText()).contains("1 cut short 3 3 32 5 7 8.00");
+        assertThat(findElement("#rounds tbody").getText()).contains("1 cut short 3 3 32 5 7 8.00 2.50 dive 8.0");
+        assertThat(findElement("#task-kinds tbody").getText()).isEqualTo("dive 32 8.0 3.00 100.0");
         assertThat(findElement("svg .hosts path").getRect().y)
                 .isLessThan(findElement("svg .bound path").getRect().y);
         assertThat(findElement("#proof").getText()).contains("raised that bound to 3");

@@ -22,6 +22,7 @@ import io.roundpack.search.WorkBudget;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,7 +93,10 @@ public final class ProofBenchmark {
                 .build();
         try (ClusterClient client = cluster.getCluster().openClient();
                 OutputDirectory output = OutputDirectory.createRun(outputPath, runFile)) {
-            client.submitRun(definition, Deadline.after(deadlineSeconds, TimeUnit.SECONDS), Integer.MAX_VALUE);
+            client.submitRun(
+                    definition,
+                    Deadline.after(deadlineSeconds, TimeUnit.SECONDS),
+                    RunMetadata.newBuilder().setMaxRound(Integer.MAX_VALUE).build());
             RunFollower follower = new RunFollower(client, definition.getRunId(), output.getStore(), () -> {});
             RunStatus status;
             do {

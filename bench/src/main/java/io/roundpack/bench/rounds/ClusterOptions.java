@@ -40,8 +40,8 @@ final class ClusterOptions {
     @Option(names = "--wall-clock-budgets", description = "A task's work depends on its machine's speed.")
     private boolean usesWallClockBudgets;
 
-    @Option(names = "--findings-bytes", defaultValue = "0", description = "Per task.")
-    private int summariesByteCount;
+    @Option(names = "--summary-bytes", defaultValue = "0", description = "Per task.")
+    private int summaryByteCount;
 
     int getSlotCount() {
         return machineCount * slotsPerMachine;
@@ -78,9 +78,9 @@ final class ClusterOptions {
         for (int index = 0; index < machineCount; index++) {
             double speed = computeSpeed(index);
             workers.get(index).setSlowdown(1 / speed);
-            if (usesWallClockBudgets || summariesByteCount > 0) {
+            if (usesWallClockBudgets || summaryByteCount > 0) {
                 workers.get(index)
-                        .startProcess(new TaskVariant(function, usesWallClockBudgets ? speed : 1, summariesByteCount));
+                        .startProcess(new TaskVariant(function, usesWallClockBudgets ? speed : 1, summaryByteCount));
             }
         }
         cluster.advanceTime(Duration.ofSeconds(1));

@@ -15,9 +15,9 @@ import java.util.List;
  * Changes the tasks of one simulated machine, for two comparisons.
  *
  * @param budgetFactor the machine's speed, to turn work-unit budgets into wall-clock budgets; otherwise 1
- * @param summariesByteCount the size of the summaries of each task, which the merge must reduce
+ * @param summaryByteCount the size of the summaries of each task, which the merge must reduce
  */
-record TaskVariant(TaskFunction function, double budgetFactor, int summariesByteCount) implements TaskFunction {
+record TaskVariant(TaskFunction function, double budgetFactor, int summaryByteCount) implements TaskFunction {
     @Override
     public String getCodeVersion() {
         return function.getCodeVersion();
@@ -34,7 +34,7 @@ record TaskVariant(TaskFunction function, double budgetFactor, int summariesByte
                         .setTaskId(taskId)
                         .build()
                         .toByteString(),
-                ByteString.copyFrom(Arrays.copyOf(taskId.toByteArray(), summariesByteCount)),
+                ByteString.copyFrom(Arrays.copyOf(taskId.toByteArray(), summaryByteCount)),
                 output.referenceDuration());
     }
 

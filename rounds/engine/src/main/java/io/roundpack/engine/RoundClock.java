@@ -8,11 +8,17 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Measures rounds and predicts how long the next one takes. Predictions set only a job's time limit and the budgets
- * just before the deadline, so they cannot change any earlier round.
+ * just before the deadline or the limit on worker time, so they cannot change any earlier round.
  */
 final class RoundClock {
     /** A round is planned for this share of the remaining time, which leaves room for slow and retried tasks. */
     private static final double DEADLINE_SHARE = 0.5;
+    /** A round is planned for this share of the remaining worker time, which leaves room for duplicate attempts. */
+    private static final double WORKER_TIME_SHARE = 0.6;
+
+    /** The last part of the worker time would buy only rounds too short to be useful. */
+    private static final double UNUSED_WORKER_TIME_SHARE = 0.05;
+
     /** A job may take this multiple of its predicted time. */
     private static final double TIME_LIMIT_FACTOR = 10;
     /** Covers cold JVMs, expired leases and restarted workers. */
@@ -24,6 +30,7 @@ final class RoundClock {
     private final Ticker ticker;
     private final long startNanos;
     private final long timeLimitNanos;
+    private final long maxWorkerNanos;
     private final long configuredLaunchNanos;
     private long measurementStartNanos;
 
@@ -35,11 +42,12 @@ final class RoundClock {
     private double nanosPerUnit = 2;
     private int timeoutCount;
 
-    RoundClock(Ticker ticker, long startNanos, Duration timeLimit, Duration launchCost) {
+    RoundClock(Ticker ticker, long startNanos, RunLimits limits, Duration launchCost) {
         this.ticker = ticker;
         this.startNanos = startNanos;
         this.measurementStartNanos = startNanos;
-        this.timeLimitNanos = TimeUnit.NANOSECONDS.convert(timeLimit);
+        this.timeLimitNanos = TimeUnit.NANOSECONDS.convert(limits.timeLimit());
+        this.maxWorkerNanos = limits.maxWorkerTime().toNanos();
         this.configuredLaunchNanos = launchCost.toNanos();
         this.launchNanos = configuredLaunchNanos;
     }
@@ -68,6 +76,16 @@ final class RoundClock {
         int expectedWorkerCount = last.getWorkerCount() == 0 || workerCount == 0 ? slotCount : workerCount;
         return Math.max(
                 1, (long) (DEADLINE_SHARE * getSearchNanos() / predictNanos(1, slotCount, expectedWorkerCount)));
+    }
+
+    /** Returns whether a run that has used {@code workerNanos} may have another round. */
+    boolean hasWorkerTime(long workerNanos) {
+        return workerNanos < (1 - UNUSED_WORKER_TIME_SHARE) * maxWorkerNanos;
+    }
+
+    /** Returns the greatest budget with which {@code slotCount} slots are expected to fit the remaining worker time. */
+    long getWorkerTimeBudget(int slotCount, long workerNanos) {
+        return Math.max(1, (long) (WORKER_TIME_SHARE * (maxWorkerNanos - workerNanos) / predictNanos(1, slotCount, 1)));
     }
 
     /** Returns a job's time limit. It doubles with each consecutive timeout, so any healthy cluster makes progress. */

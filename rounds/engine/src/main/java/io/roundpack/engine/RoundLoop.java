@@ -110,10 +110,14 @@ final class RoundLoop {
     private Optional<StopReason> findStopReason(RoundState state, int maxRound) {
         if (state.isOptimal()) {
             return Optional.of(StopReason.OPTIMAL);
+        } else if (state.decidesTarget(options.planning().objectiveTarget())) {
+            return Optional.of(StopReason.TARGET_DECIDED);
         } else if (cancellation.isCancelled()) {
             return Optional.of(StopReason.CANCELLED);
         } else if (state.round() >= maxRound) {
             return Optional.of(StopReason.MAX_ROUNDS);
+        } else if (!clock.hasWorkerTime(log.getLastManifest().getTimings().getTotalWorkerNanos())) {
+            return Optional.of(StopReason.MAX_WORKER_SECONDS);
         } else if (failedRoundCount >= MAX_FAILED_ROUND_COUNT) {
             return Optional.of(StopReason.TASKS_FAILED);
         } else if (clock.getSearchNanos() == 0) {
@@ -211,8 +215,10 @@ final class RoundLoop {
                 planning.objectiveTarget());
         RoundRequest request = problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
                 .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback()));
-        long affordableBudget = clock.getAffordableBudget(
-                request.countSlots(), environment.backend().getWorkerCount());
+        long affordableBudget = Math.min(
+                clock.getAffordableBudget(
+                        request.countSlots(), environment.backend().getWorkerCount()),
+                clock.getWorkerTimeBudget(request.countSlots(), timings.getTotalWorkerNanos()));
         timings.setShortenedForDeadline(affordableBudget < request.getLength());
         return request.limitLength(affordableBudget);
     }

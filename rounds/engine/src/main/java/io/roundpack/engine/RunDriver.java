@@ -41,10 +41,7 @@ public final class RunDriver {
             throws IOException, InterruptedException {
         long startNanos = environment.ticker().read();
         RoundClock clock = new RoundClock(
-                environment.ticker(),
-                startNanos,
-                limits.timeLimit(),
-                options.planning().launchCost());
+                environment.ticker(), startNanos, limits, options.planning().launchCost());
         return new RoundLoop(environment, options, clock, cancellation, listener).runRounds(limits.maxRound());
     }
 

@@ -24,6 +24,7 @@ import io.roundpack.store.BlobReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -104,6 +105,19 @@ public final class SearchTaskFunction implements TaskFunction {
                         task.getReplayInput(),
                         (nodePath, bound, certificate) ->
                                 stream.accept(TreeRecords.encodeCertificate(nodePath, bound, certificate)));
+    }
+
+    /**
+     * Returns why the bound of {@code manifest} must not be shown, if its drivers did not check certificates and the root's
+     * is malformed. Unlike an audit, this reads at most two blobs.
+     */
+    public Optional<String> findRootDefect(Manifest manifest, BlobReader blobs) throws IOException {
+        if (manifest.getCertificatesChecked()) {
+            return Optional.empty();
+        }
+        return createChecker(RunSpec.parseFrom(Blobs.readContent(blobs, manifest.getSpec()))
+                        .getProblem())
+                .findDefect(NodeCertificate.parseFrom(Blobs.readContent(blobs, manifest.getRootCertificate())));
     }
 
     CertificateChecker createChecker(ByteString definition) {

@@ -18,6 +18,12 @@ final class LimitOptions {
     @Option(names = "--max-rounds", paramLabel = "N", description = "Stop after round N.")
     private @Nullable Integer maxRounds;
 
+    @Option(
+            names = "--max-worker-seconds",
+            paramLabel = "N",
+            description = "Stop once the run's tasks have used about N seconds of worker time in all.")
+    private @Nullable Integer maxWorkerSeconds;
+
     /** Call it last: it records the time that the command has already used. */
     SolveOptions applyTo(SolveOptions options) {
         if (deadline != null) {
@@ -25,6 +31,9 @@ final class LimitOptions {
         }
         if (maxRounds != null) {
             options.setMaxRounds(maxRounds);
+        }
+        if (maxWorkerSeconds != null) {
+            options.setMaxWorkerSeconds(maxWorkerSeconds);
         }
         return options.setElapsedTime(
                 Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));

@@ -12,6 +12,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.planning.PlanSummary;
+import io.roundpack.report.GapDiagnosis;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.runtime.Logging;
 import io.roundpack.store.AtomicFiles;
@@ -27,6 +28,9 @@ import picocli.CommandLine.Spec;
 
 /** The progress lines, the summary and the exit status of the commands that write a result. */
 final class RunPresenter {
+    private static final int EXIT_HOSTS_DO_NOT_SUFFICE = 3;
+    private static final int EXIT_ANSWER_UNKNOWN = 4;
+
     @Option(
             names = {"-q", "--quiet"},
             description = "Print only warnings and errors.")
@@ -77,6 +81,14 @@ final class RunPresenter {
         printLine("Hosts:        " + result.getHostCount());
         printLine("Lower bound:  " + result.getLowerBound());
         printLine("Gap:          " + result.getGap() + (result.isOptimal() ? " (optimal)" : " (feasible)"));
+        GapDiagnosis.explainGap(
+                        result.getHostCount(),
+                        result.getLowerBound(),
+                        result.lastRound().estimates())
+                .ifPresent(text -> printLine("Estimate:     " + text));
+        result.getAnswer()
+                .ifPresent(answer -> printLine("Answer:       "
+                        + explainAnswer(answer, result.maxHosts().orElseThrow())));
         printLine("Stopped:      " + explanation);
         printLine(String.format(
                 Locale.ROOT,
@@ -87,7 +99,7 @@ final class RunPresenter {
         printLine("Placement:    " + directory.resolve(PlanCsv.PLACEMENT_FILE_NAME));
         printLine("Result:       " + directory.resolve(ResultFiles.RESULT_FILE_NAME));
         printLine("Report:       " + directory.resolve(ReportHtml.FILE_NAME));
-        printLine((result.isOptimal() ? "To verify:    " : "To resume:    ")
+        printLine((StopText.isFinal(result.stop().reason()) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
         PlanSummary.describePlan(result.plan()).forEach(this::printLine);
         PlanSummary.listWarnings(result.plan()).forEach(Console::printWarning);
@@ -107,7 +119,19 @@ final class RunPresenter {
                     + directory + " is feasible.");
             return ExitCode.SOFTWARE;
         }
-        return ExitCode.OK;
+        return switch (result.getAnswer().orElse(RunResult.Answer.YES)) {
+            case YES -> ExitCode.OK;
+            case NO -> EXIT_HOSTS_DO_NOT_SUFFICE;
+            case UNKNOWN -> EXIT_ANSWER_UNKNOWN;
+        };
+    }
+
+    private static String explainAnswer(RunResult.Answer answer, int maxHosts) {
+        return switch (answer) {
+            case YES -> "Yes, " + maxHosts + " hosts suffice.";
+            case NO -> "No, it is proven that " + maxHosts + " hosts do not suffice.";
+            case UNKNOWN -> "It is unknown whether " + maxHosts + " hosts suffice.";
+        };
     }
 
     private static String formatRound(RoundReport round) {

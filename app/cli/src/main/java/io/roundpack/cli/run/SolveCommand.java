@@ -48,6 +48,14 @@ public final class SolveCommand implements Callable<Integer> {
             description = "The parallelism that rounds are planned for. Default: the cores, or the cluster's workers.")
     private @Nullable Integer workerCount;
 
+    @Option(
+            names = "--max-hosts",
+            paramLabel = "N",
+            description =
+                    "Stop as soon as it is known whether N hosts suffice, spare hosts included. Exit status: 0 yes,"
+                            + " 3 proven no, 4 unknown.")
+    private @Nullable Integer maxHosts;
+
     @Option(names = "--seed", paramLabel = "S", description = "Equal input, options and seed give equal rounds.")
     private long seed;
 
@@ -77,6 +85,9 @@ public final class SolveCommand implements Callable<Integer> {
                 .setSeed(seed)
                 .setHeuristicsDisabled(planning.heuristicsDisabled)
                 .setPlanningOverride(planning::applyTo);
+        if (maxHosts != null) {
+            options.setMaxHosts(maxHosts);
+        }
         if (workerCount != null) {
             options.setWorkerCount(workerCount);
         }

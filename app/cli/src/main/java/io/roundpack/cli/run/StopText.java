@@ -16,6 +16,8 @@ final class StopText {
             case DEADLINE_WITHOUT_SEARCH ->
                 "No task completed before the deadline, so no search ran. This is only the initial placement.";
             case MAX_ROUNDS -> "The round limit was reached.";
+            case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
+            case TARGET_DECIDED -> "It is known whether --max-hosts hosts suffice.";
             case CANCELLED -> "The run was cancelled. This is the best result so far.";
             case TASKS_FAILED -> "Every task failed in several consecutive rounds: " + stop.cause();
             case FAILED -> "The search failed: " + stop.cause();
@@ -28,12 +30,17 @@ final class StopText {
     static boolean isAbnormal(StopReason reason) {
         return switch (reason) {
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
-            case OPTIMAL, DEADLINE, MAX_ROUNDS, CANCELLED, DETACHED -> false;
+            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, CANCELLED, DETACHED -> false;
         };
     }
 
+    /** Returns whether a resumed run would stop at once for the same {@code reason}. */
+    static boolean isFinal(StopReason reason) {
+        return reason == StopReason.OPTIMAL || reason == StopReason.TARGET_DECIDED;
+    }
+
     static String suggestCommand(StopReason reason, boolean deadlinePassed, Path directory) {
-        if (reason == StopReason.OPTIMAL) {
+        if (isFinal(reason)) {
             return Console.formatCommand("verify", directory);
         }
         return deadlinePassed || reason == StopReason.DEADLINE || reason == StopReason.DEADLINE_WITHOUT_SEARCH

@@ -16,6 +16,7 @@ import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.ReadBlobsRequest;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunServiceGrpc.RunServiceBlockingStub;
 import io.roundpack.service.proto.RunStatus;
@@ -73,19 +74,22 @@ public final class ClusterClient implements AutoCloseable {
                 deadline.minimum(createDeadline()), stub -> stub.getLeaderStatus(Empty.getDefaultInstance()));
     }
 
-    public void submitRun(RunDefinition definition, Deadline runDeadline, int maxRound) throws IOException {
+    public void submitRun(RunDefinition definition, Deadline runDeadline, RunMetadata limits) throws IOException {
         callLeader(stub -> stub.submitRun(SubmitRunRequest.newBuilder()
                 .setDefinition(definition)
                 .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
-                .setMaxRound(maxRound)
+                .setMaxRound(limits.getMaxRound())
+                .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
                 .build()));
     }
 
     /** Keeps the run's deadline if {@code newDeadline} is null. */
-    public void resumeRun(String runId, @Nullable Deadline newDeadline, int maxRound) throws IOException {
+    public void resumeRun(String runId, @Nullable Deadline newDeadline, RunMetadata limits) throws IOException {
         callLeader(stub -> {
-            ResumeRunRequest.Builder request =
-                    ResumeRunRequest.newBuilder().setRunId(runId).setMaxRound(maxRound);
+            ResumeRunRequest.Builder request = ResumeRunRequest.newBuilder()
+                    .setRunId(runId)
+                    .setMaxRound(limits.getMaxRound())
+                    .setMaxWorkerSeconds(limits.getMaxWorkerSeconds());
             if (newDeadline != null) {
                 request.setRemainingMillis(newDeadline.timeRemaining(MILLISECONDS));
             }

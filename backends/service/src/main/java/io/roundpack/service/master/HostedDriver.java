@@ -113,9 +113,10 @@ final class HostedDriver {
         }
         LOGGER.atInfo().addKeyValue("committed_rounds", run.commitCount()).log("Starting the driver");
         context.metrics().recordDriverStart();
+        RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
         RunLimits limits = new RunLimits(
-                run.remainingTime().minusNanos(System.nanoTime() - startNanos),
-                RunMetadata.parseFrom(run.metadata()).getMaxRound());
+                        run.remainingTime().minusNanos(System.nanoTime() - startNanos), metadata.getMaxRound())
+                .withMaxWorkerSeconds(metadata.getMaxWorkerSeconds());
         RunOutcome outcome = newDriver.startRun(RunOptions.fromSpec(spec), limits, this::recordCommit);
         return new CloseReason(outcome.stopReason(), outcome.lastTaskError());
     }

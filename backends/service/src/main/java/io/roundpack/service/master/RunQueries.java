@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunStop;
+import io.roundpack.records.ledger.Manifest;
 import io.roundpack.service.proto.BlobList;
 import io.roundpack.service.proto.ReadBlobsRequest;
 import io.roundpack.service.proto.RunDefinition;
@@ -93,11 +94,13 @@ final class RunQueries {
     }
 
     private RunStatus describeRun(RunInfo run, RunReader store) throws IOException {
+        RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
         RunStatus.Builder status = RunStatus.newBuilder()
                 .setRunId(run.runId())
                 .setCause(supervisor.getLastError(run.runId()))
                 .setRemainingMillis(run.remainingTime().toMillis())
-                .setMaxRound(RunMetadata.parseFrom(run.metadata()).getMaxRound())
+                .setMaxRound(metadata.getMaxRound())
+                .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())
                 .setCommitCount(run.commitCount());
         run.closeReason()
                 .map(CloseReason::parseText)
@@ -106,7 +109,13 @@ final class RunQueries {
                         .setCause(stop.cause()));
         try {
             if (run.commitCount() > 0) {
-                status.setLastManifest(new CommittedRun(store).readManifest(run.commitCount() - 1));
+                Manifest manifest = new CommittedRun(store).readManifest(run.commitCount() - 1);
+                context.function()
+                        .findRootDefect(manifest, store)
+                        .ifPresentOrElse(
+                                defect ->
+                                        status.setCause("The verifier rejects the stored lower bound: " + defect + "."),
+                                () -> status.setLastManifest(manifest));
             }
         } catch (BlobUnavailableException e) {
             // One damaged run must not prevent listing the others, or its own deletion.

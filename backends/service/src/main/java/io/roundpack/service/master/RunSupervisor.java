@@ -88,7 +88,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         context.function().checkCodeVersion(definition.getSpec());
         RunInfo run = catalog.createRun(
                 definition.getRunId(),
-                createMetadata(request.getMaxRound()),
+                createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds()),
                 List.of(Blob.of(definition.toByteString())),
                 Duration.ofMillis(request.getRemainingMillis()));
         startDriver(run);
@@ -97,7 +97,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
     void resumeRun(ResumeRunRequest request) throws IOException {
         synchronized (controlLock) {
             RunInfo run = context.getRun(request.getRunId());
-            ByteString metadata = createMetadata(request.getMaxRound());
+            ByteString metadata = createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds());
             boolean unchanged = run.isOpen()
                     ? metadata.equals(run.metadata())
                     : run.remainingTime().isNegative();
@@ -165,7 +165,11 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         return Optional.ofNullable(drivers.get(runId));
     }
 
-    private static ByteString createMetadata(int maxRound) {
-        return RunMetadata.newBuilder().setMaxRound(maxRound).build().toByteString();
+    private static ByteString createMetadata(int maxRound, int maxWorkerSeconds) {
+        return RunMetadata.newBuilder()
+                .setMaxRound(maxRound)
+                .setMaxWorkerSeconds(maxWorkerSeconds)
+                .build()
+                .toByteString();
     }
 }

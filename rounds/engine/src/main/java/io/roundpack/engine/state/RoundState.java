@@ -3,6 +3,7 @@ package io.roundpack.engine.state;
 import io.roundpack.engine.proto.PlanFeedback;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.search.SearchState;
+import java.util.OptionalInt;
 
 /**
  * All that the driver keeps between rounds. A resumed driver rebuilds an equal value from the last commit.
@@ -13,5 +14,11 @@ public record RoundState(
         int round, SearchState search, ProofState proof, NodeCertificate rootCertificate, PlanFeedback feedback) {
     public boolean isOptimal() {
         return search.lowerBound() >= search.incumbent().objective();
+    }
+
+    /** Returns whether it is known if a solution of objective {@code target} or less exists. */
+    public boolean decidesTarget(OptionalInt target) {
+        return target.isPresent()
+                && (search.incumbent().objective() <= target.getAsInt() || search.lowerBound() > target.getAsInt());
     }
 }

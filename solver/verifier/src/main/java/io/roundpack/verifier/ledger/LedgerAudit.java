@@ -80,6 +80,7 @@ public final class LedgerAudit {
      *
      * @throws VerificationException if a record is missing, damaged or inconsistent, after which this audit is unusable
      */
+    @CanIgnoreReturnValue
     public AuditedRun auditRounds(int endRound) throws IOException {
         run.listCommits(auditedCount).stream()
                 .limit(endRound - auditedCount)

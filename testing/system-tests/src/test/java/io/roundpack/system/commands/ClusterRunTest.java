@@ -12,6 +12,7 @@ import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import io.grpc.Deadline;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -65,7 +66,10 @@ class ClusterRunTest extends CommandTestBase {
         assertThat(instance.checkResult(output).get("run_id").textValue()).isEqualTo(runId);
         harness.runCommand("verify", output, "--input", file);
 
-        client.submitRun(client.getRunDefinition(runId), Deadline.after(1, TimeUnit.HOURS), Integer.MAX_VALUE);
+        client.submitRun(
+                client.getRunDefinition(runId),
+                Deadline.after(1, TimeUnit.HOURS),
+                RunMetadata.newBuilder().setMaxRound(Integer.MAX_VALUE).build());
         assertThat(RunOutput.parseJson(harness.runCommand("list", "--json", cluster.getClusterOption())
                         .readStdout()))
                 .as("the runs after a resent submission")
