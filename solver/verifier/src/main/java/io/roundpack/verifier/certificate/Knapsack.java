@@ -4,12 +4,14 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.MultiplierVector;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The claim of a price certificate: no feasible pattern has a dual value above {@link #threshold}. Arrays are indexed by
@@ -33,6 +35,8 @@ public final class Knapsack {
 
     final List<MultiplierVector> multipliers;
 
+    final @Nullable CountBranching countBranching;
+
     /** Requires an {@code argument} that {@link PriceArguments} accepts, and a threshold below its total price. */
     Knapsack(TypeTable table, PriceArgument argument, long threshold) {
         this.threshold = threshold;
@@ -41,6 +45,7 @@ public final class Knapsack {
                 ? table.getCapacities()
                 : Longs.toArray(argument.getUsableCapacitiesList());
         multipliers = argument.getMultipliersList();
+        countBranching = argument.hasCountBranching() ? argument.getCountBranching() : null;
         prices = Arrays.stream(types).mapToLong(argument::getPrices).toArray();
         demands = Arrays.stream(types).mapToObj(table::getDemands).toArray(long[][]::new);
         copyLimits =
@@ -91,8 +96,17 @@ public final class Knapsack {
         return conflicts;
     }
 
-    public int getPositionCount() {
+    int getPositionCount() {
         return types.length;
+    }
+
+    /** Returns the child count of the root of the certificate's bound tree. */
+    public int getRootChildCount() {
+        return isCountTree() ? 1 : types.length;
+    }
+
+    public boolean isCountTree() {
+        return countBranching != null;
     }
 
     /**

@@ -53,6 +53,13 @@ public final class PackingRules {
         }
     }
 
+    /** Returns whether the bound tree of a serialized {@link BoundCertificate} is a count tree. */
+    public static boolean isCountTree(ByteString certificate) {
+        return parsePayload(certificate, BoundCertificate.parser(), "certificate")
+                .getPrices()
+                .hasCountBranching();
+    }
+
     public Instance getInstance() {
         return instance;
     }
@@ -77,6 +84,10 @@ public final class PackingRules {
         BoundCertificate certificate = parsePayload(claim.getCertificate(), BoundCertificate.parser(), "certificate");
         int bound = certificate.getBound();
         checkCondition(claim.getBound() <= bound, "bound %d rests on a certificate for %d", claim.getBound(), bound);
+        checkCondition(
+                claim.getNodeCount() == 0 || !certificate.getPrices().hasCountBranching(),
+                "a certificate with count_branching must belong to the root, not to a node at depth %d",
+                claim.getNodeCount());
         TypeTable types = new TypeTable(rootTypes, claim.getNodeList());
         return switch (certificate.getArgumentCase()) {
             case VOLUME -> {

@@ -4,6 +4,7 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.common.collect.Comparators;
 import com.google.common.math.LongMath;
+import io.roundpack.records.packing.CountRow;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
 import java.util.ArrayList;
@@ -53,6 +54,9 @@ final class PriceArguments {
                 "the total penalty (%d) must be below the total price (%d)",
                 totalPenalty,
                 totalPrice);
+        if (argument.hasCountBranching()) {
+            checkCountBranching(argument);
+        }
         checkUsableCapacities(table, argument);
         return new Knapsack(table, argument, (totalPrice - totalPenalty - 1) / (bound - 1));
     }
@@ -69,6 +73,28 @@ final class PriceArguments {
                 types);
         return LongMath.saturatedMultiply(
                 cut.getPenalty(), types.stream().mapToLong(table::getCount).sum() / 2);
+    }
+
+    private static void checkCountBranching(PriceArgument argument) {
+        checkCondition(
+                argument.getCutsCount() == 0
+                        && argument.getUsableCapacitiesCount() == 0
+                        && argument.getProjectedDimensionsCount() == 0,
+                "a certificate with count_branching must have no cuts, usable_capacities or projected_dimensions");
+        for (CountRow row : argument.getCountBranching().getRowsList()) {
+            checkCondition(
+                    0 <= row.getStart() && row.getStart() < row.getEnd() && row.getEnd() <= argument.getOrderCount(),
+                    "the range of a count row ([%d, %d)) must be a non-empty part of the %d positions",
+                    row.getStart(),
+                    row.getEnd(),
+                    argument.getOrderCount());
+            checkCondition(
+                    (row.getWeightsCount() == 0 || row.getWeightsCount() == row.getEnd() - row.getStart())
+                            && row.getWeightsList().stream().allMatch(weight -> weight >= 0),
+                    "the weights of the count row [%d, %d) must be empty or one non-negative value for each position",
+                    row.getStart(),
+                    row.getEnd());
+        }
     }
 
     private static void checkUsableCapacities(TypeTable table, PriceArgument argument) {

@@ -19,6 +19,7 @@ final class BoundTrees {
 
     static final class Tree {
         final BoundTreeRecord record;
+        final TreeShape shape;
         final int openRound;
         int endRound = Integer.MAX_VALUE;
         boolean isProven;
@@ -26,6 +27,7 @@ final class BoundTrees {
 
         private Tree(BoundTreeRecord record, int openRound) {
             this.record = record;
+            shape = TreeShape.deriveShape(record);
             this.openRound = openRound;
         }
     }

@@ -71,7 +71,8 @@ public final class LedgerAudit {
     @CanIgnoreReturnValue
     public static Optional<Knapsack> checkTree(PackingRules rules, BoundTreeRecord tree) {
         Optional<Knapsack> knapsack = rules.checkArithmetic(BoundTrees.toCertificate(tree));
-        knapsack.ifPresent(claim -> checkValue("root_child_count", tree.getRootChildCount(), claim.getPositionCount()));
+        knapsack.ifPresent(
+                claim -> checkValue("root_child_count", tree.getRootChildCount(), claim.getRootChildCount()));
         return knapsack;
     }
 
@@ -244,7 +245,7 @@ public final class LedgerAudit {
         int lowerBound = manifest.getIncumbentObjective();
         for (BlobReference segment : manifest.getFrontierList()) {
             for (TreeSubtrees open : records.readSegment(segment)) {
-                SubtreeCursor cursor = new SubtreeCursor(open.getSubtrees(), Step.MAIN_TREE_CHILD_COUNT);
+                SubtreeCursor cursor = new SubtreeCursor(open.getSubtrees(), TreeShape.BINARY);
                 while (open.getTreeId() == MAIN_TREE_ID && cursor.moveToNext()) {
                     lowerBound = Math.min(lowerBound, provenBounds.getSubtreeBound(cursor));
                     if (lowerBound <= provenBounds.getRootBound()) {

@@ -125,7 +125,7 @@ public final class ProofChecker {
             counts.accumulateAndGet(checkShard(certificate, 0, 1), ProofCounts::addCounts);
             provenBounds.addBound(Step.decodeMainTreePath(certificate.getNodeList()), certificate.getBound());
         });
-        SubtreeCursor closed = new SubtreeCursor(task.getClosed(), Step.MAIN_TREE_CHILD_COUNT);
+        SubtreeCursor closed = new SubtreeCursor(task.getClosed(), TreeShape.BINARY);
         for (int index = 0; closed.moveToNext(); index++) {
             int provenBound = provenBounds.getSubtreeBound(closed);
             if (provenBound < task.getClosedBounds(index)) {

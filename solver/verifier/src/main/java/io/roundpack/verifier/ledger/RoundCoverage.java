@@ -97,10 +97,8 @@ final class RoundCoverage {
 
     private TreeChange getChange(int treeId) {
         return changes.computeIfAbsent(treeId, key -> {
-            int childCount = treeId == MAIN_TREE_ID
-                    ? Step.MAIN_TREE_CHILD_COUNT
-                    : boundTrees.getLiveTree(treeId, round).record.getRootChildCount();
-            return new TreeChange(new SubtreeSet(childCount), new SubtreeSet(childCount));
+            TreeShape shape = treeId == MAIN_TREE_ID ? TreeShape.BINARY : boundTrees.getLiveTree(treeId, round).shape;
+            return new TreeChange(new SubtreeSet(shape), new SubtreeSet(shape));
         });
     }
 }

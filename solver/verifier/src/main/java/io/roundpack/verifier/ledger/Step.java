@@ -6,14 +6,14 @@ import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.verifier.VerificationException;
 import java.util.List;
 
-/** One edge of a tree. All steps of a tree have the same child count, which is checked when they are decoded. */
+/** One edge of a tree. Its child count follows from the {@link TreeShape}, which is checked when it is decoded. */
 record Step(long branching, int childIndex) {
     static final int MAIN_TREE_CHILD_COUNT = 2;
 
     static Step decodeStep(long branching, int childCount, int childIndex, int expectedChildCount) {
         if (childCount != expectedChildCount || childIndex < 0 || childIndex >= childCount) {
             throw new VerificationException(
-                    "a step has child_index %d and child_count %d, but every node of its tree has %d children",
+                    "a step has child_index %d and child_count %d, but its parent has %d children",
                     childIndex, childCount, expectedChildCount);
         }
         return new Step(branching, childIndex);

@@ -10,14 +10,14 @@ import java.util.List;
 /** Decodes and validates a front-coded {@link SubtreeList}, in time proportional to its encoded size. */
 final class SubtreeCursor {
     private final SubtreeList list;
-    private final int childCount;
+    private final TreeShape shape;
     private final List<Step> path = new ArrayList<>();
     private int subtreeIndex = -1;
     private int stepIndex;
 
-    SubtreeCursor(SubtreeList list, int childCount) {
+    SubtreeCursor(SubtreeList list, TreeShape shape) {
         this.list = list;
-        this.childCount = childCount;
+        this.shape = shape;
         int stepCount = list.getChildIndexesCount();
         checkCondition(
                 list.getSuffixLengthsCount() == list.getSharedLengthsCount()
@@ -41,10 +41,12 @@ final class SubtreeCursor {
                     list.getBranchings(list.getBranchingsCount() == 1 ? 0 : stepIndex),
                     list.getChildCounts(list.getChildCountsCount() == 1 ? 0 : stepIndex),
                     list.getChildIndexes(stepIndex),
-                    childCount));
+                    shape.getChildCount(path.size())));
         }
-        int maxSiblingCount =
-                path.isEmpty() ? 1 : childCount - path.get(path.size() - 1).childIndex();
+        int parentDepth = path.size() - 1;
+        int maxSiblingCount = path.isEmpty()
+                ? 1
+                : shape.getChildCount(parentDepth) - path.get(parentDepth).childIndex();
         checkRange("sibling_count", getSiblingCount(), 1, maxSiblingCount);
         return true;
     }

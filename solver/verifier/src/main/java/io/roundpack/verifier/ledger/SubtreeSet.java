@@ -23,7 +23,7 @@ final class SubtreeSet {
     /** The step from {@link #sentinel} to the root, which makes the root an ordinary child. */
     private static final Step ROOT_STEP = new Step(0, 0);
 
-    private final int childCount;
+    private final TreeShape shape;
     private final Node sentinel = new Node(null, 0, ROOT_STEP.branching());
     /** All nodes but the sentinel, parents before their children. */
     private final List<Node> nodes = new ArrayList<>();
@@ -31,6 +31,7 @@ final class SubtreeSet {
     /** A proper ancestor of a member. Each of its children is contained in the set, split, or absent. */
     private static final class Node {
         final @Nullable Node parent;
+        final int depth;
         final int childIndex;
         final long branching;
         final BitSet containedChildren = new BitSet();
@@ -38,6 +39,7 @@ final class SubtreeSet {
 
         Node(@Nullable Node parent, int childIndex, long branching) {
             this.parent = parent;
+            depth = parent == null ? -1 : parent.depth + 1;
             this.childIndex = childIndex;
             this.branching = branching;
         }
@@ -51,8 +53,8 @@ final class SubtreeSet {
         }
     }
 
-    SubtreeSet(int childCount) {
-        this.childCount = childCount;
+    SubtreeSet(TreeShape shape) {
+        this.shape = shape;
     }
 
     void addRoot() {
@@ -63,7 +65,7 @@ final class SubtreeSet {
     void addSubtrees(SubtreeList subtrees) {
         // Element i + 1 is the node at the first i steps of the previous path.
         List<Node> ancestors = new ArrayList<>(List.of(sentinel));
-        for (SubtreeCursor cursor = new SubtreeCursor(subtrees, childCount); cursor.moveToNext(); ) {
+        for (SubtreeCursor cursor = new SubtreeCursor(subtrees, shape); cursor.moveToNext(); ) {
             List<Step> path = cursor.getPath();
             int depth = cursor.getSharedLength();
             ancestors.subList(depth + 1, ancestors.size()).clear();
@@ -154,6 +156,7 @@ final class SubtreeSet {
             if (parent.containedChildren.get(node.childIndex)) {
                 throw parent.createError(node.childIndex, "is recorded together with a descendant");
             }
+            int childCount = shape.getChildCount(node.depth);
             int containedCount = node.containedChildren.cardinality();
             if (node.splitChildren.isEmpty()
                     && (containedCount == 0 || containedCount == childCount)
