@@ -9,51 +9,64 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
-/** Randomized LP dives within one task. After a dead end it backtracks and tries local search on the remainder. */
+/** Randomized LP dives within one task. Every step tries to complete its node by rounding, and a dead end backtracks. */
 public final class BacktrackingDive {
-    private static final double FIXED_SHARE = 0.07;
+    private static final double FIXED_SHARE = 0.1;
     private static final double MAX_STEP_SIZE = 0.05;
-    private static final int ITERATION_COUNT = 4;
+    private static final int ITERATION_COUNT = 3;
+    private static final int BACKTRACK_ITERATION_COUNT = 2;
+    /** The work of a step's rounding, relative to that of its LP. */
+    private static final double ROUNDING_WORK_RATIO = 0.5;
+    /** So few iterations leave the estimate of a node too high, in hosts. */
+    private static final double MIN_ESTIMATE_ERROR = 0.01;
 
-    private static final double ESTIMATE_ERROR = 0.01;
-
+    private static final double ESTIMATE_ERROR_PER_ITEM = 0.0002;
     private static final int STEP_WORK = 20_000;
 
     private BacktrackingDive() {}
 
+    /**
+     * Returns once {@code incumbent} has reached the rounded-up LP estimate or its lower bound, if not earlier. An
+     * incumbent that is already there is improved only if the estimate is within its error of one host fewer.
+     */
     public static void searchPlacement(
             PackingNode root, WarmStart start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
         searchPlacement(DiveNode.createRoot(root, start), incumbent, random, budget);
     }
 
     static void searchPlacement(DiveNode start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
+        if (!start.mayImprove(incumbent)) {
+            return;
+        }
+        int target = Math.min(start.computeTarget(incumbent), incumbent.getHostCount() - 1);
         Deque<DiveNode> path = new ArrayDeque<>(List.of(start));
-        double localSearchRatio = start.estimatePatternSize() < 4 ? 0.05 : 0.3;
-        long diveStart = budget.getUsed();
-        while (!budget.isExhausted() && start.mayImprove(incumbent)) {
+        while (!budget.isExhausted() && incumbent.getHostCount() > target) {
+            long stepStart = budget.getUsed();
             budget.charge(STEP_WORK);
             DiveNode node = path.getFirst()
                     .fixBestColumns(FIXED_SHARE, random)
                     .solveLp(MAX_STEP_SIZE, ITERATION_COUNT, random, budget);
-            if (node.residual.getTypeCount() == 0) {
-                incumbent.offer(node.fixedHosts);
-            } else if (node.estimateHostCount() < incumbent.getHostCount() - 1 + ESTIMATE_ERROR) {
+            int itemCount = node.residual.countItems();
+            double optimisticEstimate =
+                    node.estimateHostCount() - MIN_ESTIMATE_ERROR - ESTIMATE_ERROR_PER_ITEM * itemCount;
+            int hostCount = Math.max(target, (int) Math.ceil(optimisticEstimate));
+            if (hostCount < incumbent.getHostCount()) {
+                long work = (long) (ROUNDING_WORK_RATIO * (budget.getUsed() - stepStart));
+                node.completeByRounding(hostCount, incumbent, random, budget.createSlice(work));
+            }
+            if (hostCount < incumbent.getHostCount() && itemCount > 0) {
                 path.push(node);
                 continue;
             }
             // The depth of the backtrack is heavy-tailed, so that every depth gets a share of the work.
-            double restoredCount = (node.residual.countItems() + 20) / StrictMath.pow(1 - random.nextDouble(), 0.7);
+            double restoredCount = (itemCount + 20) / StrictMath.pow(1 - random.nextDouble(), 0.7);
             while (path.size() > 1
                     && (path.getFirst().residual.countItems() < restoredCount
                             || path.getFirst().estimateHostCount() > incumbent.getHostCount() - 1)) {
                 path.pop();
             }
-            if (start.mayImprove(incumbent)) {
-                WorkBudget slice = budget.createSlice((long) (localSearchRatio * (budget.getUsed() - diveStart)));
-                path.getFirst()
-                        .completeByLocalSearch(path.getFirst().solution.roundColumns(), incumbent, random, slice);
-            }
-            diveStart = budget.getUsed();
+            // Otherwise every dive from this node would inherit the same errors of its LP.
+            path.push(path.pop().solveLp(MAX_STEP_SIZE, BACKTRACK_ITERATION_COUNT, random, budget));
         }
         path.getFirst().completeByFirstFit(path.getFirst().solution.roundColumns(), incumbent);
     }

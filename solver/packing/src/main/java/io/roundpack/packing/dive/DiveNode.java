@@ -11,7 +11,6 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,7 +19,9 @@ final class DiveNode {
     private static final int COLUMNS_PER_TYPE = 8;
     private static final int MAX_MOVE_COUNT = 4;
     private static final int COLUMN_COPY_WORK = 300;
-    private static final double VALUE_NOISE = 0.2;
+    private static final int ROUNDING_WORK_PER_TYPE = 1000;
+    /** An estimate up to this far above an integer is taken for that integer. */
+    private static final double TARGET_TOLERANCE = 0.03;
     /** Heuristic pricing leaves the LP value too high, by up to about this many hosts. */
     private static final double MAX_ESTIMATE_ERROR = 0.35;
 
@@ -95,26 +96,17 @@ final class DiveNode {
 
     /** Fixes {@code share} of the remaining hosts, at least one, to columns of high value. */
     DiveNode fixBestColumns(double share, SeededRandom random) {
-        List<WarmStart.Column> candidates = new ArrayList<>();
-        for (WarmStart.Column column : solution.getColumns()) {
-            for (double value = column.value(); value > 0; value--) {
-                candidates.add(new WarmStart.Column(column.pattern(), value * (1 + VALUE_NOISE * random.nextDouble())));
-            }
-        }
-        candidates.sort(Comparator.comparingDouble(column -> -column.value()));
-        double patternCount = Math.max(1, share * solution.computeObjective(residual));
-        int[] counts = residual.copyCounts();
-        List<Pattern> patterns = new ArrayList<>();
-        for (int index = 0; index < candidates.size() && patterns.size() + 1 <= patternCount; index++) {
-            int[] types = candidates.get(index).pattern().toArray();
-            Arrays.stream(types).forEach(type -> counts[type]--);
-            if (Arrays.stream(types).allMatch(type -> counts[type] >= 0)) {
-                patterns.add(candidates.get(index).pattern());
-            } else {
-                Arrays.stream(types).forEach(type -> counts[type]++);
-            }
-        }
-        return fixHosts(patterns);
+        int patternCount = (int) Math.max(1, share * solution.computeObjective(residual));
+        return fixHosts(new ColumnRounding(residual, solution, random).selectWholeColumns(patternCount));
+    }
+
+    /** Offers a placement on at most {@code hostCount} hosts, if the rounded LP solution can be repaired to one. */
+    void completeByRounding(int hostCount, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
+        int freeHostCount = hostCount - fixedHosts.size();
+        budget.charge((long) ROUNDING_WORK_PER_TYPE * residual.getTypeCount());
+        List<Pattern> rounded = new ColumnRounding(residual, solution, random).selectPartialColumns(freeHostCount);
+        LocalSearch.repairPlacement(residual, solution.copyPrices(), rounded, freeHostCount, random, budget)
+                .ifPresent(patterns -> incumbent.offer(appendHosts(patterns)));
     }
 
     /** Offers the placement that local search finds with one host fewer than {@code incumbent}, if any. */
@@ -154,6 +146,11 @@ final class DiveNode {
         } while (++iteration < iterationCount && !budget.isExhausted());
         budget.charge((long) COLUMN_COPY_WORK * solution.getColumns().size());
         return withSolution(lp.createSnapshot(COLUMNS_PER_TYPE));
+    }
+
+    /** Returns the lowest host count that the LP estimate and the lower bound of {@code incumbent} allow. */
+    int computeTarget(Incumbent incumbent) {
+        return Math.max(incumbent.getLowerBound(), (int) Math.ceil(estimateHostCount() - TARGET_TOLERANCE));
     }
 
     boolean mayImprove(Incumbent incumbent) {

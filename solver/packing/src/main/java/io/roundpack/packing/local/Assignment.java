@@ -91,10 +91,11 @@ final class Assignment {
         return conflictCounts[host];
     }
 
+    /** Ignores the price dimension, since heuristic prices may exclude feasible patterns. */
     boolean isViolated(int host) {
         int maximum = conflictCounts[host];
-        for (int excess : excesses[host]) {
-            maximum = Math.max(maximum, excess);
+        for (int dimension = 0; dimension < items.resourceCount; dimension++) {
+            maximum = Math.max(maximum, excesses[host][dimension]);
         }
         return maximum > 0;
     }
@@ -145,7 +146,14 @@ final class Assignment {
 
     void updateExcesses(int host) {
         IntList hostItems = itemsByHost[host];
-        for (int dimension = 0; dimension < items.dimensionCount; dimension++) {
+        if (items.dimensionCount > items.resourceCount) {
+            long excess = -ScaledItems.CAPACITY;
+            for (int index = 0; index < hostItems.size(); index++) {
+                excess += items.demands[hostItems.get(index) * items.dimensionCount + items.resourceCount];
+            }
+            excesses[host][items.resourceCount] = (int) Math.min(MAX_EXCESS, excess);
+        }
+        for (int dimension = 0; dimension < items.resourceCount; dimension++) {
             // The exact excess is carryCount * 2^63 + remainder, with a non-negative remainder.
             long remainder = -node.getCapacity(dimension) & Long.MAX_VALUE;
             long carryCount = -1;

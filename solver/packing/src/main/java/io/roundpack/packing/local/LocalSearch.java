@@ -60,6 +60,28 @@ public final class LocalSearch {
         return new LocalSearch(node, partial, hostCount, hostCount + 1, seed, budget).searchPlacement();
     }
 
+    /**
+     * Like {@link #completePlacement}, with only the overload search, which {@code prices} guide.
+     *
+     * @param prices by type, from the pattern LP of {@code node}
+     * @param partial at most {@code hostCount} patterns
+     */
+    public static Optional<List<Pattern>> repairPlacement(
+            PackingNode node,
+            double[] prices,
+            List<Pattern> partial,
+            int hostCount,
+            SeededRandom random,
+            WorkBudget budget) {
+        if (hostCount <= 0) {
+            return node.countItems() == 0 && hostCount == 0 ? Optional.of(List.of()) : Optional.empty();
+        }
+        Assignment assignment = new Assignment(new ScaledItems(node, prices), partial, hostCount);
+        return new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, null, random).findFeasible(budget)
+                ? Optional.of(assignment.toPatterns())
+                : Optional.empty();
+    }
+
     private Optional<List<Pattern>> searchPlacement() {
         int initialUpperBound = upperBound;
 

@@ -2,22 +2,32 @@ package io.roundpack.packing.local;
 
 import io.roundpack.packing.node.PackingNode;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copies of a node's types as items, numbered by decreasing size. Scaled demands are in units of which a host has
  * about {@link #CAPACITY} in every dimension. They guide the search and never decide feasibility.
+ *
+ * <p>The prices of a pattern LP can be one more dimension, after the resources. No feasible pattern costs more than 1,
+ * and the total price is within one host of the optimum. So this dimension is redundant, but tighter than any resource:
+ * it shows which overloads need a different combination of sizes, and not only a close substitute for one item.
  */
 final class ScaledItems {
     static final int CAPACITY = 1 << 24;
     /** Bounds the rounding error of the scaled demands in one exchange. */
     static final int MAX_ROUNDING_ERROR = 8;
+    /** Slightly above 1, since heuristic pricing leaves some feasible patterns overpriced. */
+    private static final double PRICE_CAPACITY = 1.005;
 
     final PackingNode node;
     final int itemCount;
     /** An additional index with zero demands, which stands for the empty side of a move. */
     final int noItem;
 
+    final int resourceCount;
+    /** The resources, and the price dimension if there is one. */
     final int dimensionCount;
+
     final boolean hasConflicts;
     final int[] types;
     /** The items of a type are consecutive from here. */
@@ -38,10 +48,16 @@ final class ScaledItems {
     final double[] squaredNorms;
 
     ScaledItems(PackingNode node) {
+        this(node, null);
+    }
+
+    /** Adds the price dimension unless {@code prices}, which are by type, is null. */
+    ScaledItems(PackingNode node, double @Nullable [] prices) {
         this.node = node;
         itemCount = node.countItems();
         noItem = itemCount;
-        dimensionCount = node.getDimensionCount();
+        resourceCount = node.getDimensionCount();
+        dimensionCount = resourceCount + (prices == null ? 0 : 1);
         types = new int[itemCount];
         firstItemByType = new int[node.getTypeCount()];
         int nextItem = 0;
@@ -59,10 +75,18 @@ final class ScaledItems {
         demands = new int[(itemCount + 1) * dimensionCount];
         volumes = new double[dimensionCount];
         squaredNorms = new double[itemCount];
-        double maximum = 0;
-        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+        for (int dimension = 0; dimension < resourceCount; dimension++) {
             scaleDimension(dimension);
-            maximum = Math.max(maximum, volumes[dimension]);
+        }
+        if (prices != null) {
+            capacities[resourceCount] = CAPACITY;
+            for (int item = 0; item < itemCount; item++) {
+                setDemand(item, resourceCount, (int) (CAPACITY * Math.min(1, prices[types[item]] / PRICE_CAPACITY)));
+            }
+        }
+        double maximum = 0;
+        for (double volume : volumes) {
+            maximum = Math.max(maximum, volume);
         }
         maximumVolume = maximum;
     }
@@ -75,12 +99,16 @@ final class ScaledItems {
         for (int item = 0; item < itemCount; item++) {
             long exactDemand = node.getDemand(types[item], dimension);
             // A positive demand stays positive, so that removing it from an overloaded host counts as a gain.
-            demands[item * dimensionCount + dimension] =
-                    (int) Math.max(Long.signum(exactDemand), Math.round(exactDemand * scales[dimension]));
-            double demand = getRelativeDemand(item, dimension);
-            volumes[dimension] += demand;
-            squaredNorms[item] += demand * demand;
+            setDemand(item, dimension, (int)
+                    Math.max(Long.signum(exactDemand), Math.round(exactDemand * scales[dimension])));
         }
+    }
+
+    private void setDemand(int item, int dimension, int scaledDemand) {
+        demands[item * dimensionCount + dimension] = scaledDemand;
+        double demand = getRelativeDemand(item, dimension);
+        volumes[dimension] += demand;
+        squaredNorms[item] += demand * demand;
     }
 
     double getRelativeDemand(int item, int dimension) {

@@ -1,0 +1,79 @@
+package io.roundpack.packing.dive;
+
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** Selects disjoint patterns from an LP solution, greedily by their values with random noise. */
+final class ColumnRounding {
+    private static final double VALUE_NOISE = 0.2;
+    /** Each pass takes the columns whose unselected items have at least this share of the column's total price. */
+    private static final double[] MIN_PRICE_SHARES = {1, 0.8, 0.6, 0.4};
+
+    private final int[] unselectedCounts;
+    private final double[] prices;
+    private final List<Pattern> selected = new ArrayList<>();
+    /** By descending value. A column occurs as often as its rounded-up value. */
+    private List<WarmStart.Column> candidates = new ArrayList<>();
+
+    ColumnRounding(PackingNode node, WarmStart solution, SeededRandom random) {
+        unselectedCounts = node.copyCounts();
+        prices = solution.copyPrices();
+        for (WarmStart.Column column : solution.getColumns()) {
+            for (double value = column.value(); value > 0; value--) {
+                candidates.add(new WarmStart.Column(column.pattern(), value * (1 + VALUE_NOISE * random.nextDouble())));
+            }
+        }
+        candidates.sort(Comparator.comparingDouble(column -> -column.value()));
+    }
+
+    /** Returns up to {@code patternCount} columns. */
+    List<Pattern> selectWholeColumns(int patternCount) {
+        runPass(Double.POSITIVE_INFINITY, patternCount);
+        return selected;
+    }
+
+    /** Returns up to {@code patternCount} patterns: whole columns, and then the unselected parts of other columns. */
+    List<Pattern> selectPartialColumns(int patternCount) {
+        for (double minPriceShare : MIN_PRICE_SHARES) {
+            runPass(minPriceShare, patternCount);
+        }
+        return selected;
+    }
+
+    private void runPass(double minPriceShare, int patternCount) {
+        List<WarmStart.Column> rejected = new ArrayList<>();
+        for (int index = 0; index < candidates.size() && selected.size() < patternCount; index++) {
+            if (!trySelect(candidates.get(index).pattern(), minPriceShare)) {
+                rejected.add(candidates.get(index));
+            }
+        }
+        candidates = rejected;
+    }
+
+    private boolean trySelect(Pattern pattern, double minPriceShare) {
+        int[] types = new int[pattern.size()];
+        int size = 0;
+        double totalPrice = 0;
+        double unselectedPrice = 0;
+        for (int index = 0; index < types.length; index++) {
+            int type = pattern.getType(index);
+            totalPrice += prices[type];
+            if (unselectedCounts[type] > 0) {
+                unselectedCounts[type]--;
+                unselectedPrice += prices[type];
+                types[size++] = type;
+            }
+        }
+        if (size == types.length || (unselectedPrice > 0 && unselectedPrice >= minPriceShare * totalPrice)) {
+            return selected.add(Pattern.copyOf(types, size));
+        }
+        Arrays.stream(types, 0, size).forEach(type -> unselectedCounts[type]++);
+        return false;
+    }
+}
