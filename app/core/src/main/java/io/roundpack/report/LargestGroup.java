@@ -1,22 +1,33 @@
 package io.roundpack.report;
 
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
+import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.Workload;
-import java.util.Arrays;
-import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The largest anti-affinity group, which the pins may form. {@code size} is zero if there is none. */
 record LargestGroup(String name, int size) {
     static LargestGroup findGroup(Workload workload) {
-        Multiset<String> groups = LinkedHashMultiset.create();
-        workload.getVms().forEach(vm -> groups.addAll(vm.antiAffinityGroups()));
-        groups.add("one pinned VM from each host", (int) Arrays.stream(workload.computePinnedItemHosts())
-                .filter(host -> host != Workload.NO_HOST)
-                .count());
-        return groups.elementSet().stream()
-                .map(group -> new LargestGroup(group, groups.count(group)))
-                .max(Comparator.comparingInt(LargestGroup::size))
-                .orElse(new LargestGroup("", 0));
+        ConflictGroups groups = workload.getInstance().getConflictGroups();
+        OptionalInt largest = groups.findLargestGroup();
+        if (largest.isEmpty()) {
+            return new LargestGroup("", 0);
+        }
+        int group = largest.getAsInt();
+        // Any name that all the items have in common is that of a group of the same size.
+        Set<String> names = listGroupNames(workload, groups.getItem(group, 0));
+        for (int index = 1; index < groups.getSize(group); index++) {
+            names.retainAll(listGroupNames(workload, groups.getItem(group, index)));
+        }
+        return new LargestGroup(
+                names.stream().findFirst().orElse("one pinned VM from each host"), groups.getSize(group));
+    }
+
+    private static Set<String> listGroupNames(Workload workload, int item) {
+        return workload.getVmsOfItem(item).stream()
+                .flatMap(vm -> vm.antiAffinityGroups().stream())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 }

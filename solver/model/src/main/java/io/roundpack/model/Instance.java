@@ -11,6 +11,7 @@ public final class Instance {
     private final long[] capacities;
     private final long[][] demands;
     private final int[][] conflictGroups;
+    private final ConflictGroups groupIndex;
 
     /** Creates an instance without conflicts. */
     public Instance(long[] capacities, long[][] demands) {
@@ -40,6 +41,7 @@ public final class Instance {
         for (int item = 0; item < demands.length; item++) {
             validateItem(item);
         }
+        groupIndex = new ConflictGroups(this.conflictGroups);
     }
 
     private void validateItem(int item) {
@@ -79,6 +81,10 @@ public final class Instance {
 
     public long[] copyDemands(int item) {
         return demands[item].clone();
+    }
+
+    public ConflictGroups getConflictGroups() {
+        return groupIndex;
     }
 
     /** Returns the item's conflict group ids in ascending order. */

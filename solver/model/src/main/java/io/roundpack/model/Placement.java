@@ -36,7 +36,7 @@ public final class Placement {
         return hostByItem[item];
     }
 
-    /** Checks every capacity and conflict in exact arithmetic, and returns the first violation. */
+    /** Checks every capacity and conflict in exact arithmetic, and returns a violation if there is one. */
     public Optional<Violation> findViolation(Instance instance) {
         if (hostByItem.length != instance.getItemCount()) {
             throw new IllegalArgumentException("The placement's item count (" + hostByItem.length
@@ -44,7 +44,6 @@ public final class Placement {
         }
         long[][] residuals = new long[hostCount][];
         Arrays.setAll(residuals, host -> instance.copyCapacities());
-        Map<Long, Integer> itemByGroupAndHost = new HashMap<>();
         for (int item = 0; item < hostByItem.length; item++) {
             long[] residual = residuals[hostByItem[item]];
             for (int dimension = 0; dimension < residual.length; dimension++) {
@@ -53,11 +52,23 @@ public final class Placement {
                     return Optional.of(new Overload(item, dimension));
                 }
             }
-            for (int group : instance.copyConflictGroups(item)) {
-                Integer earlierItem = itemByGroupAndHost.put((long) group * hostCount + hostByItem[item], item);
-                if (earlierItem != null) {
-                    return Optional.of(new Conflict(earlierItem, item));
+        }
+        return findConflict(instance.getConflictGroups());
+    }
+
+    private Optional<Violation> findConflict(ConflictGroups groups) {
+        int[] lastGroupByHost = new int[hostCount];
+        int[] lastItemByHost = new int[hostCount];
+        Arrays.fill(lastGroupByHost, -1);
+        for (int group = 0; group < groups.getGroupCount(); group++) {
+            for (int index = 0; index < groups.getSize(group); index++) {
+                int item = groups.getItem(group, index);
+                int host = hostByItem[item];
+                if (lastGroupByHost[host] == group) {
+                    return Optional.of(new Conflict(lastItemByHost[host], item));
                 }
+                lastGroupByHost[host] = group;
+                lastItemByHost[host] = item;
             }
         }
         return Optional.empty();

@@ -1,11 +1,10 @@
 package io.roundpack.packing.node;
 
+import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.Instance;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ConflictGroupArgument;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /** The bound from the largest conflict group, each item of which needs its own host. */
 public final class ConflictGroupBound {
@@ -13,17 +12,12 @@ public final class ConflictGroupBound {
 
     /** Returns the certificate, or nothing if {@code instance} has no conflict group. */
     public static Optional<BoundCertificate> createCertificate(Instance instance) {
-        Map<Integer, Integer> sizeByGroup = new TreeMap<>();
-        for (int item = 0; item < instance.getItemCount(); item++) {
-            for (int group : instance.copyConflictGroups(item)) {
-                sizeByGroup.merge(group, 1, Integer::sum);
-            }
-        }
-        return sizeByGroup.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .map(largest -> BoundCertificate.newBuilder()
-                        .setBound(largest.getValue())
-                        .setConflictGroup(ConflictGroupArgument.newBuilder().setGroup(largest.getKey()))
-                        .build());
+        ConflictGroups groups = instance.getConflictGroups();
+        return groups.findLargestGroup().stream()
+                .mapToObj(largest -> BoundCertificate.newBuilder()
+                        .setBound(groups.getSize(largest))
+                        .setConflictGroup(ConflictGroupArgument.newBuilder().setGroup(groups.getId(largest)))
+                        .build())
+                .findAny();
     }
 }

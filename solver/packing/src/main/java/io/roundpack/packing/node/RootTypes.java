@@ -1,6 +1,7 @@
 package io.roundpack.packing.node;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.roundpack.model.Instance;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,31 +21,20 @@ public final class RootTypes {
     public RootTypes(Instance instance) {
         typeByItem = new int[instance.getItemCount()];
         Map<TypeKey, Integer> typeByKey = new HashMap<>();
-        Map<Integer, BitSet> typesByGroup = new HashMap<>();
         for (int item = 0; item < typeByItem.length; item++) {
             TypeKey key = new TypeKey(
-                    Arrays.stream(instance.copyDemands(item)).boxed().toList(),
-                    Arrays.stream(instance.copyConflictGroups(item)).boxed().toList());
+                    Longs.asList(instance.copyDemands(item)), Ints.asList(instance.copyConflictGroups(item)));
             int type = typeByKey.computeIfAbsent(key, unused -> itemsByType.size());
             if (type == itemsByType.size()) {
                 itemsByType.add(new ArrayList<>());
             }
             itemsByType.get(type).add(item);
             typeByItem[item] = type;
-            for (int group : key.conflictGroups()) {
-                typesByGroup.computeIfAbsent(group, unused -> new BitSet()).set(type);
-            }
         }
-        long[][] demands = new long[itemsByType.size()][];
-        BitSet[] conflicts = new BitSet[demands.length];
-        for (int type = 0; type < demands.length; type++) {
-            int firstItem = itemsByType.get(type).get(0);
-            demands[type] = instance.copyDemands(firstItem);
-            conflicts[type] = new BitSet(0);
-            for (int group : instance.copyConflictGroups(firstItem)) {
-                conflicts[type].or(typesByGroup.get(group));
-            }
-        }
+        long[][] demands = itemsByType.stream()
+                .map(items -> instance.copyDemands(items.get(0)))
+                .toArray(long[][]::new);
+        BitSet[] conflicts = instance.getConflictGroups().computeTypeConflicts(typeByItem, demands.length);
         int[][] groups = itemsByType.stream()
                 .map(items -> instance.copyConflictGroups(items.get(0)))
                 .toArray(int[][]::new);

@@ -33,18 +33,12 @@ final class TypeTable {
         capacities = instance.copyCapacities();
         demands = new long[typeCount][];
         counts = new int[typeCount];
-        conflicts = new BitSet[typeCount];
-        Arrays.setAll(conflicts, type -> new BitSet());
-        Map<Integer, BitSet> typesByGroup = new HashMap<>();
+        conflicts = instance.getConflictGroups().computeTypeConflicts(typeByItem, typeCount);
         for (int item = 0; item < typeByItem.length; item++) {
             int type = typeByItem[item];
             demands[type] = instance.copyDemands(item);
             counts[type]++;
-            for (int group : instance.copyConflictGroups(item)) {
-                typesByGroup.computeIfAbsent(group, key -> new BitSet()).set(type);
-            }
         }
-        typesByGroup.values().forEach(types -> types.stream().forEach(type -> conflicts[type].or(types)));
     }
 
     /** Creates the table of the node at {@code path} below {@code root}. */
