@@ -72,6 +72,8 @@ public final class Main {
         Logging.redirectLog(OutputStream.nullOutputStream());
         startWarmUp(List.of(arguments));
         int exitStatus = createCommandLine(arguments).execute(arguments);
+        // The shutdown aborts any call of a warm-up thread, which gRPC would log as errors.
+        Logging.endLog();
         Transport.shutDown();
         System.exit(exitStatus);
     }

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.LocalClusterOptions;
+import io.roundpack.batch.cluster.local.MachineCapacity;
 import io.roundpack.batch.slurm.SlurmBackend;
 import io.roundpack.batch.slurm.SlurmConfig;
 import io.roundpack.engine.RunDriver;
@@ -18,8 +19,8 @@ import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.LocalWorkerMain;
 import io.roundpack.runtime.SlurmElementMain;
 import io.roundpack.runtime.TaskCode;
+import io.roundpack.runtime.WorkerHeap;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,10 +28,6 @@ import java.util.concurrent.Future;
 
 /** Runs the driver in this process, directly on the output directory's store. */
 final class EmbeddedExecution implements Execution {
-    // 512 MiB up to 1,000 VMs and 2 GiB at 10,000.
-    private static final long MIN_HEAP_BYTES_PER_SLOT = 512L << 20;
-    private static final long HEAP_BYTES_PER_VM = (2L << 30) / 10_000;
-
     private final RunFile runFile;
     private final RunDeadlines deadlines;
     private final RunDriver driver;
@@ -57,10 +54,11 @@ final class EmbeddedExecution implements Execution {
             Backend.Local local, OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount)
             throws IOException {
         LocalClusterOptions options = new LocalClusterOptions(
-                LocalWorkerMain.class,
-                JavaCommand.createOptions(JavaCommand.WORKER_OPTIONS),
+                heapBytes ->
+                        JavaCommand.createCommand(LocalWorkerMain.class, JavaCommand.createWorkerOptions(heapBytes)),
                 runFile.getDefinition().getSpec().getSlotCount(),
-                computeHeapBytes(vmCount),
+                WorkerHeap.computeBytesPerSlot(vmCount),
+                MachineCapacity.getTotalHeapBytes(),
                 OutputDirectory.getLogDirectory(directory.getPath()).resolve("workers.log"));
         LocalCluster cluster = LocalCluster.start(options, local.scheduler());
         return new EmbeddedExecution(directory, runFile, deadlines, cluster, cluster::close);
@@ -68,8 +66,7 @@ final class EmbeddedExecution implements Execution {
 
     static Execution startSlurmBackend(
             Backend.Slurm slurm, OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount) {
-        List<String> jvmOptions = new ArrayList<>(JavaCommand.WORKER_OPTIONS);
-        jvmOptions.add("-Xmx" + computeHeapBytes(vmCount));
+        List<String> jvmOptions = JavaCommand.createWorkerOptions(WorkerHeap.computeBytesPerSlot(vmCount));
         SlurmBackend backend = new SlurmBackend(new SlurmConfig(
                 directory.getPath().resolve("slurm"),
                 JavaCommand.createCommand(SlurmElementMain.class, jvmOptions),
@@ -78,10 +75,6 @@ final class EmbeddedExecution implements Execution {
                 Map.of(),
                 SlurmConfig.DEFAULT_QUERY_INTERVAL));
         return new EmbeddedExecution(directory, runFile, deadlines, backend, backend::close);
-    }
-
-    private static long computeHeapBytes(int vmCount) {
-        return Math.max(MIN_HEAP_BYTES_PER_SLOT, HEAP_BYTES_PER_VM * vmCount);
     }
 
     @Override

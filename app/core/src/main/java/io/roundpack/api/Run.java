@@ -20,6 +20,7 @@ import io.roundpack.output.StoredProof;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.packing.PackingRecords;
 import io.roundpack.planning.Planner;
+import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.RunFollower;
@@ -98,6 +99,7 @@ public final class Run implements Closeable {
     public static Run create(Workload workload, Path outputDirectory, SolveOptions options) throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         long deadlineMillis = toUnixMillis(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE), options);
+        JavaCommand.checkVectorModule();
         OutputDirectory.checkAvailable(outputDirectory);
         Backend backend = options.backend.orElseGet(Backend::createDefault);
         return createWithClient(backend, client -> {
@@ -133,9 +135,10 @@ public final class Run implements Closeable {
     public static Run open(Path outputDirectory, SolveOptions options) throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         Optional<Long> deadlineMillis = options.deadline.map(deadline -> toUnixMillis(deadline, options));
+        JavaCommand.checkVectorModule();
         DirectoryStatus status = DirectoryStatus.readStatus(outputDirectory);
         RunDefinition definition = status.runFile().getDefinition();
-        StoredProof.auditEarlierBuild(outputDirectory, status);
+        StoredProof.checkResumable(outputDirectory, status);
         Backend backend = options.backend.orElseGet(() -> Backend.readSettings(status.runFile()));
         if (backend instanceof Backend.Cluster && !status.runFile().hasCluster()) {
             throw new BadInputException("The run in " + outputDirectory + " is not owned by a cluster, so it cannot be"
@@ -172,6 +175,7 @@ public final class Run implements Closeable {
      * @param outputDirectory a new directory, or one that holds an earlier state of the same run
      */
     public static RunResult fetch(Backend.Cluster cluster, String runId, Path outputDirectory) throws IOException {
+        JavaCommand.checkVectorModule();
         boolean exists = OutputDirectory.holdsRun(outputDirectory);
         if (exists) {
             RunFile stored = OutputDirectory.readRunFile(outputDirectory);

@@ -12,7 +12,16 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** The process's log: one JSON object per line. It is configured in code because parsing XML slows start-up. */
 public final class Logging {
+    private static final String APPENDER_NAME = "json";
+
     private Logging() {}
+
+    /** Discards all later log records. */
+    public static void endLog() {
+        ((LoggerContext) LoggerFactory.getILoggerFactory())
+                .getLogger(Logger.ROOT_LOGGER_NAME)
+                .detachAppender(APPENDER_NAME);
+    }
 
     /** Sends all later log records to {@code output}. ROUNDPACK_LOG_LEVEL sets the level of Roundpack's loggers. */
     public static void redirectLog(OutputStream output) {
@@ -20,6 +29,7 @@ public final class Logging {
         LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
         OutputStreamAppender<ILoggingEvent> appender = new OutputStreamAppender<>();
         appender.setContext(context);
+        appender.setName(APPENDER_NAME);
         appender.setEncoder(createEncoder(context));
         appender.setOutputStream(output);
         appender.start();

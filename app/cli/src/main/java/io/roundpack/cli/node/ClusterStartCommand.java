@@ -5,11 +5,13 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.roundpack.api.Backend;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.batch.cluster.local.MachineCapacity;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.SchedulerMixin;
 import io.roundpack.cli.StateHome;
 import io.roundpack.model.BadInputException;
 import io.roundpack.runtime.JavaCommand;
+import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterSnapshot;
 import io.roundpack.service.proto.WorkerGroup;
@@ -46,8 +48,11 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Option(names = "--masters", paramLabel = "1|3", description = "Fixed when the cluster is created. Default: 1.")
     private @Nullable Integer masterCount;
 
-    @Option(names = "--workers", paramLabel = "N", description = "The tasks to run at once. Default: the cores.")
-    private int workerCount = Runtime.getRuntime().availableProcessors();
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            description = "The tasks to run at once. Default: the cores, as far as memory allows.")
+    private @Nullable Integer workerCount;
 
     @Option(names = "--port", description = "Masters take the first free ports from this one. Default: 7400.")
     private @Nullable Integer firstPort;
@@ -87,7 +92,7 @@ final class ClusterStartCommand implements Callable<Integer> {
 
     private void validateOptions() throws IOException {
         var unused = scheduler.toSchedulerOptions();
-        if (workerCount < 0 || workerCount > SolveOptions.MAX_WORKER_COUNT) {
+        if (workerCount != null && (workerCount < 0 || workerCount > SolveOptions.MAX_WORKER_COUNT)) {
             throw new BadInputException(
                     "--workers (" + workerCount + ") must be between 0 and " + SolveOptions.MAX_WORKER_COUNT + ".");
         }
@@ -144,13 +149,16 @@ final class ClusterStartCommand implements Callable<Integer> {
                 nodes.put(name, processes.startNode(name, List.of(), arguments));
             }
         }
-        for (int firstSlot = 0; firstSlot < workerCount; firstSlot += MAX_SLOTS_PER_PROCESS) {
+        long totalHeapBytes = MachineCapacity.getTotalHeapBytes();
+        int totalSlotCount = workerCount == null ? WorkerHeap.countDefaultSlots(totalHeapBytes) : workerCount;
+        for (int firstSlot = 0; firstSlot < totalSlotCount; firstSlot += MAX_SLOTS_PER_PROCESS) {
             String name = "worker-" + firstSlot / MAX_SLOTS_PER_PROCESS;
-            List<String> arguments = new ArrayList<>(
-                    List.of("worker", "--slots=" + Math.min(MAX_SLOTS_PER_PROCESS, workerCount - firstSlot)));
+            int slotCount = Math.min(MAX_SLOTS_PER_PROCESS, totalSlotCount - firstSlot);
+            List<String> arguments = new ArrayList<>(List.of("worker", "--slots=" + slotCount));
             arguments.addAll(clusterArguments);
             if (!nodes.containsKey(name)) {
-                nodes.put(name, processes.startNode(name, JavaCommand.WORKER_OPTIONS, arguments));
+                List<String> jvmOptions = JavaCommand.createWorkerOptions(totalHeapBytes / totalSlotCount * slotCount);
+                nodes.put(name, processes.startNode(name, jvmOptions, arguments));
             }
         }
     }

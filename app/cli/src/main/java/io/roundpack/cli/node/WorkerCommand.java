@@ -9,6 +9,7 @@ import io.roundpack.batch.cluster.worker.WorkerOptions.PeerAddress;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.runtime.WorkerTaskFunction;
 import io.roundpack.service.client.ClusterClient;
 import java.io.IOException;
@@ -36,8 +37,11 @@ public final class WorkerCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions clusterOptions;
 
-    @Option(names = "--slots", paramLabel = "N", description = "The tasks to run at once. Default: the cores.")
-    private int slotCount = Runtime.getRuntime().availableProcessors();
+    @Option(
+            names = "--slots",
+            paramLabel = "N",
+            description = "The tasks to run at once. Default: the cores, up to one per GiB of heap.")
+    private int slotCount = WorkerHeap.countDefaultSlots(Runtime.getRuntime().maxMemory());
 
     @Option(names = "--name", description = "The name in the masters' logs. Default: address and process id.")
     private @Nullable String name;

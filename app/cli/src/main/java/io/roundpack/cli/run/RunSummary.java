@@ -1,9 +1,13 @@
 package io.roundpack.cli.run;
 
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Stop;
+import io.roundpack.output.StoredProof;
 import io.roundpack.service.proto.RunStatus;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -23,15 +27,17 @@ record RunSummary(
         Optional<Integer> hostCount,
         long remainingMillis) {
 
-    static RunSummary fromDirectory(DirectoryStatus status) {
+    static RunSummary fromDirectory(DirectoryStatus status, Path directory) throws IOException {
+        Optional<String> defect = StoredProof.findDefect(directory, status);
+        Optional<Stop> stop =
+                defect.map(text -> new Stop(StopReason.FAILED, text)).or(status::stop);
         return new RunSummary(
                 status.runFile().getDefinition().getRunId(),
                 status.locked(),
-                status.stop(),
-                status.stop()
-                        .map(StopText::explainStop)
+                stop,
+                stop.map(StopText::explainStop)
                         .orElse(status.locked() ? "" : "The command ended before it wrote a result."),
-                status.lastRound(),
+                defect.isPresent() ? Optional.empty() : status.lastRound(),
                 status.hostCount(),
                 status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
     }

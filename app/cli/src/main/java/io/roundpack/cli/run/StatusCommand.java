@@ -70,7 +70,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     private Map<String, Object> describeDirectory(Path directory) throws IOException {
         DirectoryStatus status = DirectoryStatus.readStatus(directory);
-        RunSummary local = RunSummary.fromDirectory(status);
+        RunSummary local = RunSummary.fromDirectory(status, directory);
         RunSummary summary = local;
         boolean optimal =
                 local.stop().filter(stop -> stop.reason() == StopReason.OPTIMAL).isPresent();
@@ -90,6 +90,9 @@ public final class StatusCommand implements Callable<Integer> {
                 OutputDirectory.getLogFile(directory).toAbsolutePath().toString());
         if (status.locked() || needsFetch) {
             fields.put("next_command", Console.formatCommand(needsFetch ? "fetch" : "status", directory));
+        } else if (summary.lastRound().isEmpty() && status.lastRound().isPresent()) {
+            // The audit rejected the ledger, so the run cannot be resumed.
+            fields.put("next_command", Console.formatCommand("verify", directory));
         } else {
             StopReason reason = summary.stop().map(Stop::reason).orElse(StopReason.DETACHED);
             fields.put("next_command", StopText.suggestCommand(reason, summary.remainingMillis() <= 0, directory));

@@ -1,13 +1,21 @@
 package io.roundpack.batch.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.roundpack.batch.Job;
+import io.roundpack.batch.TaskOutput;
 import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.LocalClusterOptions;
+import io.roundpack.batch.cluster.local.LocalWorkerProcess;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.store.BlobReader;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class LocalClusterTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final long HEAP_BYTES_PER_SLOT = 64 << 20;
 
     @TempDir
     private Path directory;
@@ -84,10 +93,75 @@ class LocalClusterTest {
                         .allMatch(worker -> worker.info().command().isEmpty()));
     }
 
+    @Test
+    void aWorkerThatCannotStartFailsTheJobWithItsOutput() throws Exception {
+        try (LocalCluster cluster = startCluster(directory, 2, 1L << 40, WordCount.class, "-XX:+NoSuchOption")) {
+            assertThatThrownBy(() -> cluster.runJob(WordCount.createJob(1, 2, Duration.ofHours(1))))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContainingAll("cannot start", "Unrecognized VM option 'NoSuchOption'");
+        }
+    }
+
+    @Test
+    void workersThatRunOutOfHeapRestartWithMore() throws Exception {
+        Job job = WordCount.createJob(1, 1, TIMEOUT);
+        try (LocalCluster cluster = startCluster(directory, 1, 1L << 40, LargeWordCount.class)) {
+            WordCount.assertComplete(job, cluster.runJob(job));
+        }
+        assertThat(directory.resolve("workers.log")).content().contains("OutOfMemoryError");
+    }
+
+    @Test
+    void aTaskThatExceedsTheMachinesMemoryFailsTheJob() throws Exception {
+        try (LocalCluster cluster = startCluster(directory, 1, HEAP_BYTES_PER_SLOT, LargeWordCount.class)) {
+            assertThatThrownBy(() -> cluster.runJob(WordCount.createJob(1, 1, Duration.ofHours(1))))
+                    .hasMessageContaining("ran out of heap with 64 MiB");
+        }
+    }
+
+    @Test
+    void memoryBoundsThePool() throws Exception {
+        try (LocalCluster cluster = startCluster(directory, 8, 2 * HEAP_BYTES_PER_SLOT - 1, WordCount.class)) {
+            assertThat(cluster.getWorkerCount()).isEqualTo(1);
+        }
+    }
+
+    /** Each task needs more heap than a slot initially has. */
+    static final class LargeWordCount extends WordCount {
+        public static void main(String[] arguments) throws IOException {
+            LocalWorkerProcess.runWorker(LargeWordCount::new);
+        }
+
+        @Override
+        public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException, InterruptedException {
+            Reference.reachabilityFence(new byte[(int) HEAP_BYTES_PER_SLOT]);
+            return super.runTask(input, sharedInputs);
+        }
+    }
+
     private static LocalCluster startCluster(Path logDirectory, int maxWorkerCount) throws IOException {
+        return startCluster(logDirectory, maxWorkerCount, 1L << 40, WordCount.class);
+    }
+
+    private static LocalCluster startCluster(
+            Path logDirectory, int maxWorkerCount, long totalHeapBytes, Class<?> mainClass, String... jvmOptions)
+            throws IOException {
         return LocalCluster.start(
                 new LocalClusterOptions(
-                        WordCount.class, List.of(), maxWorkerCount, 64 << 20, logDirectory.resolve("workers.log")),
+                        heapBytes -> createCommand(
+                                mainClass, Lists.asList("-Xmx" + heapBytes, "-XX:+ExitOnOutOfMemoryError", jvmOptions)),
+                        maxWorkerCount,
+                        HEAP_BYTES_PER_SLOT,
+                        totalHeapBytes,
+                        logDirectory.resolve("workers.log")),
                 SchedulerOptions.DEFAULT);
+    }
+
+    private static List<String> createCommand(Class<?> mainClass, List<String> jvmOptions) {
+        return ImmutableList.<String>builder()
+                .add(ProcessHandle.current().info().command().orElseThrow())
+                .addAll(jvmOptions)
+                .add("-cp", System.getProperty("java.class.path"), mainClass.getName())
+                .build();
     }
 }

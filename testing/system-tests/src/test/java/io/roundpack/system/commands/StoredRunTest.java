@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.roundpack.system.harness.RoundpackProcess;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/**
- * Users keep their output directories, so every later release must read this one. It was written by {@code solve vms.csv
- * --host cpu=64,memory=512GiB,disk=100 --workers 2 --no-heuristics --max-budget 1ms}; its logs and report are omitted.
- */
+/** Users keep their output directories, so every later release must read these. Their README has the commands. */
 class StoredRunTest extends CommandTestBase {
     private static final Path DIRECTORY = Path.of("src/test/resources/format-1").toAbsolutePath();
 
@@ -28,5 +28,79 @@ class StoredRunTest extends CommandTestBase {
         assertThat(status.get("rounds").intValue()).isEqualTo(4);
         assertThat(verify.readStdout()).contains("13 hosts, lower bound 13, optimal");
         assertThat(hashFiles(DIRECTORY)).isEqualTo(files);
+    }
+
+    @Test
+    void thePriceCertificatesOfAProvenRunVerifyInFullAndResumeKeepsItsResult() throws IOException {
+        copyRun("proven");
+        JsonNode result = output.readResult();
+
+        assertThat(harness.runCommand("verify", output, "--full").readStdout())
+                .contains("price certificates in the ledger: 1", "22 hosts, lower bound 22", "proved independently");
+        harness.runCommand("resume", output);
+
+        assertThat(output.readResult()).isEqualTo(result);
+    }
+
+    @Test
+    void resumeAbandonsAnOpenPricingTreeAndKeepsTheIncumbentAndTheBound() throws IOException {
+        copyRun("open-pricing-tree");
+        List<String> digests = output.readStateDigests();
+
+        harness.runCommand("resume", output, "--deadline=5m", "--max-rounds=10");
+
+        List<JsonNode> rounds = output.readRounds();
+        assertThat(output.readStateDigests()).hasSizeGreaterThan(8).startsWith(digests.toArray(String[]::new));
+        assertThat(readFields(rounds.get(6))).containsExactly(22, 21, 2, 3);
+        assertThat(readFields(rounds.get(7))).containsExactly(22, 21, 0, 2);
+        assertThat(rounds).allMatch(round -> round.get("failed_attempts").intValue() == 0);
+        harness.runCommand("verify", output, "--full");
+    }
+
+    @Test
+    void resumeFinishesAPackingFrontierAndVerifyNamesTheBuildThatReplaysItsClosedSubtrees() throws IOException {
+        copyRun("packing-frontier");
+        assertThat(harness.runCommand("verify", output, "--full").readStdout())
+                .as("a bound that the root's certificate proves")
+                .contains("42 subtrees that another build closed", "lower bound 14");
+
+        harness.runCommand("resume", output, "--deadline=5m");
+
+        assertThat(readFields(output.readRounds().get(11))).containsExactly(15, 14, 2, 23);
+        assertThat(readFields(output.readRounds().get(12))).containsExactly(15, 14, 0, 23);
+        assertThat(harness.runCommand("verify", output).readStdout()).contains("15 hosts, lower bound 15, optimal");
+        assertThat(harness.startCommand("verify", output, "--full")
+                        .expectExit(1)
+                        .readStderr())
+                .contains("No defect", "42 closed packing subtrees", "code version 0992e84f2885584b (release 0.1.0)");
+    }
+
+    @Test
+    void aRejectedBoundIsNeitherShownNorResumed() throws IOException {
+        copyRun("rejected-bound");
+        Map<Path, String> files = hashFiles(output.directory());
+
+        JsonNode status = readStatus(output);
+        RoundpackProcess resume = harness.startCommand("resume", output, "--deadline=5m");
+
+        assertThat(status.fieldNames()).toIterable().doesNotContain("lower_bound", "gap", "status");
+        assertThat(status.get("state").textValue()).isEqualTo("failed");
+        assertThat(status.get("cause").textValue()).contains("rejects the stored lower bound");
+        assertThat(resume.expectExit(1).readStderr()).contains("rejects the stored lower bound");
+        assertThat(resume.readStdout()).isEmpty();
+        assertThat(hashFiles(output.directory())).isEqualTo(files);
+    }
+
+    private void copyRun(String name) throws IOException {
+        Path source = DIRECTORY.resolve(name);
+        for (Path path : listPaths(source)) {
+            Files.copy(path, output.directory().resolve(source.relativize(path)));
+        }
+    }
+
+    private static List<Integer> readFields(JsonNode round) {
+        return Stream.of("hosts", "lower_bound", "tasks", "open_subtrees")
+                .map(name -> round.get(name).intValue())
+                .toList();
     }
 }

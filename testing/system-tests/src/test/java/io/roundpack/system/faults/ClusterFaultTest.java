@@ -181,7 +181,7 @@ class ClusterFaultTest {
     private void startAllNodes(int workerCount) {
         IntStream.range(0, MASTER_COUNT).forEach(this::startMaster);
         while (workers.size() < workerCount) {
-            workers.add(startNode(JavaCommand.WORKER_OPTIONS, "worker", "--slots=1"));
+            workers.add(startNode(JavaCommand.createWorkerOptions(1L << 30), "worker", "--slots=1"));
         }
         cluster.waitUntilHealthy(workerCount);
     }

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
-import com.sun.management.OperatingSystemMXBean;
 import io.grpc.Server;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.Job;
@@ -19,39 +18,35 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A master in this process, with worker processes on this machine that start when a job needs them. */
 public final class LocalCluster implements BatchBackend, AutoCloseable {
     static final HostAndPort ANY_LOOPBACK_PORT = HostAndPort.fromParts("127.0.0.1", 0);
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(LocalCluster.class);
     private static final int INITIAL_SLOT_COUNT = 4;
     private static final long SUPERVISION_INTERVAL_MILLIS = 100;
-    /** The rest is for this process, for the workers' memory outside their heaps, and for the operating system. */
-    private static final double MAX_HEAP_FRACTION_OF_MEMORY = 0.6;
 
     private final ScheduledExecutorService supervisor =
             Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
                     .setNameFormat("local-cluster")
                     .setDaemon(true)
                     .build());
-    private final int slotCount;
     private final WorkerProcessPool pool;
     private final BatchMaster master;
     private final Future<?> supervision;
     /** Accessed only by the {@link #supervisor} thread. */
     private @Nullable Server server;
 
-    private LocalCluster(int slotCount, WorkerProcessPool pool, SchedulerOptions schedulerOptions) {
-        this.slotCount = slotCount;
+    /** Why this cluster can run no job. */
+    private volatile @Nullable IOException failure;
+
+    private LocalCluster(WorkerProcessPool pool, SchedulerOptions schedulerOptions) {
         this.pool = pool;
         // Loopback has no link to relieve, so the submitter combines all summaries.
         master = new BatchMaster(schedulerOptions.withFeature(Feature.TREE_MERGE, false));
@@ -69,18 +64,9 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
     public static LocalCluster start(LocalClusterOptions options, SchedulerOptions schedulerOptions)
             throws IOException {
         AtomicFiles.createFile(options.logFile(), ByteString.EMPTY);
-        int slotCount = computeSlotCount(options);
-        WorkerProcessPool pool = new WorkerProcessPool(options, slotCount);
+        WorkerProcessPool pool = new WorkerProcessPool(options);
         pool.requireSlots(INITIAL_SLOT_COUNT);
-        return new LocalCluster(slotCount, pool, schedulerOptions);
-    }
-
-    private static int computeSlotCount(LocalClusterOptions options) {
-        long memoryBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
-        int memoryLimit =
-                (int) (MAX_HEAP_FRACTION_OF_MEMORY * (double) memoryBytes / (double) options.heapBytesPerSlot());
-        int coreLimit = Runtime.getRuntime().availableProcessors();
-        return Math.max(1, Math.min(options.maxWorkerCount(), Math.min(coreLimit, memoryLimit)));
+        return new LocalCluster(pool, schedulerOptions);
     }
 
     private void startServer() {
@@ -88,8 +74,7 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
         try {
             server = Rpc.startServer(ANY_LOOPBACK_PORT, credentials, master.getServices());
         } catch (IOException e) {
-            LOGGER.error("Cannot listen on {}", ANY_LOOPBACK_PORT, e);
-            master.close();
+            failCluster(new IOException("Cannot listen on " + ANY_LOOPBACK_PORT.getHost() + ": " + e.getMessage(), e));
             return;
         }
         pool.setMasterConfiguration(LocalWorkerConfiguration.newBuilder()
@@ -101,19 +86,35 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
 
     private void superviseProcesses() {
         try {
-            pool.replaceFailedProcesses(getStatus().workers().stream()
+            pool.superviseProcesses(getStatus().workers().stream()
                     .map(ClusterStatus.WorkerStatus::name)
                     .collect(toSet()));
         } catch (IOException e) {
-            LOGGER.warn("Cannot start a worker process: {}", e.getMessage());
+            failCluster(e);
         }
+    }
+
+    private void failCluster(IOException cause) {
+        failure = cause;
+        pool.close();
+        master.close();
     }
 
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
         pool.requireSlots(job.tasks().size());
         requestSupervision();
-        return master.runJob(job);
+        JobResult result;
+        try {
+            result = master.runJob(job);
+        } catch (IOException e) {
+            throw Objects.requireNonNullElse(failure, e);
+        }
+        IOException cause = failure;
+        if (cause != null) {
+            throw cause;
+        }
+        return result;
     }
 
     private synchronized void requestSupervision() {
@@ -130,7 +131,7 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
     /** Returns the slots that a large enough job would get, whether or not their processes have started. */
     @Override
     public int getWorkerCount() {
-        return slotCount;
+        return pool.getMaxSlotCount();
     }
 
     public ClusterStatus getStatus() {

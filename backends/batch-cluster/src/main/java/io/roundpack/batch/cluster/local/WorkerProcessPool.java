@@ -2,7 +2,6 @@ package io.roundpack.batch.cluster.local;
 
 import io.roundpack.batch.cluster.protocol.LocalWorkerConfiguration;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,75 +18,66 @@ final class WorkerProcessPool implements AutoCloseable {
     private static final int MAX_SLOTS_PER_PROCESS = 4;
 
     private static final long DISCONNECT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
-    /** Limits the rate of restarts when every process fails at start-up. */
+    /** Limits the rate of restarts while some processes fail and others work. */
     private static final long MIN_RESTART_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private static final class Child {
-        final Process process;
-        final int slotCount;
-        final long startNanos = System.nanoTime();
-        long lastConnectedNanos = startNanos;
-
-        Child(Process process, int slotCount) {
-            this.process = process;
-            this.slotCount = slotCount;
-        }
-
-        String getName() {
-            return "local-" + process.pid();
-        }
-    }
+    private static final int MAX_START_FAILURE_COUNT = 3;
+    /** The exit status of -XX:+ExitOnOutOfMemoryError. */
+    private static final int OUT_OF_HEAP_STATUS = 3;
+    /** SIGHUP, SIGINT, SIGKILL and SIGTERM come from outside, so the next start may succeed. */
+    private static final Set<Integer> KILLED_STATUSES = Set.of(129, 130, 137, 143);
 
     private final LocalClusterOptions options;
-    private final int maxSlotCount;
-    private final List<Child> children = new ArrayList<>();
+    private final List<WorkerProcess> children = new ArrayList<>();
     private @Nullable LocalWorkerConfiguration masterConfiguration;
+    /** Volatile, so that reading the slot count does not wait for the start of a process. */
+    private volatile long heapBytesPerSlot;
+
     private int requiredSlotCount;
+    private boolean hasConnectedProcess;
+    /** The consecutive failures while no process was connected. */
+    private int startFailureCount;
+
     private boolean closed;
 
-    WorkerProcessPool(LocalClusterOptions options, int maxSlotCount) {
+    WorkerProcessPool(LocalClusterOptions options) {
         this.options = options;
-        this.maxSlotCount = maxSlotCount;
+        heapBytesPerSlot = options.heapBytesPerSlot();
+    }
+
+    int getMaxSlotCount() {
+        return Math.min(
+                options.maxWorkerCount(), MachineCapacity.countSlots(options.totalHeapBytes(), heapBytesPerSlot));
     }
 
     /** Sends the master's address and token to the running processes, and later to each new one. */
     synchronized void setMasterConfiguration(LocalWorkerConfiguration configuration) {
         masterConfiguration = configuration;
-        children.forEach(this::sendConfiguration);
+        children.forEach(child -> child.sendConfiguration(configuration));
     }
 
-    /** Raises the target size to {@code slotCount} slots, as far as the limit allows. The pool never shrinks. */
+    /** Raises the target size to {@code slotCount} slots, as far as the limit allows. */
     synchronized void requireSlots(int slotCount) {
-        requiredSlotCount = Math.min(maxSlotCount, Math.max(requiredSlotCount, slotCount));
+        requiredSlotCount = Math.max(requiredSlotCount, slotCount);
     }
 
-    synchronized void startMissingProcesses() throws IOException {
-        // At least two processes if there are two slots, so that the loss of one does not stop all work.
-        int slotsPerProcess = Math.min(MAX_SLOTS_PER_PROCESS, (maxSlotCount + 1) / 2);
-        int startedSlotCount =
-                children.stream().mapToInt(child -> child.slotCount).sum();
-        while (!closed && startedSlotCount < requiredSlotCount) {
-            Child child = startProcess(Math.min(slotsPerProcess, maxSlotCount - startedSlotCount));
-            children.add(child);
-            sendConfiguration(child);
-            startedSlotCount += child.slotCount;
-        }
-    }
-
-    synchronized void replaceFailedProcesses(Set<String> connectedNames) throws IOException {
+    /**
+     * Replaces the processes that exited or hang, and starts the missing ones.
+     *
+     * @throws IOException if no process can start, or a task does not fit in the memory of this machine
+     */
+    synchronized void superviseProcesses(Set<String> connectedNames) throws IOException {
         long nowNanos = System.nanoTime();
-        for (Child child : List.copyOf(children)) {
+        hasConnectedProcess = !connectedNames.isEmpty();
+        for (WorkerProcess child : List.copyOf(children)) {
             if (!child.process.isAlive()) {
-                if (nowNanos - child.startNanos > MIN_RESTART_INTERVAL_NANOS) {
-                    LOGGER.warn(
-                            "Worker {} exited with status {}; its output is in {}",
-                            child.getName(),
-                            child.process.exitValue(),
-                            options.logFile());
+                if (!hasConnectedProcess || nowNanos - child.startNanos > MIN_RESTART_INTERVAL_NANOS) {
                     children.remove(child);
+                    handleExit(child);
                 }
             } else if (connectedNames.contains(child.getName())) {
                 child.lastConnectedNanos = nowNanos;
+                startFailureCount = 0;
             } else if (nowNanos - child.lastConnectedNanos > DISCONNECT_TIMEOUT_NANOS) {
                 LOGGER.warn("Killing worker {}, which has no session", child.getName());
                 child.process.destroyForcibly();
@@ -96,36 +86,57 @@ final class WorkerProcessPool implements AutoCloseable {
         startMissingProcesses();
     }
 
-    private Child startProcess(int slotCount) throws IOException {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("-Xmx" + ((slotCount * options.heapBytesPerSlot()) >> 20) + "m");
-        command.addAll(options.jvmOptions());
-        command.addAll(List.of(
-                "-cp",
-                System.getProperty("java.class.path"),
-                options.workerMainClass().getName()));
-        Process process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(
-                        ProcessBuilder.Redirect.appendTo(options.logFile().toFile()))
-                .start();
-        return new Child(process, slotCount);
+    private void handleExit(WorkerProcess child) throws IOException {
+        int status = child.process.exitValue();
+        LOGGER.warn("Worker {} exited with status {}; its output is in {}", child.getName(), status, options.logFile());
+        if (status == OUT_OF_HEAP_STATUS) {
+            growHeap(child.heapBytesPerSlot);
+        } else if (!child.wasConnected() && !KILLED_STATUSES.contains(status)) {
+            recordStartFailure("It exited with status " + status + ": " + child.readOutput());
+        }
     }
 
-    private void sendConfiguration(Child child) {
-        if (masterConfiguration == null) {
-            return;
+    private void growHeap(long exhaustedBytesPerSlot) throws IOException {
+        if (exhaustedBytesPerSlot >= options.totalHeapBytes()) {
+            throw new IOException("A task ran out of heap with " + (exhaustedBytesPerSlot >> 20)
+                    + " MiB, which is all that the memory of this machine allows.");
         }
-        try {
-            masterConfiguration.toBuilder()
-                    .setName(child.getName())
-                    .setSlotCount(child.slotCount)
-                    .build()
-                    .writeDelimitedTo(child.process.getOutputStream());
-            child.process.getOutputStream().flush();
-        } catch (IOException e) {
-            LOGGER.warn("Worker {} exited before it read its configuration", child.getName());
+        long grownBytes = Math.min(options.totalHeapBytes(), 2 * exhaustedBytesPerSlot);
+        if (grownBytes > heapBytesPerSlot) {
+            LOGGER.warn("A worker ran out of heap, so all restart with {} MiB per slot", grownBytes >> 20);
+            heapBytesPerSlot = grownBytes;
+            children.forEach(child -> child.process.destroyForcibly());
+        }
+    }
+
+    private void recordStartFailure(String cause) throws IOException {
+        startFailureCount = hasConnectedProcess ? 0 : startFailureCount + 1;
+        if (startFailureCount >= MAX_START_FAILURE_COUNT) {
+            throw new IOException("A worker process cannot start. " + cause);
+        }
+    }
+
+    private void startMissingProcesses() throws IOException {
+        int maxSlotCount = getMaxSlotCount();
+        // At least two processes if there are two slots, so that the loss of one does not stop all work.
+        int slotsPerProcess = Math.min(MAX_SLOTS_PER_PROCESS, (maxSlotCount + 1) / 2);
+        int startedSlotCount =
+                children.stream().mapToInt(child -> child.slotCount).sum();
+        while (!closed && startedSlotCount < Math.min(requiredSlotCount, maxSlotCount)) {
+            WorkerProcess child;
+            try {
+                child = new WorkerProcess(
+                        options, Math.min(slotsPerProcess, maxSlotCount - startedSlotCount), heapBytesPerSlot);
+            } catch (IOException e) {
+                LOGGER.warn("Cannot start a worker process: {}", e.getMessage());
+                recordStartFailure(String.valueOf(e.getMessage()));
+                return;
+            }
+            children.add(child);
+            if (masterConfiguration != null) {
+                child.sendConfiguration(masterConfiguration);
+            }
+            startedSlotCount += child.slotCount;
         }
     }
 
