@@ -1,5 +1,6 @@
 package io.roundpack.engine;
 
+import com.google.protobuf.ByteString;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.records.ledger.Manifest;
@@ -49,6 +50,11 @@ public final class CommittedRun {
 
     public Solution readIncumbent(int round) throws IOException {
         return CommitLog.readIncumbent(reader, readManifest(round));
+    }
+
+    /** Returns empty content if no round up to {@code round} has refined its incumbent. */
+    public ByteString readRefinement(int round) throws IOException {
+        return CommitLog.readRefinement(reader, readManifest(round));
     }
 
     /** Returns the strongest certificate of the main tree's root. Branching may have proven a greater bound. */

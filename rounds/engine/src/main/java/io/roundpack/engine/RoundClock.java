@@ -19,6 +19,9 @@ final class RoundClock {
     /** The last part of the worker time would buy only rounds too short to be useful. */
     private static final double UNUSED_WORKER_TIME_SHARE = 0.05;
 
+    /** The search yields at most this share of each limit to the refinement. */
+    private static final double MAX_REFINEMENT_SHARE = 0.3;
+
     /** A job may take this multiple of its predicted time. */
     private static final double TIME_LIMIT_FACTOR = 10;
     /** Covers cold JVMs, expired leases and restarted workers. */
@@ -41,6 +44,8 @@ final class RoundClock {
     private long finishNanos;
     private double nanosPerUnit = 2;
     private int timeoutCount;
+    private long refinementNanos;
+    private long refinementWorkerNanos;
 
     RoundClock(Ticker ticker, long startNanos, RunLimits limits, Duration launchCost) {
         this.ticker = ticker;
@@ -59,9 +64,29 @@ final class RoundClock {
         return measurementStartNanos - previousNanos;
     }
 
+    /** Withholds from both limits what {@code roundCount} later rounds need to run with their whole {@code budget}. */
+    void reserveRounds(int roundCount, long budget, int slotCount, int workerCount) {
+        // The last of them is planned for only a share of what remains.
+        double budgetCount = roundCount == 0 ? 0 : roundCount - 1 + 1 / DEADLINE_SHARE;
+        refinementNanos = (long) Math.min(
+                MAX_REFINEMENT_SHARE * timeLimitNanos,
+                (double) roundCount * (launchNanos + getCommitReserveNanos())
+                        + budgetCount * predictNanos(budget, slotCount, workerCount));
+        refinementWorkerNanos = (long)
+                Math.min(MAX_REFINEMENT_SHARE * maxWorkerNanos, budgetCount * predictNanos(budget, slotCount, 1));
+    }
+
+    void releaseReserve() {
+        reserveRounds(0, 0, 1, 1);
+    }
+
+    private long getCommitReserveNanos() {
+        return Math.max(MIN_RESERVE_NANOS, 2 * finishNanos);
+    }
+
     /** Returns the time left for a job, after a reserve for its merge and commit. */
     private long getRemainingNanos() {
-        return timeLimitNanos - (ticker.read() - startNanos) - Math.max(MIN_RESERVE_NANOS, 2 * finishNanos);
+        return timeLimitNanos - (ticker.read() - startNanos) - getCommitReserveNanos() - refinementNanos;
     }
 
     /** Returns the time left for tasks, or zero if it is too short for another round. */
@@ -80,12 +105,14 @@ final class RoundClock {
 
     /** Returns whether a run that has used {@code workerNanos} may have another round. */
     boolean hasWorkerTime(long workerNanos) {
-        return workerNanos < (1 - UNUSED_WORKER_TIME_SHARE) * maxWorkerNanos;
+        return workerNanos + refinementWorkerNanos < (1 - UNUSED_WORKER_TIME_SHARE) * maxWorkerNanos;
     }
 
     /** Returns the greatest budget with which {@code slotCount} slots are expected to fit the remaining worker time. */
     long getWorkerTimeBudget(int slotCount, long workerNanos) {
-        return Math.max(1, (long) (WORKER_TIME_SHARE * (maxWorkerNanos - workerNanos) / predictNanos(1, slotCount, 1)));
+        return Math.max(1, (long) (WORKER_TIME_SHARE
+                * (maxWorkerNanos - refinementWorkerNanos - workerNanos)
+                / predictNanos(1, slotCount, 1)));
     }
 
     /** Returns a job's time limit. It doubles with each consecutive timeout, so any healthy cluster makes progress. */

@@ -18,6 +18,8 @@ import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.state.RoundState;
+import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RoundTimings;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.search.RoundLimits;
@@ -32,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +54,7 @@ final class RoundLoop {
 
     private final SearchProblem problem;
     private final CertificateChecker checker;
+    private final Optional<RefinementRounds> refinementRounds;
     private final CommitLog log;
 
     private long lastCommitNanos;
@@ -74,6 +78,8 @@ final class RoundLoop {
         this.spec = specBlob;
         this.problem = function.loadProblem(specBlob.id().bytes(), id -> specBlob.content());
         this.checker = function.createChecker(options.problem());
+        this.refinementRounds = function.loadRefinement(specBlob.id().bytes(), id -> specBlob.content())
+                .map(refinement -> new RefinementRounds(refinement, options));
         RunStore store = environment.store();
         this.log = CommitLog.openLog(
                 store,
@@ -94,16 +100,39 @@ final class RoundLoop {
     RunOutcome runRounds(int maxRound) throws IOException, InterruptedException {
         RoundState state = log.isEmpty() ? commitInitialRound() : log.readLastState();
         while (true) {
+            // A refinement that has begun ends first, so that an interruption does not change the rounds.
+            Manifest last = log.getLastManifest();
+            boolean isUnfinished =
+                    refinementRounds.isPresent() && !last.getRefinement().getFinished();
+            reserveRefinementTime(state);
             Optional<StopReason> stopReason = findStopReason(state, maxRound);
+            boolean refines = isUnfinished && (last.hasRefinement() || stopReason.isPresent());
+            if (refines) {
+                clock.releaseReserve();
+                stopReason = findExhaustedLimit();
+            }
             if (stopReason.isPresent()) {
                 log.checkUpToDate();
                 return new RunOutcome(
-                        stopReason.get(),
-                        state.search().incumbent(),
-                        RoundReport.fromManifest(log.getLastManifest()),
-                        lastTaskError);
+                        stopReason.get(), state.search().incumbent(), RoundReport.fromManifest(last), lastTaskError);
             }
-            state = log.needsUpgrade() ? commitUpgradeRound(state) : runRound(state);
+            if (log.needsUpgrade()) {
+                state = commitUpgradeRound(state);
+            } else {
+                state = refines ? runRefinementRound(state, refinementRounds.orElseThrow()) : runSearchRound(state);
+            }
+        }
+    }
+
+    /** The first round of the search gets all the time that there is: it gains the most. */
+    private void reserveRefinementTime(RoundState state) {
+        if (refinementRounds.isPresent() && log.getLastManifest().getCompleteTaskCount() > 0) {
+            RoundRequest request = refinementRounds.get().requestRound(state, ByteString.EMPTY, 0);
+            clock.reserveRounds(
+                    refinementRounds.get().countRounds(),
+                    request.getLength(),
+                    request.countSlots(),
+                    environment.backend().getWorkerCount());
         }
     }
 
@@ -112,10 +141,15 @@ final class RoundLoop {
             return Optional.of(StopReason.OPTIMAL);
         } else if (state.decidesTarget(options.planning().objectiveTarget())) {
             return Optional.of(StopReason.TARGET_DECIDED);
-        } else if (cancellation.isCancelled()) {
-            return Optional.of(StopReason.CANCELLED);
-        } else if (state.round() >= maxRound) {
+        } else if (state.round() >= maxRound && !cancellation.isCancelled()) {
             return Optional.of(StopReason.MAX_ROUNDS);
+        }
+        return findExhaustedLimit();
+    }
+
+    private Optional<StopReason> findExhaustedLimit() {
+        if (cancellation.isCancelled()) {
+            return Optional.of(StopReason.CANCELLED);
         } else if (!clock.hasWorkerTime(log.getLastManifest().getTimings().getTotalWorkerNanos())) {
             return Optional.of(StopReason.MAX_WORKER_SECONDS);
         } else if (failedRoundCount >= MAX_FAILED_ROUND_COUNT) {
@@ -152,14 +186,50 @@ final class RoundLoop {
         return round.state();
     }
 
+    private RoundState runSearchRound(RoundState state) throws IOException, InterruptedException {
+        PlanningOptions planning = options.planning();
+        RoundLimits limits = new RoundLimits(
+                state.round() + 1,
+                options.slotCount(),
+                planning.minBudget(),
+                state.feedback().getSuggestedBudget(),
+                planning.objectiveTarget());
+        return runRound(
+                state,
+                problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
+                        .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback())),
+                request -> new RoundPlanner(spec, options.seed(), planning, state, request).planRound(),
+                (plan, result, shortened) -> new RoundMerger(problem, checker, planning, state, plan)
+                        .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries)));
+    }
+
+    private RoundState runRefinementRound(RoundState state, RefinementRounds rounds)
+            throws IOException, InterruptedException {
+        RefinementRecord previous = log.getLastManifest().getRefinement();
+        ByteString content = CommitLog.readRefinement(environment.store(), log.getLastManifest());
+        RoundState refinedState = RefinementRounds.replaceHints(state, content);
+        return runRound(
+                state,
+                rounds.requestRound(state, content, previous.getCompletedRoundCount()),
+                request -> new RoundPlanner(spec, options.seed(), options.planning(), refinedState, request)
+                        .planRefinementRound(),
+                (plan, result, shortened) ->
+                        rounds.mergeResults(state, previous, content, plan, result.results(), shortened));
+    }
+
+    private interface ResultMerger {
+        MergedRound mergeResults(RoundPlan plan, JobResult result, boolean shortened) throws IOException;
+    }
+
     /** Returns the next committed state, or {@code state} if the run was cancelled. */
-    private RoundState runRound(RoundState state) throws IOException, InterruptedException {
+    private RoundState runRound(
+            RoundState state, RoundRequest request, Function<RoundRequest, RoundPlan> planner, ResultMerger merger)
+            throws IOException, InterruptedException {
         RoundTimings previous = log.getLastManifest().getTimings();
         RoundTimings.Builder timings = RoundTimings.newBuilder()
                 .setCommitNanos(lastCommitNanos)
                 .setTotalWorkerNanos(previous.getTotalWorkerNanos());
-        RoundRequest request = requestRound(state, timings);
-        RoundPlan plan = new RoundPlanner(spec, options.seed(), options.planning(), state, request).planRound();
+        RoundPlan plan = planner.apply(shortenRequest(request, timings));
         Job job = createJob(plan);
         timings.setPlanNanos(clock.measureElapsedNanos());
 
@@ -175,8 +245,7 @@ final class RoundLoop {
         int workerCount = Ints.constrainToRange(environment.backend().getWorkerCount(), 1, options.slotCount());
         JobTimings.recordJob(result, jobNanos, workerCount, timings);
 
-        MergedRound round = new RoundMerger(problem, checker, options.planning(), state, plan)
-                .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries));
+        MergedRound round = merger.mergeResults(plan, result, timings.getShortenedForDeadline());
         timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
         timings.setTotalWallNanos(previous.getTotalWallNanos()
                 + lastCommitNanos
@@ -204,17 +273,8 @@ final class RoundLoop {
         return results;
     }
 
-    /** Asks the problem for a round, and lowers its budget to the engine's limits. */
-    private RoundRequest requestRound(RoundState state, RoundTimings.Builder timings) {
-        PlanningOptions planning = options.planning();
-        RoundLimits limits = new RoundLimits(
-                state.round() + 1,
-                options.slotCount(),
-                planning.minBudget(),
-                state.feedback().getSuggestedBudget(),
-                planning.objectiveTarget());
-        RoundRequest request = problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
-                .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback()));
+    /** Lowers the budget of {@code request} to what the deadline and the limit on worker time allow. */
+    private RoundRequest shortenRequest(RoundRequest request, RoundTimings.Builder timings) {
         long affordableBudget = Math.min(
                 clock.getAffordableBudget(
                         request.countSlots(), environment.backend().getWorkerCount()),

@@ -3,6 +3,7 @@ package io.roundpack.engine;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.EstimatesRecord;
 import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RoundTimings;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.search.Estimates;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param workerCount the lesser of the run's slots and the backend's workers
  * @param totalWallTime the time during which a driver was running
  * @param totalWorkerTime the busy time of all attempts, failed and duplicate ones included
+ * @param refinement the default instance until a round has refined the incumbent
  */
 public record RoundReport(
         int round,
@@ -45,7 +47,8 @@ public record RoundReport(
         Duration totalWallTime,
         Duration totalWorkerTime,
         List<TaskKindRecord> taskKinds,
-        Estimates estimates) {
+        Estimates estimates,
+        RefinementRecord refinement) {
 
     /**
      * The attempts of a round.
@@ -107,7 +110,8 @@ public record RoundReport(
                 Duration.ofNanos(timings.getTotalWallNanos()),
                 Duration.ofNanos(timings.getTotalWorkerNanos()),
                 manifest.getTaskKindsList(),
-                decodeEstimates(manifest.getEstimates()));
+                decodeEstimates(manifest.getEstimates()),
+                manifest.getRefinement());
     }
 
     private static Estimates decodeEstimates(EstimatesRecord record) {

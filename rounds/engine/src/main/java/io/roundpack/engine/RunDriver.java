@@ -31,7 +31,9 @@ public final class RunDriver {
 
     /**
      * Commits round 0 unless the store holds it, and then runs rounds until a {@link StopReason} applies. A run of
-     * another code version first gets a round without tasks, which drops its hints and its open bound trees.
+     * another code version first gets a round without tasks, which drops its hints and its open bound trees. If the
+     * problem has a refinement, its rounds follow those of the search, also after the round limit. The stop reason is
+     * the search's if the refinement has finished, and otherwise the limit that ended it.
      *
      * @param listener called on this thread after each commit of this driver
      * @throws IllegalArgumentException if the store holds a run with other options

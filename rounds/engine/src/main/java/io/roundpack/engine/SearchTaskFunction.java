@@ -7,6 +7,7 @@ import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.engine.proto.RoundInput;
 import io.roundpack.engine.proto.TaskInput;
+import io.roundpack.engine.proto.TaskResult;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.engine.task.RoundContext;
@@ -17,11 +18,14 @@ import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.search.CertificateSink;
+import io.roundpack.search.Refinement;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.search.SearchState;
+import io.roundpack.search.WorkBudget;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +41,8 @@ public final class SearchTaskFunction implements TaskFunction {
     private final String codeVersion;
     private final Function<ByteString, SearchProblem> problemFactory;
     private final Function<ByteString, CertificateChecker> checkerFactory;
+    private final Function<ByteString, Optional<Refinement>> refinementFactory;
+    private final Cache<ByteString, Optional<Refinement>> refinements = createCache();
     private final Cache<ByteString, SearchProblem> problems = createCache();
     private final Cache<ByteString, RoundContext> contexts = createCache();
 
@@ -46,14 +52,25 @@ public final class SearchTaskFunction implements TaskFunction {
      * @param codeVersion changes whenever the engine or the problem could give a different output
      * @param problemFactory builds a thread-safe problem from {@link RunOptions#problem()}
      * @param checkerFactory builds the driver's checker from the same bytes
+     * @param refinementFactory builds the thread-safe second phase from the same bytes, if the run has one
      */
     public SearchTaskFunction(
             String codeVersion,
             Function<ByteString, SearchProblem> problemFactory,
-            Function<ByteString, CertificateChecker> checkerFactory) {
+            Function<ByteString, CertificateChecker> checkerFactory,
+            Function<ByteString, Optional<Refinement>> refinementFactory) {
         this.codeVersion = codeVersion;
         this.problemFactory = problemFactory;
         this.checkerFactory = checkerFactory;
+        this.refinementFactory = refinementFactory;
+    }
+
+    /** Creates the function for a problem without a refinement. */
+    public SearchTaskFunction(
+            String codeVersion,
+            Function<ByteString, SearchProblem> problemFactory,
+            Function<ByteString, CertificateChecker> checkerFactory) {
+        this(codeVersion, problemFactory, checkerFactory, definition -> Optional.empty());
     }
 
     /** Creates the function for a problem whose certificates nothing checks. */
@@ -75,8 +92,20 @@ public final class SearchTaskFunction implements TaskFunction {
 
     @Override
     public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException {
-        return loadContext(TaskInput.parseFrom(input).getRoundInputSha256(), sharedInputs)
-                .runTask(input, CertificateSink.DISCARD);
+        TaskInput task = TaskInput.parseFrom(input);
+        if (!task.getRefines()) {
+            return loadContext(task.getRoundInputSha256(), sharedInputs).runTask(input, CertificateSink.DISCARD);
+        }
+        RoundInput shared = RoundInput.parseFrom(sharedInputs.readBlob(new BlobId(task.getRoundInputSha256())));
+        WorkBudget budget = new WorkBudget(task.getBudget());
+        ByteString output = loadRefinement(shared.getSpec().getSha256(), sharedInputs)
+                .orElseThrow()
+                .runTask(readState(shared, sharedInputs), task.getHeuristic(), task.getSeed(), budget);
+        TaskResult result = TaskResult.newBuilder()
+                .setRefinement(output)
+                .setWorkUnits(budget.getUsed())
+                .build();
+        return new TaskOutput(result.toByteString(), ByteString.EMPTY, Duration.ofNanos(budget.getUsed()));
     }
 
     /** Combines summaries. {@code input} is the SHA-256 of the run's spec. */
@@ -131,6 +160,14 @@ public final class SearchTaskFunction implements TaskFunction {
         });
     }
 
+    Optional<Refinement> loadRefinement(ByteString specSha256, BlobReader blobs) throws IOException {
+        return loadCached(
+                refinements,
+                specSha256,
+                () -> refinementFactory.apply(RunSpec.parseFrom(blobs.readBlob(new BlobId(specSha256)))
+                        .getProblem()));
+    }
+
     public void checkCodeVersion(RunSpec spec) throws CodeVersionException {
         checkCodeVersion(spec.getCodeVersion());
     }
@@ -146,13 +183,17 @@ public final class SearchTaskFunction implements TaskFunction {
             RoundInput input = RoundInput.parseFrom(blobs.readBlob(new BlobId(inputSha256)));
             return new RoundContext(
                     loadProblem(input.getSpec().getSha256(), blobs),
-                    new SearchState(
-                            RoundContext.decodeSolution(input.getIncumbent()),
-                            input.getLowerBound(),
-                            Blobs.readContent(blobs, input.getHints())),
+                    readState(input, blobs),
                     input.getTreesList().stream()
                             .collect(Collectors.toMap(BoundTreeRecord::getTreeId, TreeRecords::decodeTree)));
         });
+    }
+
+    private static SearchState readState(RoundInput input, BlobReader blobs) throws IOException {
+        return new SearchState(
+                RoundContext.decodeSolution(input.getIncumbent()),
+                input.getLowerBound(),
+                Blobs.readContent(blobs, input.getHints()));
     }
 
     /** Loads outside the cache's lock: a cancelled attempt must not fail the others that wait for the same key. */

@@ -7,10 +7,12 @@ import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.testing.InterceptedBackend;
 import io.roundpack.engine.testing.SyntheticProblem;
 import io.roundpack.engine.testing.SyntheticTree;
+import io.roundpack.search.Refinement;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.store.InMemoryRunStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** One run of a problem on an in-memory store, which several drivers may continue in turn. */
 final class TestRun {
@@ -21,6 +23,15 @@ final class TestRun {
 
     TestRun(SearchProblem problem, int slotCount, PlanningOptions planning) {
         function = new SearchTaskFunction("test", definition -> problem);
+        options = new RunOptions(ByteString.EMPTY, 1, slotCount, planning);
+    }
+
+    TestRun(SearchProblem problem, Refinement refinement, int slotCount, PlanningOptions planning) {
+        function = new SearchTaskFunction(
+                "test",
+                definition -> problem,
+                definition -> CertificateChecker.ACCEPT_ALL,
+                definition -> Optional.of(refinement));
         options = new RunOptions(ByteString.EMPTY, 1, slotCount, planning);
     }
 

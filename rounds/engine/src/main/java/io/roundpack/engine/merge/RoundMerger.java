@@ -25,7 +25,6 @@ import io.roundpack.engine.tree.TreePath;
 import io.roundpack.engine.tree.TreeRecords;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
-import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.records.ledger.TreeSubtrees;
 import io.roundpack.search.BoundTree;
@@ -44,10 +43,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Merges the results of one round, in task order. */
@@ -176,25 +173,8 @@ public final class RoundMerger {
         return new MergedRound(
                 state,
                 ledger.addAllClosedBoundSubtrees(closedBoundSubtrees.join()).build(),
-                summarizeTaskKinds(),
+                plan.summarizeTaskKinds(workByKind),
                 estimates);
-    }
-
-    private List<TaskKindRecord> summarizeTaskKinds() {
-        long length = plan.request().getLength();
-        List<TaskKindRecord> records = new ArrayList<>();
-        plan.tasks().stream()
-                .collect(Collectors.groupingBy(
-                        RoundPlan.PlannedTask::kind,
-                        TreeMap::new,
-                        Collectors.summarizingDouble(RoundPlan.PlannedTask::budget)))
-                .forEach((kind, budgets) -> records.add(TaskKindRecord.newBuilder()
-                        .setKind(kind)
-                        .setTaskCount((int) budgets.getCount())
-                        .setSlotCount(budgets.getSum() / length)
-                        .setWorkUnits(workByKind.getOrDefault(kind, 0L))
-                        .build()));
-        return records;
     }
 
     private RoundState concludeRound(Frontier searchedFrontier, ByteString summary) {

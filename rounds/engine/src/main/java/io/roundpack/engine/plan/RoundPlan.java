@@ -4,9 +4,14 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.proto.TaskInput;
 import io.roundpack.engine.tree.OpenRange;
+import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.store.Blob;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The tasks of one round.
@@ -26,6 +31,22 @@ public record RoundPlan(RoundRequest request, List<Input> inputs, List<PlannedTa
      * @param inputIndexes ascending indexes into {@link RoundPlan#inputs}, all of one tree; empty for a heuristic
      */
     public record PlannedTask(String kind, ByteString input, long budget, List<Integer> inputIndexes) {}
+
+    /** Returns one record for each kind of task, by ascending kind. */
+    public List<TaskKindRecord> summarizeTaskKinds(Map<String, Long> workByKind) {
+        long length = request.getLength();
+        List<TaskKindRecord> records = new ArrayList<>();
+        tasks.stream()
+                .collect(Collectors.groupingBy(
+                        PlannedTask::kind, TreeMap::new, Collectors.summarizingDouble(PlannedTask::budget)))
+                .forEach((kind, budgets) -> records.add(TaskKindRecord.newBuilder()
+                        .setKind(kind)
+                        .setTaskCount((int) budgets.getCount())
+                        .setSlotCount(budgets.getSum() / length)
+                        .setWorkUnits(workByKind.getOrDefault(kind, 0L))
+                        .build()));
+        return records;
+    }
 
     public List<OpenRange> getSubtrees(PlannedTask task) {
         return selectSubtrees(inputs, task.inputIndexes());

@@ -57,6 +57,7 @@ public final class RoundPlanner {
     private final List<RoundPlan.Input> inputs = new ArrayList<>();
     private final List<Draft> drafts = new ArrayList<>();
     private final RoundInput.Builder roundInput = RoundInput.newBuilder();
+    private boolean refines;
 
     private record Draft(String kind, TaskInput.Builder input, List<Integer> inputIndexes) {}
 
@@ -72,6 +73,12 @@ public final class RoundPlanner {
                 .hash()
                 .asLong());
         this.nearByteLimit = state.proof().frontier().getByteCount() > options.frontierByteLimit() / 2;
+    }
+
+    /** Plans the heuristics of a refinement, whose content the state holds as hints. */
+    public RoundPlan planRefinementRound() {
+        refines = true;
+        return planRound();
     }
 
     public RoundPlan planRound() {
@@ -102,7 +109,10 @@ public final class RoundPlanner {
     }
 
     private TaskInput.Builder createInput(long budget) {
-        return TaskInput.newBuilder().setBudget(budget).setSeed(random.nextLong());
+        return TaskInput.newBuilder()
+                .setBudget(budget)
+                .setSeed(random.nextLong())
+                .setRefines(refines);
     }
 
     private TaskInput.Builder createTreeInput(int treeId, long budget, long requestedSliceCount) {

@@ -111,6 +111,11 @@ public final class CommitLog {
                 Blobs.readContent(reader, manifest.getHints()));
     }
 
+    /** Returns empty content if no round has refined the incumbent of {@code manifest}. */
+    public static ByteString readRefinement(BlobReader reader, Manifest manifest) throws IOException {
+        return Blobs.readContent(reader, manifest.getRefinement().getContent());
+    }
+
     public long getEpoch() {
         return epoch;
     }
@@ -151,7 +156,13 @@ public final class CommitLog {
         if (lastManifest.getFormatVersion() == UPGRADED_FORMAT_VERSION || needsUpgrade()) {
             builder.setFormatVersion(UPGRADED_FORMAT_VERSION).setCodeVersion(codeVersion);
         }
-        Manifest manifest = builder.build();
+        if (round.refinement().isPresent()) {
+            blobs.add(round.refinement().get().content());
+            builder.setRefinement(round.refinement().get().record());
+        } else if (lastManifest.hasRefinement() && builder.getIncumbent().equals(lastManifest.getIncumbent())) {
+            builder.setRefinement(lastManifest.getRefinement().toBuilder().clearOwnRound());
+        }
+        Manifest manifest = builder.setStateDigest(computeStateDigest(builder)).build();
 
         Blob manifestBlob = Blob.of(manifest.toByteString());
         blobs.add(manifestBlob);
@@ -180,7 +191,7 @@ public final class CommitLog {
             mainNodeCount += task.getMainNodeCount();
             boundNodeCount += task.getBoundNodeCount();
         }
-        Manifest.Builder manifest = Manifest.newBuilder()
+        return Manifest.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setRound(state.round())
                 .setParentSha256(lastManifestId == null ? ByteString.EMPTY : lastManifestId.bytes())
@@ -200,7 +211,6 @@ public final class CommitLog {
                 .setPlannerState(encodePlannerState(state).toByteString())
                 .setRootCertificate(
                         addBlob.apply(Blob.of(state.rootCertificate().toByteString())));
-        return manifest.setStateDigest(computeStateDigest(manifest));
     }
 
     private static EstimatesRecord encodeEstimates(Estimates estimates) {
@@ -221,6 +231,7 @@ public final class CommitLog {
         for (BlobReference segment : manifest.getFrontierList()) {
             hasher.putBytes(segment.getSha256().toByteArray());
         }
+        hasher.putBytes(manifest.getRefinement().getContent().getSha256().toByteArray());
         return ByteString.copyFrom(hasher.hash().asBytes());
     }
 

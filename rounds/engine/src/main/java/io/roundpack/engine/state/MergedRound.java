@@ -1,8 +1,10 @@
 package io.roundpack.engine.state;
 
+import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.search.Estimates;
+import io.roundpack.store.Blob;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,9 +13,22 @@ import java.util.Optional;
  *
  * @param taskKinds the work of the round's tasks, by ascending kind
  * @param estimates empty if the problem was not asked, as in the round that ends the run
+ * @param refinement empty in a round of the search
  */
 public record MergedRound(
-        RoundState state, RoundLedger ledger, List<TaskKindRecord> taskKinds, Optional<Estimates> estimates) {
+        RoundState state,
+        RoundLedger ledger,
+        List<TaskKindRecord> taskKinds,
+        Optional<Estimates> estimates,
+        Optional<RefinementUpdate> refinement) {
+    /** {@code content} is the blob that {@code record} names. */
+    public record RefinementUpdate(RefinementRecord record, Blob content) {}
+
+    public MergedRound(
+            RoundState state, RoundLedger ledger, List<TaskKindRecord> taskKinds, Optional<Estimates> estimates) {
+        this(state, ledger, taskKinds, estimates, Optional.empty());
+    }
+
     /** Returns the number of planned tasks. */
     public int getTaskCount() {
         return taskKinds.stream().mapToInt(TaskKindRecord::getTaskCount).sum();

@@ -209,6 +209,9 @@ public final class LedgerAudit {
             // No proof depends on the hints, but resume and replay fail if they are damaged.
             records.readBytes(manifest.getHints());
         }
+        if (manifest.getRefinement().getOwnRound()) {
+            records.readBytes(manifest.getRefinement().getContent());
+        }
     }
 
     private Map<Integer, Long> checkCoverage(int round) throws IOException {

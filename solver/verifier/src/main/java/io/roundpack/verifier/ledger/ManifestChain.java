@@ -47,6 +47,7 @@ final class ManifestChain {
                 .putBytes(manifest.getIncumbent().getSha256().toByteArray());
         manifest.getFrontierList()
                 .forEach(segment -> hasher.putBytes(segment.getSha256().toByteArray()));
+        hasher.putBytes(manifest.getRefinement().getContent().getSha256().toByteArray());
         return ByteString.copyFrom(hasher.hash().asBytes());
     }
 

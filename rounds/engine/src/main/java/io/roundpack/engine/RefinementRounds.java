@@ -1,0 +1,96 @@
+package io.roundpack.engine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.roundpack.engine.plan.RoundPlan;
+import io.roundpack.engine.proto.TaskResult;
+import io.roundpack.engine.state.Blobs;
+import io.roundpack.engine.state.MergedRound;
+import io.roundpack.engine.state.RoundState;
+import io.roundpack.records.ledger.RefinementRecord;
+import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.search.Refinement;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
+import io.roundpack.store.Blob;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Requests and merges the rounds of a {@link Refinement}. They leave the search's state as it is. */
+record RefinementRounds(Refinement refinement, RunOptions options) {
+    /** Returns {@code state} as the refinement sees it, with its own {@code content} for hints. */
+    static RoundState replaceHints(RoundState state, ByteString content) {
+        SearchState search =
+                new SearchState(state.search().incumbent(), state.search().lowerBound(), content);
+        return new RoundState(state.round(), search, state.proof(), state.rootCertificate(), state.feedback());
+    }
+
+    int countRounds() {
+        return refinement.countRounds(options.planning().minBudget());
+    }
+
+    RoundRequest requestRound(RoundState state, ByteString content, int completedRoundCount) {
+        long minBudget = options.planning().minBudget();
+        return refinement
+                .planRound(
+                        replaceHints(state, content).search(),
+                        new RoundLimits(completedRoundCount + 1, options.slotCount(), minBudget, minBudget))
+                .limitLength(options.planning().budgetLimit());
+    }
+
+    /**
+     * Returns the next round.
+     *
+     * @param previous the last commit's record, whose blob holds {@code content}
+     * @param results by task index
+     * @param shortened whether the tasks had less than the requested budget
+     */
+    MergedRound mergeResults(
+            RoundState state,
+            RefinementRecord previous,
+            ByteString content,
+            RoundPlan plan,
+            List<Optional<ByteString>> results,
+            boolean shortened)
+            throws InvalidProtocolBufferException {
+        RoundLedger.Builder ledger = RoundLedger.newBuilder();
+        Map<String, Long> workByKind = new HashMap<>();
+        List<ByteString> outputs = new ArrayList<>();
+        for (int index = 0; index < results.size(); index++) {
+            if (results.get(index).isPresent()) {
+                TaskResult result = TaskResult.parseFrom(results.get(index).orElseThrow());
+                outputs.add(result.getRefinement());
+                workByKind.merge(plan.tasks().get(index).kind(), result.getWorkUnits(), Long::sum);
+                ledger.addTasks(TaskRecord.newBuilder().setIndex(index));
+            }
+        }
+        Solution merged = outputs.isEmpty()
+                ? new Solution(previous.getObjective(), content)
+                : refinement.mergeResults(replaceHints(state, content).search(), outputs);
+        int roundCount = previous.getCompletedRoundCount() + (outputs.isEmpty() || shortened ? 0 : 1);
+        Blob blob = Blob.of(merged.content());
+        RefinementRecord record = RefinementRecord.newBuilder()
+                .setContent(Blobs.createReference(blob))
+                .setObjective(merged.objective())
+                .setCompletedRoundCount(roundCount)
+                .setFinished(roundCount >= countRounds()
+                        || requestRound(state, merged.content(), roundCount)
+                                .heuristics()
+                                .isEmpty())
+                .setOwnRound(true)
+                .build();
+        return new MergedRound(
+                new RoundState(
+                        state.round() + 1, state.search(), state.proof(), state.rootCertificate(), state.feedback()),
+                ledger.build(),
+                plan.summarizeTaskKinds(workByKind),
+                Optional.empty(),
+                Optional.of(new MergedRound.RefinementUpdate(record, blob)));
+    }
+}
