@@ -30,6 +30,9 @@ public final class PlanSummary {
                     Resource.formatNumber(resource.computeUsableQuantity())));
         }
         List<String> lines = new ArrayList<>(alignColumns(rows));
+        if (workload.getSource().excludedRowCount() > 0) {
+            lines.add("Excluded rows: " + workload.getSource().excludedRowCount());
+        }
         List<String> unusedColumns = workload.getSource().unusedColumns();
         if (!unusedColumns.isEmpty()) {
             lines.add("Unused columns: " + String.join(", ", quoteNames(unusedColumns)));
@@ -75,6 +78,7 @@ public final class PlanSummary {
     /** Returns what the user must know even from a quiet command. */
     public static List<String> listWarnings(Plan plan) {
         List<String> warnings = new ArrayList<>();
+        plan.getWorkload().getSource().describeRounding().ifPresent(warnings::add);
         if (plan.getWorkload().hasCurrentHosts() && !plan.listNewHosts().isEmpty()) {
             warnings.add("The plan needs hosts that do not exist: " + describeHosts(plan.listNewHosts()) + ". "
                     + PlanCsv.HOSTS_FILE_NAME + " lists them with the action add.");

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the header of each resource or special column that the file names differently
  * @param units the unit of a column's plain numbers
  * @param overcommit factors such as {@code 4}
- * @param headroom fractions such as {@code 10%}
+ * @param headroom fractions such as {@code 10%}, or quantities such as {@code 2GiB}
  * @param decimalMark null to derive it from the file's numbers
  */
 public record InputOptions(
@@ -22,7 +22,8 @@ public record InputOptions(
         Map<String, String> overcommit,
         Map<String, String> headroom,
         int spareHosts,
-        @Nullable DecimalMark decimalMark) {
+        @Nullable DecimalMark decimalMark,
+        ReadOptions reading) {
 
     /** No options, which suits a .vbp file. */
     public static final InputOptions NONE = forHost(Map.of());
@@ -45,30 +46,34 @@ public record InputOptions(
     }
 
     public static InputOptions forHost(Map<String, String> host) {
-        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, null);
+        return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, null, ReadOptions.DEFAULT);
     }
 
     public InputOptions withColumns(Map<String, String> newColumns) {
-        return new InputOptions(host, newColumns, units, overcommit, headroom, spareHosts, decimalMark);
+        return new InputOptions(host, newColumns, units, overcommit, headroom, spareHosts, decimalMark, reading);
     }
 
     public InputOptions withUnits(Map<String, String> newUnits) {
-        return new InputOptions(host, columns, newUnits, overcommit, headroom, spareHosts, decimalMark);
+        return new InputOptions(host, columns, newUnits, overcommit, headroom, spareHosts, decimalMark, reading);
     }
 
     public InputOptions withOvercommit(Map<String, String> newOvercommit) {
-        return new InputOptions(host, columns, units, newOvercommit, headroom, spareHosts, decimalMark);
+        return new InputOptions(host, columns, units, newOvercommit, headroom, spareHosts, decimalMark, reading);
     }
 
     public InputOptions withHeadroom(Map<String, String> newHeadroom) {
-        return new InputOptions(host, columns, units, overcommit, newHeadroom, spareHosts, decimalMark);
+        return new InputOptions(host, columns, units, overcommit, newHeadroom, spareHosts, decimalMark, reading);
     }
 
     public InputOptions withSpareHosts(int newSpareHosts) {
-        return new InputOptions(host, columns, units, overcommit, headroom, newSpareHosts, decimalMark);
+        return new InputOptions(host, columns, units, overcommit, headroom, newSpareHosts, decimalMark, reading);
     }
 
     public InputOptions withDecimalMark(DecimalMark newDecimalMark) {
-        return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, newDecimalMark);
+        return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, newDecimalMark, reading);
+    }
+
+    public InputOptions withReading(ReadOptions newReading) {
+        return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, decimalMark, newReading);
     }
 }

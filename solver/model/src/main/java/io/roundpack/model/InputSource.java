@@ -1,15 +1,44 @@
 package io.roundpack.model;
 
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a workload came from. Reading the same bytes with the same options gives an equal workload.
  *
  * @param sha256 the hash of the input file, in lower-case hexadecimal
  * @param unusedColumns the headers of the columns that were not read
+ * @param excludedRowCount the rows of the whole file that a filter removed
+ * @param roundedResources the names of the resources whose demands were rounded up
+ * @param cluster the cluster whose VMs the workload holds; null if the file names none
  */
-public record InputSource(String sha256, InputOptions options, List<String> unusedColumns) {
+public record InputSource(
+        String sha256,
+        InputOptions options,
+        List<String> unusedColumns,
+        int excludedRowCount,
+        List<String> roundedResources,
+        @Nullable String cluster) {
     public InputSource {
         unusedColumns = List.copyOf(unusedColumns);
+        roundedResources = List.copyOf(roundedResources);
+    }
+
+    public InputSource(String sha256, InputOptions options, List<String> unusedColumns) {
+        this(sha256, options, unusedColumns, 0, List.of(), null);
+    }
+
+    /** Returns the caveat that every statement of a bound needs if demands were rounded. */
+    public Optional<String> describeRounding() {
+        return roundedResources.isEmpty()
+                ? Optional.empty()
+                : Optional.of("The demands for " + String.join(", ", roundedResources)
+                        + " have too many digits and are rounded up, by less than 1e-8 of a host. The placement also fits"
+                        + " the exact demands; the lower bound is proved for the rounded ones.");
+    }
+
+    public InputSource withCluster(@Nullable String newCluster) {
+        return new InputSource(sha256, options, unusedColumns, excludedRowCount, roundedResources, newCluster);
     }
 }

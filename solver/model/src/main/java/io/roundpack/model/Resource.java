@@ -10,6 +10,7 @@ import java.math.RoundingMode;
  * @param unit the unit of {@code hostCapacity}; empty for plain numbers
  * @param scale a quantity in {@code unit} times this is the integer that the solver uses; divides a power of ten
  * @param headroom the reserved fraction, in [0, 1)
+ * @param reserved headroom as a quantity in {@code unit}, which is subtracted before overcommit
  */
 public record Resource(
         String name,
@@ -17,11 +18,23 @@ public record Resource(
         BigInteger scale,
         BigDecimal hostCapacity,
         BigDecimal overcommit,
-        BigDecimal headroom) {
+        BigDecimal headroom,
+        BigDecimal reserved) {
 
-    /** Returns hostCapacity * overcommit * (1 - headroom), in {@code unit}. */
+    /** Creates a resource without a reserved quantity. */
+    public Resource(
+            String name,
+            String unit,
+            BigInteger scale,
+            BigDecimal hostCapacity,
+            BigDecimal overcommit,
+            BigDecimal headroom) {
+        this(name, unit, scale, hostCapacity, overcommit, headroom, BigDecimal.ZERO);
+    }
+
+    /** Returns (hostCapacity - reserved) * overcommit * (1 - headroom), in {@code unit}. */
     public BigDecimal computeUsableQuantity() {
-        return hostCapacity.multiply(overcommit).multiply(BigDecimal.ONE.subtract(headroom));
+        return hostCapacity.subtract(reserved).multiply(overcommit).multiply(BigDecimal.ONE.subtract(headroom));
     }
 
     /**
@@ -60,6 +73,6 @@ public record Resource(
     }
 
     public Resource withScale(BigInteger newScale) {
-        return new Resource(name, unit, newScale, hostCapacity, overcommit, headroom);
+        return new Resource(name, unit, newScale, hostCapacity, overcommit, headroom, reserved);
     }
 }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Reads workloads from text, through a temporary file. */
 public final class WorkloadFixture {
@@ -13,6 +15,15 @@ public final class WorkloadFixture {
 
     public static InputOptions createOptions(String host) {
         return InputOptions.forHost(Splitter.on(',').withKeyValueSeparator('=').split(host));
+    }
+
+    public static InputOptions createOptions(String host, UnaryOperator<ReadOptions.Builder> settings) {
+        return createOptions(host)
+                .withReading(settings.apply(new ReadOptions.Builder()).build());
+    }
+
+    public static List<String> listVmNames(Workload workload) {
+        return workload.getVms().stream().map(Vm::name).toList();
     }
 
     public static Workload readCsv(String text, String host) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -26,14 +27,14 @@ public final class InputOptionsMixin {
             names = "--host",
             paramLabel = "RESOURCE=CAPACITY,...",
             description =
-                    "The capacities of one host, such as cpu=64,memory=512GiB. Required for CSV, where each resource is a column.")
+                    "The capacities of one host, such as cpu=64,memory=512GiB. Required for CSV and .xlsx, where each resource is a column.")
     private List<String> host = new ArrayList<>();
 
     @Option(
             names = "--column",
             paramLabel = "NAME=HEADER",
             description =
-                    "Reads a resource, name, current_host, affinity_group or anti_affinity_group from the column with this header.")
+                    "Reads a resource, name, count, namespace, current_host, pinned, cluster, affinity_group or anti_affinity_group from the column with this header.")
     private List<String> columns = new ArrayList<>();
 
     @Option(
@@ -57,8 +58,8 @@ public final class InputOptionsMixin {
 
     @Option(
             names = "--headroom",
-            paramLabel = "RESOURCE=PERCENT",
-            description = "Keeps part of a capacity free on every host, such as memory=10%%.")
+            paramLabel = "RESOURCE=AMOUNT",
+            description = "Keeps part of a capacity free on every host, such as memory=10%% or memory=2GiB.")
     private List<String> headroom = new ArrayList<>();
 
     @Option(
@@ -66,6 +67,9 @@ public final class InputOptionsMixin {
             paramLabel = "N",
             description = "Empty hosts to keep powered on, in addition to the proven count (default: 0).")
     private int spareHostCount;
+
+    @Mixin
+    private ReadOptionsMixin reading = new ReadOptionsMixin();
 
     /**
      * Returns the parsed options.
@@ -80,14 +84,18 @@ public final class InputOptionsMixin {
                 parsePairs("--overcommit", overcommit),
                 parsePairs("--headroom", headroom),
                 spareHostCount,
-                decimalMark);
+                decimalMark,
+                reading.toReadOptions());
+    }
+
+    static List<String> splitPairs(List<String> arguments) {
+        return arguments.stream().flatMap(PAIR_SPLITTER::splitToStream).toList();
     }
 
     /** Unlike picocli's map options, refuses a repeated name instead of keeping its last value. */
     private static Map<String, String> parsePairs(String option, List<String> arguments) {
         Map<String, String> values = new LinkedHashMap<>();
-        for (String pair :
-                arguments.stream().flatMap(PAIR_SPLITTER::splitToStream).toList()) {
+        for (String pair : splitPairs(arguments)) {
             List<String> parts = NAME_SPLITTER.splitToList(pair);
             if (parts.size() != 2 || parts.contains("")) {
                 throw new BadInputException(option + " " + quoteText(pair) + " must have the form NAME=VALUE.");

@@ -29,7 +29,9 @@ import picocli.CommandLine.Parameters;
             "  roundpack solve instance.vbp --output runs/big --cluster m1:7400,m2:7400,m3:7400 --detach"
         })
 public final class SolveCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "A .vbp file, or CSV with a name column and one per resource.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "A .vbp file, or CSV or .xlsx with a name column and one per resource.")
     private Path inputFile;
 
     @Option(

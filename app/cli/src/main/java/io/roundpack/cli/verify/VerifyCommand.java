@@ -74,6 +74,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)));
         AuditedOutput output = AuditedOutput.auditFiles(directory, run);
         printAudit(run, output);
+        output.plan().getWorkload().getSource().describeRounding().ifPresent(Console::printLine);
         if (inputFile != null) {
             output.checkInputFile(inputFile);
             printFormatted("Checked the input: %s and the recorded options yield instance.json.", inputFile);

@@ -5,14 +5,13 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
-import io.roundpack.model.InputOptions;
-import io.roundpack.model.InputSource;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +36,7 @@ public final class InstanceJson {
         Instance instance = workload.getInstance();
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("format_version", FORMAT_VERSION);
-        fields.put("source", formatSource(workload.getSource()));
+        fields.put("source", SourceJson.formatSource(workload.getSource()));
         fields.put(
                 "resources",
                 workload.getResources().stream()
@@ -87,7 +86,7 @@ public final class InstanceJson {
                 throw new BadInputException("format_version (" + version + ") must be " + FORMAT_VERSION + ".");
             }
             Workload workload = new Workload(
-                    parseSource(document.getObject("source")),
+                    SourceJson.parseSource(document.getObject("source")),
                     document.getObjects("resources").stream()
                             .map(InstanceJson::parseResource)
                             .toList(),
@@ -109,41 +108,18 @@ public final class InstanceJson {
         }
     }
 
-    private static Map<String, Object> formatSource(InputSource source) {
-        InputOptions options = source.options();
-        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-        fields.put("host", options.host());
-        fields.put("columns", options.columns());
-        fields.put("units", options.units());
-        fields.put("overcommit", options.overcommit());
-        fields.put("headroom", options.headroom());
-        fields.put("spare_hosts", options.spareHosts());
-        fields.put("decimal_mark", options.decimalMark());
-        return ImmutableMap.of("sha256", source.sha256(), "options", fields, "unused_columns", source.unusedColumns());
-    }
-
-    private static InputSource parseSource(JsonFields source) {
-        JsonFields fields = source.getObject("options");
-        String decimalMark = fields.findText("decimal_mark");
-        InputOptions options = new InputOptions(
-                fields.getTextMap("host"),
-                fields.getTextMap("columns"),
-                fields.getTextMap("units"),
-                fields.getTextMap("overcommit"),
-                fields.getTextMap("headroom"),
-                fields.getNumber("spare_hosts").intValueExact(),
-                decimalMark == null ? null : InputOptions.DecimalMark.valueOf(decimalMark));
-        return new InputSource(source.getText("sha256"), options, source.getList("unused_columns", String.class));
-    }
-
     private static Map<String, Object> formatResource(Resource resource) {
-        return ImmutableMap.of(
-                "name", resource.name(),
-                "unit", resource.unit(),
-                "scale", resource.scale(),
-                "host_capacity", resource.hostCapacity(),
-                "overcommit", resource.overcommit(),
-                "headroom", resource.headroom());
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", resource.name());
+        fields.put("unit", resource.unit());
+        fields.put("scale", resource.scale());
+        fields.put("host_capacity", resource.hostCapacity());
+        fields.put("overcommit", resource.overcommit());
+        fields.put("headroom", resource.headroom());
+        if (resource.reserved().signum() != 0) {
+            fields.put("reserved", resource.reserved());
+        }
+        return fields;
     }
 
     private static Resource parseResource(JsonFields fields) {
@@ -153,7 +129,8 @@ public final class InstanceJson {
                 fields.getNumber("scale").toBigIntegerExact(),
                 fields.getNumber("host_capacity"),
                 fields.getNumber("overcommit"),
-                fields.getNumber("headroom"));
+                fields.getNumber("headroom"),
+                fields.hasField("reserved") ? fields.getNumber("reserved") : BigDecimal.ZERO);
     }
 
     private static Map<String, @Nullable Object> formatVm(Vm vm) {

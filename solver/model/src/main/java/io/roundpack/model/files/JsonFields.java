@@ -42,6 +42,11 @@ record JsonFields(Map<?, ?> values) {
                 .toList();
     }
 
+    /** Returns an empty list for a missing field. */
+    List<String> findTexts(String name) {
+        return hasField(name) ? getList(name, String.class) : List.of();
+    }
+
     List<JsonFields> getObjects(String name) {
         return getList(name, Map.class).stream().map(JsonFields::new).toList();
     }

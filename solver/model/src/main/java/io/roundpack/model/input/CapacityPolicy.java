@@ -1,27 +1,55 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
-
+import com.google.common.base.Strings;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Resource;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies --overcommit and --headroom to a host's capacities. */
 final class CapacityPolicy {
     private final OptionValues overcommit;
     private final OptionValues headroom;
+    private final @Nullable Integer kilobyte;
 
     CapacityPolicy(InputOptions options) {
         overcommit = new OptionValues("--overcommit", options.overcommit());
         headroom = new OptionValues("--headroom", options.headroom());
+        kilobyte = options.reading().kilobyte();
     }
 
     /** Returns a resource with scale 1. */
-    Resource createResource(String name, String unit, BigDecimal hostCapacity) {
-        return new Resource(name, unit, BigInteger.ONE, hostCapacity, parseOvercommit(name), parseHeadroom(name));
+    Resource createResource(String name, Unit unit, BigDecimal hostCapacity) {
+        BigDecimal reserved = parseReservedQuantity(name, unit);
+        if (reserved != null && reserved.compareTo(hostCapacity) >= 0) {
+            throw headroom.createError(name, "must be less than the --host capacity.");
+        }
+        return new Resource(
+                name,
+                unit.symbol(),
+                BigInteger.ONE,
+                hostCapacity,
+                parseOvercommit(name),
+                reserved == null ? parseHeadroom(name) : BigDecimal.ZERO,
+                reserved == null || reserved.signum() == 0 ? BigDecimal.ZERO : reserved);
+    }
+
+    /** Returns the headroom in {@code hostUnit} if it is given as a quantity with a unit. */
+    private @Nullable BigDecimal parseReservedQuantity(String name, Unit hostUnit) {
+        QuantityText text = QuantityText.splitQuantity(Strings.nullToEmpty(headroom.findValue(name)));
+        BigDecimal amount = NumberParser.parseOptionNumber(text.number());
+        Unit unit = Unit.findUnit(text.unit());
+        if (amount == null || unit == null || unit.isNone()) {
+            return null;
+        }
+        if (unit.kind() != hostUnit.kind()) {
+            throw headroom.createError(name, "requires a --host capacity with a unit of the same kind.");
+        }
+        return amount.multiply(unit.computeFactorTo(hostUnit, kilobyte)
+                .orElseThrow(() -> headroom.createError(name, unit.describeAmbiguity(hostUnit))));
     }
 
     private BigDecimal parseOvercommit(String name) {
@@ -38,7 +66,9 @@ final class CapacityPolicy {
         BigDecimal fraction =
                 text == null ? BigDecimal.ZERO : NumberParser.parseOptionNumber(text.replaceFirst(" ?%$", "e-2"));
         if (fraction == null || fraction.compareTo(BigDecimal.ONE) >= 0) {
-            throw headroom.createError(name, "must be at least 0% and below 100%, such as 10% or 0.1.");
+            throw headroom.createError(
+                    name,
+                    "must be at least 0% and below 100%, such as 10% or 0.1, or a quantity with a unit, such as 2GiB.");
         }
         return fraction;
     }
@@ -58,12 +88,8 @@ final class CapacityPolicy {
         }
     }
 
-    static BadInputException createOversizeError(int row, Resource resource, String value) {
-        return BadInputException.forRow(
-                row,
-                resource.name() + " " + quoteText(value)
-                        + " exceeds the usable host capacity ("
-                        + resource.formatQuantity(resource.computeUsableQuantity())
-                        + "), so the VM fits no host.");
+    static RowException createOversizeError(Cell cell, Resource resource) {
+        return cell.createError("exceeds the usable host capacity ("
+                + resource.formatQuantity(resource.computeUsableQuantity()) + "), so the VM fits no host.");
     }
 }

@@ -2,26 +2,73 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import io.roundpack.model.ReadOptions;
 import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Refuses the group or host names of one column whose literal reading is probably not the intended one. */
+/** Refuses the group, host or cluster names of one column whose literal reading is probably not the intended one. */
 final class LabelChecker {
-    private static final Set<String> PLACEHOLDERS = Set.of("-", "n/a", "#n/a", "nan", "none", "null");
+    /** What kubectl prints for a field that is not set. */
+    static final String KUBERNETES_NONE = "<none>";
 
+    private static final Pattern PLACEHOLDER = Pattern.compile(
+            String.join(
+                    "|",
+                    "[^\\p{L}\\p{N}]+",
+                    "<.*>",
+                    // Spreadsheet errors in any language, such as #N/A, #NV and #DIV/0!.
+                    "#[\\p{Lu}/0.\\u00A1\\u00BF]+[!?]?",
+                    "Err:\\d+",
+                    "0([.,]0+)?|-1",
+                    "(?i)[(\\[]?(#?n[/.]?a\\.?|nan|nat|none|null|nil|\\\\n|blank|empty|leer|unknown|undefined|unset|not set"
+                            + "|unassigned|pending|tbd|keine?|true|false|yes|no|wahr|falsch|vrai|faux|verdadero|falso)[)\\]]?"));
+
+    private final ReadOptions options;
+    private final boolean acceptsZero;
     private final Map<String, Cell> firstUses = new HashMap<>();
+    private final Map<String, String> acceptedLabels = new HashMap<>();
 
-    /** Returns the column's first Unicode-equivalent spelling of {@code label}, which is part of {@code cell}. */
+    /** With {@code acceptsZero}, 0 is a name, as in a column of numbered hosts. */
+    LabelChecker(ReadOptions options, boolean acceptsZero) {
+        this.options = options;
+        this.acceptsZero = acceptsZero;
+    }
+
+    static boolean isPlaceholder(String text) {
+        return PLACEHOLDER.matcher(text).matches();
+    }
+
+    /** Returns whether {@code text} is known to stand for no value. */
+    static boolean isEmpty(String text, ReadOptions options) {
+        return text.isEmpty()
+                || text.equals(KUBERNETES_NONE)
+                || options.emptyValues().contains(text);
+    }
+
+    /**
+     * Returns the column's first Unicode-equivalent spelling of {@code label}, which is part of {@code cell}, or null
+     * if it stands for no value.
+     */
+    @Nullable
     String checkLabel(Cell cell, String label) {
-        String key = Normalizer.normalize(label, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
-        if (PLACEHOLDERS.contains(key)) {
-            throw cell.createError(
-                    "is ambiguous: it may be a name or a placeholder. Leave the cell empty for no value.");
+        return isEmpty(label, options)
+                ? null
+                : acceptedLabels.computeIfAbsent(label, key -> checkNewLabel(cell, label));
+    }
+
+    private String checkNewLabel(Cell cell, String label) {
+        if (isPlaceholder(label) && !options.literalValues().contains(label) && !(acceptsZero && label.equals("0"))) {
+            throw cell.createError("is ambiguous: " + quoteText(label)
+                    + " may be a name or a placeholder, as a spreadsheet"
+                    + " shows for a failed lookup. Pass --empty-value=" + quoteText(label) + " if it means no value, or"
+                    + " --literal-value=" + quoteText(label) + " if it is a name.");
         }
-        Cell firstUse = firstUses.putIfAbsent(key, new Cell(cell.row(), cell.column(), label));
+        String key = Normalizer.normalize(label, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+        Cell firstUse = firstUses.putIfAbsent(key, cell.withText(label));
         if (firstUse == null) {
             return label;
         }

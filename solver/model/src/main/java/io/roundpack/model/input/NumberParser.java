@@ -73,21 +73,38 @@ final class NumberParser {
         return text.contains(",") ? null : POINT_NOTATION.parseNumber(text);
     }
 
-    BigDecimal parseNumber(Cell cell, String number) {
-        BigDecimal withPoint = decimalMark == DecimalMark.COMMA ? null : POINT_NOTATION.parseNumber(number);
-        BigDecimal withComma = decimalMark == DecimalMark.POINT ? null : COMMA_NOTATION.parseNumber(number);
+    /**
+     * Parses {@code number}, which is part of {@code cell}.
+     *
+     * @param integerStep if positive, a number with two readings has thousands if it then is a multiple of this
+     */
+    BigDecimal parseNumber(Cell cell, String number, int integerStep) {
+        DecimalMark mark = cell.isNumeric() ? DecimalMark.POINT : decimalMark;
+        BigDecimal withPoint = mark == DecimalMark.COMMA ? null : POINT_NOTATION.parseNumber(number);
+        BigDecimal withComma = mark == DecimalMark.POINT ? null : COMMA_NOTATION.parseNumber(number);
         if (withPoint != null && withComma != null && withPoint.compareTo(withComma) != 0) {
-            throw cell.createError("is ambiguous. Pass --decimal-mark point to read it as " + withPoint.toPlainString()
-                    + ", or --decimal-mark comma to read it as " + withComma.toPlainString() + ".");
+            BigDecimal withThousands = withPoint.max(withComma);
+            if (integerStep > 0
+                    && withThousands.remainder(BigDecimal.valueOf(integerStep)).signum() == 0) {
+                return withThousands;
+            }
+            throw cell.createError(
+                    "is ambiguous.",
+                    " Pass --decimal-mark point to read it as " + withPoint.toPlainString()
+                            + ", or --decimal-mark comma to read it as " + withComma.toPlainString() + ".");
         }
         BigDecimal value = withPoint != null ? withPoint : withComma;
         if (value != null) {
             return value;
         }
-        if (cell.text().isEmpty()) {
-            throw cell.createError("is missing. Write 0 for no demand.");
+        if (number.startsWith("-")) {
+            throw cell.createError("must not be negative.");
         }
-        throw cell.createError(number.startsWith("-") ? "must not be negative." : "is not a valid number.");
+        throw cell.createError(
+                "is not a valid number.",
+                ContainerLists.mayBeList(cell.text())
+                        ? " If it lists the requests of several containers, pass --sum-lists."
+                        : "");
     }
 
     private static boolean isInteger(String text) {

@@ -1,63 +1,42 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
-
 import io.roundpack.model.Resource;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.math.RoundingMode;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One resource's demands in the host's unit.
  *
- * @param resource has the smallest scale that makes the host capacity and every demand an integer
+ * @param resource has the smallest scale that makes the host capacity and every demand an integer, unless rounded
+ * @param isRounded whether that scale would exceed 63 bits, so that the demands are rounded up instead
  */
-record ResourceColumn(Resource resource, List<BigDecimal> quantities) {
-    static final String UNIT_EXAMPLES = "Units include GiB, MB, Gbit/s, MB/s, MHz, IOPS, cores and m (millicores).";
+record ResourceColumn(Resource resource, List<BigDecimal> quantities, boolean isRounded) {
+    /** A rounded resource's capacity has this many digits. It fits 31 bits, and a demand grows by under 1e-8 of it. */
+    private static final int ROUNDED_CAPACITY_DIGITS = 9;
 
-    /** Parses a column in which a plain number has {@code columnUnit}. */
-    static ResourceColumn parseColumn(
-            Resource unscaled, Unit hostUnit, List<Cell> cells, Unit columnUnit, NumberParser numbers) {
-        // Kubernetes writes whole cores as plain numbers beside millicores.
-        boolean hasMillicores = hostUnit.kind() == Unit.Kind.CORES
-                && cells.stream().anyMatch(cell -> cell.text().endsWith(Unit.MILLICORES.symbol()));
-        Unit defaultUnit = hasMillicores ? columnUnit.orElse(Unit.CORES) : columnUnit;
+    static ResourceColumn parseColumn(Resource unscaled, List<Cell> cells, DemandParser parser, InputErrors errors) {
+        List<BigDecimal> quantities = errors.parseCells(cells, parser::parseDemand, BigDecimal.ZERO);
         BigDecimal usableQuantity = unscaled.computeUsableQuantity();
-        Resource resource = unscaled.withScale(extendScale(BigInteger.ONE, unscaled.hostCapacity()));
-        // An exact division costs more than parsing a cell.
-        Map<BigDecimal, BigDecimal> conversionFactors = new HashMap<>();
-        List<BigDecimal> quantities = new ArrayList<>();
-        for (Cell cell : cells) {
-            QuantityText text = QuantityText.splitQuantity(cell.text());
-            BigDecimal amount = numbers.parseNumber(cell, text.number());
-            Unit unit = Unit.findUnit(text.unit());
-            if (unit == null) {
-                throw cell.createError("has an unknown unit (" + quoteText(text.unit()) + "). " + UNIT_EXAMPLES);
-            }
-            unit = unit.orElse(defaultUnit);
-            // Zero is the same quantity in every unit.
-            if (unit.kind() != hostUnit.kind() && amount.signum() != 0) {
-                throw cell.createError(describeUnitMismatch(unscaled, hostUnit, unit));
-            }
-            BigDecimal quantity = amount.multiply(
-                    conversionFactors.computeIfAbsent(unit.factor(), factor -> factor.divide(hostUnit.factor())));
-            if (quantity.compareTo(usableQuantity) > 0) {
-                throw CapacityPolicy.createOversizeError(cell.row(), unscaled, cell.text());
-            }
-            BigInteger scale = extendScale(resource.scale(), quantity);
-            if (!scale.equals(resource.scale())) {
-                resource = resource.withScale(scale);
-                if (resource.scaleQuantity(usableQuantity).bitLength() >= Long.SIZE) {
-                    throw cell.createError("has too many decimal places: scaled exactly, the usable host capacity ("
-                            + resource.formatQuantity(usableQuantity) + ") would reach 2^63. Round the column up.");
-                }
-            }
-            quantities.add(quantity);
+        BigInteger scale = extendScale(BigInteger.ONE, unscaled.hostCapacity());
+        for (BigDecimal quantity : quantities) {
+            scale = extendScale(scale, quantity);
         }
-        return new ResourceColumn(resource, quantities);
+        boolean isRounded =
+                unscaled.withScale(scale).scaleQuantity(usableQuantity).bitLength() >= Long.SIZE;
+        if (isRounded) {
+            int integerDigitCount = usableQuantity.precision() - usableQuantity.scale();
+            scale = BigInteger.TEN.pow(Math.max(0, ROUNDED_CAPACITY_DIGITS - integerDigitCount));
+        }
+        ResourceColumn column = new ResourceColumn(unscaled.withScale(scale), quantities, isRounded);
+        BigInteger capacity = column.resource.scaleQuantity(usableQuantity);
+        for (int index = 0; index < cells.size(); index++) {
+            if (column.scaleDemand(index).compareTo(capacity) > 0) {
+                errors.addError(CapacityPolicy.createOversizeError(cells.get(index), unscaled));
+            }
+        }
+        return column;
     }
 
     /** Returns the least common multiple of {@code scale} and the denominator of {@code quantity}. */
@@ -70,27 +49,17 @@ record ResourceColumn(Resource resource, List<BigDecimal> quantities) {
                 denominator.divide(denominator.gcd(quantity.unscaledValue().multiply(scale))));
     }
 
-    private static String describeUnitMismatch(Resource resource, Unit hostUnit, Unit cellUnit) {
-        String capacity = "the --host capacity (" + resource.formatQuantity(resource.hostCapacity()) + ")";
-        if (hostUnit.isNone()) {
-            Unit exampleUnit = cellUnit.kind() == Unit.Kind.CORES ? Unit.CORES : cellUnit;
-            return "has a unit (" + cellUnit.symbol() + "), but " + capacity
-                    + " has none. Add the host's unit, as in --host " + resource.name() + "="
-                    + resource.hostCapacity().toPlainString() + exampleUnit.symbol() + ".";
-        }
-        if (cellUnit.isNone()) {
-            return "has no unit, but " + capacity + " has one. State the column's unit with --unit " + resource.name()
-                    + "=UNIT, or give the capacity as a plain number in that unit.";
-        }
-        return "has a unit (" + cellUnit.symbol() + ") that does not convert to the unit of " + capacity + ".";
-    }
-
-    boolean isSumOfOtherRows(int vmIndex) {
-        BigDecimal quantity = quantities.get(vmIndex);
+    boolean isSumOfOtherRows(int index) {
+        BigDecimal quantity = quantities.get(index);
         return quantities.stream().reduce(quantity.negate(), BigDecimal::add).compareTo(quantity) == 0;
     }
 
-    long getScaledDemand(int vmIndex) {
-        return resource.scaleQuantity(quantities.get(vmIndex)).longValueExact();
+    /** Returns ceil(quantity * scale), which is exact unless the column is rounded. */
+    BigInteger scaleDemand(int index) {
+        return quantities
+                .get(index)
+                .multiply(new BigDecimal(resource.scale()))
+                .setScale(0, RoundingMode.CEILING)
+                .toBigInteger();
     }
 }

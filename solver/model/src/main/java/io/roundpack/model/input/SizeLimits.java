@@ -6,7 +6,12 @@ import java.util.Iterator;
 /** The largest accepted input. docs/input.md states the same limits. */
 public final class SizeLimits {
     public static final int MAX_FILE_MEBIBYTES = 64;
+    public static final int MAX_FILE_BYTES = MAX_FILE_MEBIBYTES << 20;
     public static final int MAX_VM_COUNT = 20_000;
+
+    /** The limit on a table's non-empty rows, including those that a filter removes. */
+    public static final int MAX_ROW_COUNT = 200_000;
+
     public static final int MAX_RESOURCE_COUNT = 1_000;
     public static final int MAX_LINE_LENGTH = 100_000;
 
@@ -20,6 +25,18 @@ public final class SizeLimits {
     public static final int MAX_NAME_LENGTH = 1_000;
 
     private SizeLimits() {}
+
+    static void checkFileSize(String subject, long byteCount) {
+        if (byteCount > MAX_FILE_BYTES) {
+            throw new BadInputException(subject + " exceeds the limit of " + MAX_FILE_MEBIBYTES + " MiB.");
+        }
+    }
+
+    static void checkRowCount(int row, int rowCount) {
+        if (rowCount > MAX_ROW_COUNT) {
+            throw BadInputException.forRow(row, "the table exceeds the limit of " + MAX_ROW_COUNT + " rows.");
+        }
+    }
 
     /** Bounds the cost of parsing, which is far higher per character than this check. */
     static void checkLines(String text) {

@@ -1,10 +1,12 @@
 package io.roundpack.model.input;
 
+import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param factor its size in the base unit of its kind. It has only the prime factors 2 and 5, so every conversion is
  *     a finite decimal.
+ * @param binaryFactor its size if KB to PB are powers of 1024, as they are in most inventory tools
  */
-record Unit(String symbol, Kind kind, BigDecimal factor) {
+record Unit(String symbol, Kind kind, BigDecimal factor, BigDecimal binaryFactor) {
+    static final String EXAMPLES = "Units include GiB, MB, Gbit/s, MB/s, MHz, IOPS, cores and m (millicores).";
+
     /** The unit of a plain number. */
     static final Unit NONE = new Unit("", Kind.NONE, BigDecimal.ONE);
 
     static final Unit CORES = new Unit("cores", Kind.CORES, BigDecimal.ONE);
     static final Unit MILLICORES = new Unit("m", Kind.CORES, new BigDecimal("0.001"));
+    static final Unit MILLIBYTES = new Unit("m", Kind.SIZE, new BigDecimal("0.001"));
+    static final Unit MEBIBYTES = new Unit("MiB", Kind.SIZE, BigDecimal.valueOf(1 << 20));
 
     private static final BigDecimal BYTES_PER_BIT = new BigDecimal("0.125");
     private static final Map<String, Unit> UNITS_BY_SPELLING = new HashMap<>();
@@ -33,23 +40,30 @@ record Unit(String symbol, Kind kind, BigDecimal factor) {
         OPERATION_RATE
     }
 
+    Unit(String symbol, Kind kind, BigDecimal factor) {
+        this(symbol, kind, factor, factor);
+    }
+
     static {
         registerUnit(CORES, "core", "Cores", "vCPU", "vCPUs", "vcpu", "vcpus");
         registerUnit(MILLICORES, "millicores");
+        registerUnit(new Unit("u", Kind.CORES, new BigDecimal("1e-6")));
+        registerUnit(new Unit("n", Kind.CORES, new BigDecimal("1e-9")), "nanocores");
         List<String> prefixes = List.of("", "K", "M", "G", "T", "P");
         for (int power = 0; power < prefixes.size(); power++) {
             String prefix = prefixes.get(power);
-            registerPrefix(prefix, BigDecimal.valueOf(1000).pow(power));
+            BigDecimal binaryFactor = BigDecimal.valueOf(1024).pow(power);
+            registerPrefix(prefix, BigDecimal.valueOf(1000).pow(power), binaryFactor);
             if (power > 0) {
-                registerPrefix(prefix + "i", BigDecimal.valueOf(1024).pow(power));
+                registerPrefix(prefix + "i", binaryFactor, binaryFactor);
             }
         }
-        registerPrefix("k", BigDecimal.valueOf(1000));
+        registerPrefix("k", BigDecimal.valueOf(1000), BigDecimal.valueOf(1024));
     }
 
-    private static void registerPrefix(String prefix, BigDecimal factor) {
+    private static void registerPrefix(String prefix, BigDecimal factor, BigDecimal binaryFactor) {
         // In "MB/s" and "Mb/s" the case separates bytes from bits, so "mb/s" is not a spelling of either.
-        registerUnit(new Unit(prefix + "B/s", Kind.DATA_RATE, factor), prefix + "Bps");
+        registerUnit(new Unit(prefix + "B/s", Kind.DATA_RATE, factor, binaryFactor), prefix + "Bps");
         registerInAnyCase(
                 new Unit(prefix + "bit/s", Kind.DATA_RATE, factor.multiply(BYTES_PER_BIT)),
                 prefix + "b/s",
@@ -61,7 +75,7 @@ record Unit(String symbol, Kind kind, BigDecimal factor) {
         if (prefix.isEmpty()) {
             registerUnit(new Unit("B", Kind.SIZE, factor), "bytes", "Bytes");
         } else {
-            registerInAnyCase(new Unit(prefix + "B", Kind.SIZE, factor));
+            registerInAnyCase(new Unit(prefix + "B", Kind.SIZE, factor, binaryFactor));
             // Kubernetes writes a size with the prefix alone.
             registerUnit(new Unit(prefix, Kind.SIZE, factor));
         }
@@ -82,6 +96,33 @@ record Unit(String symbol, Kind kind, BigDecimal factor) {
     /** Returns the unit with this spelling, {@link #NONE} for an empty one, or null for an unknown one. */
     static @Nullable Unit findUnit(String spelling) {
         return spelling.isEmpty() ? NONE : UNITS_BY_SPELLING.get(spelling);
+    }
+
+    /**
+     * Returns the factor that converts to {@code target}, which has the same kind. It is empty if it depends on the size
+     * of a kilobyte and {@code kilobyte} is null.
+     */
+    Optional<BigDecimal> computeFactorTo(Unit target, @Nullable Integer kilobyte) {
+        BigDecimal decimalReading = factor.divide(target.factor);
+        BigDecimal binaryReading = binaryFactor.divide(target.binaryFactor);
+        if (kilobyte == null) {
+            return decimalReading.compareTo(binaryReading) == 0 ? Optional.of(decimalReading) : Optional.empty();
+        }
+        return Optional.of(kilobyte == 1024 ? binaryReading : decimalReading);
+    }
+
+    /** Explains an empty result of {@link #computeFactorTo}. */
+    String describeAmbiguity(Unit target) {
+        String ambiguousSymbol = factor.equals(binaryFactor) ? target.symbol : symbol;
+        return "cannot be converted from " + symbol + " to " + target.symbol + ", because " + ambiguousSymbol
+                + " may mean "
+                + Ascii.toUpperCase(ambiguousSymbol.charAt(0)) + "i" + ambiguousSymbol.substring(1)
+                + ". Pass --kilobyte 1024 if it does, as in VMware, OpenStack, Azure and Windows, or --kilobyte 1000.";
+    }
+
+    /** Returns whether this is MB or MiB. */
+    boolean isMegabyte() {
+        return kind == Kind.SIZE && binaryFactor.compareTo(MEBIBYTES.factor) == 0;
     }
 
     boolean isNone() {

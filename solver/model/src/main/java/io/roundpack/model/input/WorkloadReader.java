@@ -1,53 +1,79 @@
 package io.roundpack.model.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.roundpack.model.BadInputException.joinEntries;
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
-import com.google.common.hash.Hashing;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 
-/** The entry point for input files. A name that ends in .vbp selects that format; any other file is CSV. */
+/** The entry point for input files. A name that ends in .vbp or .xlsx selects that format; any other file is CSV. */
 public final class WorkloadReader {
-    private static final int MAX_FILE_BYTES = SizeLimits.MAX_FILE_MEBIBYTES << 20;
-    private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
-
     private WorkloadReader() {}
 
     /**
-     * Reads and validates a workload.
+     * Reads and validates a file, and returns one workload for each of its clusters in file order.
      *
      * @throws BadInputException if the file is unreadable or invalid, or does not match {@code options}
      */
-    public static Workload readWorkload(Path file, InputOptions options) {
-        try (InputStream stream = new FileInputStream(file.toFile())) {
-            byte[] content = stream.readNBytes(MAX_FILE_BYTES + 1);
-            if (content.length > MAX_FILE_BYTES) {
-                throw new BadInputException("the file exceeds the limit of " + SizeLimits.MAX_FILE_MEBIBYTES + " MiB.");
-            }
-            String text = BYTE_ORDER_MARK.trimLeadingFrom(UTF_8.newDecoder().decode(ByteBuffer.wrap(content)));
-            if (text.isBlank()) {
-                throw new BadInputException("the file is empty, so it has no VMs. Check that the export is complete.");
-            }
-            SizeLimits.checkLines(text);
-            String sha256 = Hashing.sha256().hashBytes(content).toString();
-            return Ascii.toLowerCase(file.toString()).endsWith(".vbp")
-                    ? VbpParser.parseWorkload(text, sha256, options)
-                    : CsvWorkloadParser.parseWorkload(text, sha256, options);
-        } catch (BadInputException e) {
-            throw new BadInputException(file + ": " + e.getMessage(), e);
-        } catch (CharacterCodingException e) {
-            throw new BadInputException(file + ": the file is not UTF-8 text. Save it as \"CSV UTF-8\".", e);
-        } catch (IOException e) {
-            throw new BadInputException(file + ": cannot read the file: " + e.getMessage(), e);
+    public static List<Workload> readWorkloads(Path path, InputOptions options) {
+        if (options.spareHosts() > SizeLimits.MAX_VM_COUNT) {
+            throw new BadInputException("--spare-hosts (" + options.spareHosts() + ") exceeds the limit of "
+                    + SizeLimits.MAX_VM_COUNT + ".");
         }
+        List<HostsFile.Entry> inventory = HostsFile.readEntries(options);
+        return InputFile.parseFile(
+                path,
+                options.reading().encoding(),
+                file -> file.isVbp()
+                        ? List.of(VbpParser.parseWorkload(file.decodeText(), file.computeSha256(), options))
+                        : TableWorkloadParser.parseWorkloads(file, inventory, options));
+    }
+
+    /**
+     * Reads and validates a file with one cluster.
+     *
+     * @throws BadInputException as {@link #readWorkloads} does, or if the file has several clusters
+     */
+    public static Workload readWorkload(Path path, InputOptions options) {
+        List<Workload> workloads = readWorkloads(path, options);
+        if (workloads.size() > 1) {
+            List<String> names = workloads.stream()
+                    .map(workload ->
+                            quoteText(String.valueOf(workload.getSource().cluster())))
+                    .toList();
+            throw new BadInputException(path + ": the column Cluster has several values (" + joinEntries(names)
+                    + "). Select one with --include, or read them all with readWorkloads.");
+        }
+        return workloads.get(0);
+    }
+
+    /**
+     * Returns whether the file and the options that {@code workload} records yield its resources, VMs and hosts.
+     *
+     * @throws BadInputException if they yield no workload
+     */
+    public static boolean yieldsWorkload(Path path, Workload workload) {
+        InputSource source = workload.getSource();
+        ReadOptions reading = source.options().reading();
+        // These settings change no reading that succeeded. They reproduce those that version 0.1.0 made without asking.
+        InputOptions options = source.options()
+                .withReading(reading.toBuilder()
+                        .setKilobyte(requireNonNullElse(reading.kilobyte(), 1000))
+                        .setIgnoredColumns(
+                                reading.equals(ReadOptions.DEFAULT) ? source.unusedColumns() : reading.ignoredColumns())
+                        .build());
+        return readWorkloads(path, options).stream()
+                .anyMatch(other -> Objects.equals(other.getSource().cluster(), source.cluster())
+                        && other.getSource().roundedResources().equals(source.roundedResources())
+                        && other.getResources().equals(workload.getResources())
+                        && other.getVms().equals(workload.getVms())
+                        && other.getInventory().equals(workload.getInventory()));
     }
 }

@@ -2,7 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.WorkloadFixture.readCsv;
-import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -13,6 +13,7 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -117,15 +118,65 @@ class CsvDialectTest {
                 .hasMessageContaining("exceeds the limit of 2000000 lines");
     }
 
+    @ParameterizedTest
+    @CsvSource({"UTF-16LE, true,", "UTF-16BE, true,", "UTF-8, true, windows-1252", "windows-1252, false, windows-1252"})
+    void byteOrderMarkOrElseTheOptionSelectsTheEncoding(
+            Charset charset, boolean hasMark, String option, @TempDir Path directory) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("vms.csv"), (hasMark ? "\uFEFF" : "") + "name\tcpu\r\nZoë€\t1\r\n", charset);
+
+        Workload workload =
+                WorkloadReader.readWorkload(file, createOptions("cpu=8", reading -> reading.setEncoding(option)));
+
+        assertThat(workload.getVms()).extracting(Vm::name).containsExactly("Zoë€");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            [{"name": "a", "cpu": 1}] => JSON
+            {/  "items": []/} => JSON
+            apiVersion: v1/items: [] => YAML
+            +------+-----+/| name | cpu |/+------+-----+/| a | 1 | => a drawn table
+            ┌──────┬─────┐/│ name │ cpu │ => a drawn table
+            | name | cpu | memory |/|---|---|---|/| a | 1 | 1 | => a drawn table
+            name | cpu | memory/-----+-----+---/a | 1 | 1/ => a drawn table
+            ID NAME   CPU(cores)   MEMORY(bytes)/7 a   250m   1Gi => a table with space-aligned columns
+            """)
+    void otherFormatsAreRefusedByName(String rows, String expectedFormat) {
+        assertThatThrownBy(() -> readCsv(rows.replace('/', '\n'), HOST))
+                .hasMessageContaining("the file is " + expectedFormat);
+    }
+
+    @Test
+    void allBadRowsAreReportedAtOnce() {
+        String text = "name,cpu,memory\nbig1,9,1\nok,1,1\nblank,1,\nshort,1\nbig2,10,1\n" + "x,1,-1\n".repeat(30);
+
+        assertThatThrownBy(() -> readCsv(text, HOST))
+                .hasMessageContainingAll(
+                        "row 2: cpu \"9\" exceeds",
+                        "Affected: row 2 (\"big1\"), row 6 (\"big2\")\n",
+                        "row 4: memory \"\" is missing",
+                        "row 5: \"short,1\" has 2 fields",
+                        "row 7: memory \"-1\" must not be negative",
+                        "row 26 (\"x\"), 27-36\n",
+                        "row 8: duplicate name");
+    }
+
     @Test
     void unreadableFilesAreBadInput(@TempDir Path directory) throws IOException {
-        Files.writeString(directory.resolve("utf16.csv"), "name,cpu\na,1\n", UTF_16);
+        Files.writeString(directory.resolve("latin.csv"), "name,cpu\né,1\n", ISO_8859_1);
         try (RandomAccessFile file =
                 new RandomAccessFile(directory.resolve("huge.csv").toFile(), "rw")) {
             file.setLength(1L << 30);
         }
 
-        Map.of("utf16.csv", "is not UTF-8", "huge.csv", "exceeds the limit of 64 MiB", "absent.csv", "cannot read")
+        Map.of(
+                        "latin.csv",
+                        "row 2: the file is not UTF-8",
+                        "huge.csv",
+                        "exceeds the limit of 64 MiB",
+                        "absent.csv",
+                        "cannot read")
                 .forEach((name, expectedMessage) -> assertThatThrownBy(
                                 () -> WorkloadReader.readWorkload(directory.resolve(name), createOptions(HOST)))
                         .isInstanceOf(BadInputException.class)

@@ -11,6 +11,8 @@ import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.Placement;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
 import java.util.Map;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -45,12 +47,17 @@ class QuantityTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             x=512GiB   | x        | 512MiB    | 1,5 Gi  | 2
-            x=2GB      | x        | 1GiB      | 0       | 1.073741824
+            x=2G       | x        | 1GiB      | 0       | 1.073741824
             x=64cores  | x        | 500m      | 2       | 2.5
-            x=10Gbit/s | x        | 125MB/s   | 500Mbps | 1.5
+            x=10Gbit/s | x        | 1Gbps     | 500Mbps | 1.5
             x=3GHz     | x        | 1500 MHz  | 1ghz    | 2.5
             x=1TiB     | X (GiB)  | 512       | 256     | 0.75
-            disk_gb=90 | Disk GB  | 10        | 500MB   | 10.5
+            disk_gb=90 | Disk GB  | 10        | 0MB     | 10
+            x=4cores   | x        | 250000000n | 500u   | 0.2505
+            x=32Gi     | x        | 2469606195200m | 1Gi | 3.3
+            x=4cores   | x        | <none>    | 250m    | 0.25
+            x=8cores   | x        | 100m,50m  | 2,2     | 4.15
+            x=64GiB    | x (MiB)  | 4,096     | 16,384  | 20
             """)
     void unitsConvertExactly(String host, String header, String first, String second, BigDecimal expectedTotal) {
         assertThat(readPair(createOptions(host), header, first, second).computeTotalDemand(0))
@@ -68,7 +75,15 @@ class QuantityTest {
             x=10Gbit/s | x       | 4mb/s | 0     | unknown unit ("mb/s")
             x=5000     | x       | 1.024 | 7     | row 2: x "1.024" is ambiguous
             x=5000     | x       | 7     | 1,024 | row 3: x "1,024" is ambiguous
-            x=5000     | x       | 1     | 0.30000000000000004 | row 3: x "0.30000000000000004" has too many decimal places
+            x=512GiB   | x (MB)  | 4   | 4     | row 2: x "4" cannot be converted from MB to GiB, because MB may mean MiB. Pass --kilobyte
+            x=2TB      | x       | 4GB   | 0     | cannot be converted from GB to TB
+            x=2GB      | x       | 1GiB  | 0     | because GB may mean GiB
+            x=1Gbit/s  | x       | 4MB/s | 0     | because MB/s may mean MiB/s
+            x=4Gi      | x       | 512m  | 0     | row 2: x "512m" is ambiguous
+            x=8cores   | x       | 500m  | 2,2   | row 3: x "2,2" is ambiguous. Pass --sum-lists
+            x=8cores   | x       | 500m  | 2,500m | row 3: x "2,500m" is ambiguous. Pass --sum-lists
+            x=8cores   | x       | <none> | <none> | means no request, in every row
+            x=64GiB    | x (MiB) | 4,096 | 1,500 | row 3: x "1,500" is ambiguous
             x=0        | x       | 0     | 0     | --host "x=0" must be a positive number
             x=1e19     | x       | 1     | 1     | must be positive and below 2^63
             """)
@@ -97,6 +112,60 @@ class QuantityTest {
                 .isEqualTo(expectedCapacity);
         assertThatThrownBy(() -> readPair(options, "cpu", 1, expectedCapacity + 1))
                 .hasMessageContaining("fits no host");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1024, 32", "1000, 30.517578125"})
+    void kilobyteOptionSettlesDecimalUnits(int kilobyte, BigDecimal expectedTotal) {
+        InputOptions options = createOptions("x=512GiB", reading -> reading.setKilobyte(kilobyte));
+
+        assertThat(readPair(options, "x_mb", 16384, 16384).computeTotalDemand(0))
+                .isEqualByComparingTo(expectedTotal);
+    }
+
+    @Test
+    void commaInTabSeparatedDemandsNeedsEvidenceOrAnOption() {
+        String text = "name\tcpu\na\t8,8\nb\t1\n";
+        InputOptions host = createOptions("cpu=64");
+
+        assertThatThrownBy(() -> readCsv(text, host)).hasMessageContaining("row 2: cpu \"8,8\" is ambiguous");
+        assertThat(readCsv(text, createOptions("cpu=64", reading -> reading.setSumLists(true)))
+                        .computeTotalDemand(0))
+                .isEqualByComparingTo("17");
+        assertThat(readCsv(text, host.withDecimalMark(DecimalMark.COMMA)).computeTotalDemand(0))
+                .isEqualByComparingTo("9.8");
+        assertThat(readCsv(text + "c\t0,25\n", host).computeTotalDemand(0)).isEqualByComparingTo("10.05");
+    }
+
+    @Test
+    void blankIsZeroOnlyForTheNamedResource() {
+        InputOptions options = createOptions("cpu=8,disk=100", reading -> reading.setBlankAsZero(List.of("Disk")));
+
+        assertThat(readCsv("name,cpu,disk\na,1,\nb,1,7\n", options).computeTotalDemand(1))
+                .isEqualByComparingTo("7");
+        assertThatThrownBy(() -> readCsv("name,cpu,disk\na,,1\n", options)).hasMessageContaining("--blank-as-zero cpu");
+    }
+
+    @Property(tries = 200)
+    void longDecimalsAreRoundedUpByLessThanTheStatedFractionOfAHost(
+            @ForAll @BigRange(min = "0", max = "4095") @Scale(27) BigDecimal demand) {
+        Workload workload = readPair(
+                createOptions("x=4096").withDecimalMark(DecimalMark.POINT), "x", demand.toPlainString(), "1e-27");
+
+        BigDecimal rounded = workload.getResources()
+                .get(0)
+                .toQuantity(BigInteger.valueOf(workload.getInstance().getDemand(0, 0)));
+        assertThat(rounded.subtract(demand)).isBetween(BigDecimal.ZERO, new BigDecimal("4096e-8"));
+        assertThat(workload.getSource().describeRounding()).get().asString().contains("demands for x");
+    }
+
+    @Test
+    void absoluteHeadroomIsSubtractedBeforeOvercommit() {
+        InputOptions options =
+                createOptions("x=32Gi").withHeadroom(Map.of("x", "2048Mi")).withOvercommit(Map.of("x", "2"));
+
+        assertThat(fitsOneHost(readPair(options, "x", "30Gi", "30Gi"))).isTrue();
+        assertThat(fitsOneHost(readPair(options, "x", "30Gi", "30721Mi"))).isFalse();
     }
 
     @Test

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Placement;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VbpFormatTest {
     @Test
@@ -26,15 +29,47 @@ class VbpFormatTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1 100 2 30 3 45 1",
+                "1\n100\n3\n30\n3\n500 0\n45 1\nBINARY{0};\nVTYPE{I};\n",
+                "#INSTANCE_BEGIN#\n$INSTANCE{\n1\n100\n2\n30 3\n45 1};\n$CTYPE{>,=};\n$METHOD{-3};\n#INSTANCE_END#\n",
+                "1\n100\n2\n30 3\n45 1\nbest known: 2\n",
+                "2\n0 100\n2\n0 30 3\n0 45 1\n"
+            })
+    void variantsOfVpSolverGiveTheSameInstance(String text) {
+        Workload workload = readText(".vbp", text, InputOptions.NONE);
+
+        assertThat(workload.getInstance().copyCapacities()).containsExactly(100);
+        assertThat(workload.getVms()).flatExtracting(Vm::demands).containsExactly(30L, 30L, 30L, 45L);
+        assertThat(workload.getVms()).flatExtracting(Vm::antiAffinityGroups).isEmpty();
+    }
+
+    @Test
+    void binarySettingSeparatesTheCopiesOfEachType() {
+        Instance instance = readText(".vbp", "1 100 2 1 2 1 2 $BINARY{1};", InputOptions.NONE)
+                .getInstance();
+
+        assertThat(new Placement(new int[] {0, 1, 0, 1}).findViolation(instance))
+                .isEmpty();
+        assertThat(new Placement(new int[] {0, 0, 1, 2}).findViolation(instance))
+                .contains(new Placement.Conflict(0, 1));
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
-            1/10/2/3 1/ => row 5: the file is truncated: it ends before the sizes and count of item type 2 of 2
-            2/10 10/1/3 1 => row 4: expected the sizes and count of item type 1 of 1 (3 integers) but found "3 1"
+            1/10/2/3 1/ => row 4: the file is truncated: it ends before the sizes and count of item type 2 of 2
+            2/10 10/1/3 1 => row 4: the file is truncated: it ends before the sizes and count of item type 1 of 1
             1/10/1/11 1 => row 4: r0 "11" exceeds the usable host capacity (10)
             1/10/1/-3 1 => row 4: "-3" in the sizes and count
             1/10/1/3 1/4 1 => row 5: "4 1" follows the declared item types (1)
             1/10/1/3 9223372036854775807 => row 4: the VM count (9223372036854775807) exceeds the limit
             1/0/1/0 1 => row 2: the capacity of r0 (0) must be positive
             4000000000/1 => row 1: the dimension count (4000000000) must be between 1 and
+            2/10 0/1/3 1 1 => row 4: r1 "1" exceeds the usable host capacity (0)
+            1/10/1/3 1 4 1 => row 4: "4 1" follows the declared item types (1)
+            1/10/1/3 1/more:/4 1 => row 6: "4 1" follows the declared item types (1)
+            1/10/1/3 1/VTYPE{C}; => row 5: the setting "VTYPE{C}" is not supported
             1/10/0 => the file has no VMs
             """)
     void badFilesAreRefusedByFileRowAndValue(String rows, String expectedMessage) {

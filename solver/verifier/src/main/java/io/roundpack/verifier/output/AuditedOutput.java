@@ -197,8 +197,7 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 workload.getSource().sha256());
         try {
             checkCondition(
-                    WorkloadReader.readWorkload(inputFile, workload.getSource().options())
-                            .equals(workload),
+                    WorkloadReader.yieldsWorkload(inputFile, workload),
                     "%s does not follow from %s and the recorded options",
                     InstanceJson.FILE_NAME,
                     inputFile);

@@ -1,0 +1,150 @@
+package io.roundpack.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options that settle how a file is read. Each holds the value of the command-line option of the same name, which
+ * docs/input.md describes.
+ *
+ * @param kilobyte 1000 or 1024; null to refuse every conversion that depends on it
+ * @param include row filters of the form HEADER=VALUE
+ * @param exclude row filters of the form HEADER=VALUE
+ * @param blankAsZero resource names
+ * @param hostsFile the path of the host inventory
+ */
+public record ReadOptions(
+        @Nullable String sheet,
+        @Nullable String encoding,
+        @Nullable Integer kilobyte,
+        boolean rvtools,
+        boolean sumLists,
+        List<String> include,
+        List<String> exclude,
+        List<String> ignoredColumns,
+        List<String> blankAsZero,
+        List<String> emptyValues,
+        List<String> literalValues,
+        @Nullable String hostsFile) {
+
+    public static final ReadOptions DEFAULT = new Builder().build();
+
+    public ReadOptions {
+        include = List.copyOf(include);
+        exclude = List.copyOf(exclude);
+        ignoredColumns = List.copyOf(ignoredColumns);
+        blankAsZero = List.copyOf(blankAsZero);
+        emptyValues = List.copyOf(emptyValues);
+        literalValues = List.copyOf(literalValues);
+        if (kilobyte != null && kilobyte != 1000 && kilobyte != 1024) {
+            throw new BadInputException("--kilobyte (" + kilobyte + ") must be 1000 or 1024.");
+        }
+    }
+
+    public Builder toBuilder() {
+        return new Builder()
+                .setSheet(sheet)
+                .setEncoding(encoding)
+                .setKilobyte(kilobyte)
+                .setRvtools(rvtools)
+                .setSumLists(sumLists)
+                .setInclude(include)
+                .setExclude(exclude)
+                .setIgnoredColumns(ignoredColumns)
+                .setBlankAsZero(blankAsZero)
+                .setEmptyValues(emptyValues)
+                .setLiteralValues(literalValues)
+                .setHostsFile(hostsFile);
+    }
+
+    public static final class Builder {
+        private @Nullable String sheet;
+        private @Nullable String encoding;
+        private @Nullable Integer kilobyte;
+        private boolean rvtools;
+        private boolean sumLists;
+        private List<String> include = List.of();
+        private List<String> exclude = List.of();
+        private List<String> ignoredColumns = List.of();
+        private List<String> blankAsZero = List.of();
+        private List<String> emptyValues = List.of();
+        private List<String> literalValues = List.of();
+        private @Nullable String hostsFile;
+
+        public Builder setSheet(@Nullable String sheet) {
+            this.sheet = sheet;
+            return this;
+        }
+
+        public Builder setEncoding(@Nullable String encoding) {
+            this.encoding = encoding;
+            return this;
+        }
+
+        public Builder setKilobyte(@Nullable Integer kilobyte) {
+            this.kilobyte = kilobyte;
+            return this;
+        }
+
+        public Builder setRvtools(boolean rvtools) {
+            this.rvtools = rvtools;
+            return this;
+        }
+
+        public Builder setSumLists(boolean sumLists) {
+            this.sumLists = sumLists;
+            return this;
+        }
+
+        public Builder setInclude(List<String> include) {
+            this.include = include;
+            return this;
+        }
+
+        public Builder setExclude(List<String> exclude) {
+            this.exclude = exclude;
+            return this;
+        }
+
+        public Builder setIgnoredColumns(List<String> ignoredColumns) {
+            this.ignoredColumns = ignoredColumns;
+            return this;
+        }
+
+        public Builder setBlankAsZero(List<String> blankAsZero) {
+            this.blankAsZero = blankAsZero;
+            return this;
+        }
+
+        public Builder setEmptyValues(List<String> emptyValues) {
+            this.emptyValues = emptyValues;
+            return this;
+        }
+
+        public Builder setLiteralValues(List<String> literalValues) {
+            this.literalValues = literalValues;
+            return this;
+        }
+
+        public Builder setHostsFile(@Nullable String hostsFile) {
+            this.hostsFile = hostsFile;
+            return this;
+        }
+
+        public ReadOptions build() {
+            return new ReadOptions(
+                    sheet,
+                    encoding,
+                    kilobyte,
+                    rvtools,
+                    sumLists,
+                    include,
+                    exclude,
+                    ignoredColumns,
+                    blankAsZero,
+                    emptyValues,
+                    literalValues,
+                    hostsFile);
+        }
+    }
+}

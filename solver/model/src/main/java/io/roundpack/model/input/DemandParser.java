@@ -1,0 +1,127 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.base.Splitter;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Resource;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Converts the cells of one resource column to quantities in the host's unit. */
+final class DemandParser {
+    /** One megabyte. Kubernetes prints a size in millibytes only if it is no whole number of bytes, as 2.3Gi is. */
+    private static final BigDecimal MIN_MILLIBYTES = new BigDecimal("1e9");
+
+    /** Memory is allocated in multiples of this many MiB, so "4,096" in such a column is not 4.096. */
+    private static final int MEBIBYTE_STEP = 128;
+
+    private final Resource resource;
+    private final Unit hostUnit;
+    private final Unit columnUnit;
+    private final NumberParser numbers;
+    private final ContainerLists lists;
+    private final ReadOptions options;
+    private final boolean readsBlankAsZero;
+
+    /** An exact division costs more than parsing a cell. */
+    private final Map<Unit, Optional<BigDecimal>> conversionFactors = new HashMap<>();
+
+    /** A plain number has {@code columnUnit}. */
+    DemandParser(
+            Resource resource,
+            Unit hostUnit,
+            Unit columnUnit,
+            NumberParser numbers,
+            ContainerLists lists,
+            ReadOptions options) {
+        this.resource = resource;
+        this.hostUnit = hostUnit;
+        this.columnUnit = columnUnit;
+        this.numbers = numbers;
+        this.lists = lists;
+        this.options = options;
+        readsBlankAsZero = options.blankAsZero().stream()
+                .map(OptionValues::normalizeName)
+                .anyMatch(OptionValues.normalizeName(resource.name())::equals);
+    }
+
+    BigDecimal parseDemand(Cell cell) {
+        if (cell.text().equals(LabelChecker.KUBERNETES_NONE)) {
+            return BigDecimal.ZERO;
+        }
+        if (LabelChecker.isEmpty(cell.text(), options) && !Flags.isFalse(cell.text())) {
+            if (!readsBlankAsZero) {
+                throw cell.createError("is missing. Write 0 for no demand, pass --blank-as-zero " + resource.name()
+                        + ", or remove the row with --exclude.");
+            }
+            return BigDecimal.ZERO;
+        }
+        if (lists.isAmbiguous(cell.text())) {
+            throw cell.createError("is ambiguous. Pass --sum-lists if it lists the requests of several containers, or"
+                    + " --decimal-mark comma or point if it is one number.");
+        }
+        if (lists != ContainerLists.PRESENT) {
+            return parseQuantity(cell, cell.text());
+        }
+        return Splitter.on(',')
+                .trimResults()
+                .splitToStream(cell.text())
+                .map(part -> {
+                    if (part.matches("0\\d.*")) {
+                        throw cell.createError(
+                                "has a comma inside a number, but commas separate containers in this file.");
+                    }
+                    return parseQuantity(cell, part);
+                })
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    private BigDecimal parseQuantity(Cell cell, String quantity) {
+        QuantityText text = QuantityText.splitQuantity(quantity);
+        Unit ownUnit = Unit.findUnit(text.unit());
+        Unit unit = ownUnit == null ? Unit.NONE : ownUnit.orElse(columnUnit);
+        BigDecimal amount =
+                numbers.parseNumber(cell, text.number(), options.rvtools() ? 1 : unit.isMegabyte() ? MEBIBYTE_STEP : 0);
+        if (ownUnit == null) {
+            throw cell.createError("has an unknown unit (" + quoteText(text.unit()) + "). " + Unit.EXAMPLES);
+        }
+        // Zero is the same quantity in every unit.
+        if (amount.signum() == 0) {
+            return BigDecimal.ZERO;
+        }
+        if (unit.equals(Unit.MILLICORES) && hostUnit.kind() == Unit.Kind.SIZE) {
+            if (amount.compareTo(MIN_MILLIBYTES) < 0) {
+                throw cell.createError("is ambiguous: m means thousandths of a byte in Kubernetes and MiB elsewhere."
+                        + " Write Mi or M.");
+            }
+            unit = Unit.MILLIBYTES;
+        }
+        if (unit.kind() != hostUnit.kind()) {
+            throw cell.createError(describeUnitMismatch(unit));
+        }
+        Optional<BigDecimal> factor =
+                conversionFactors.computeIfAbsent(unit, key -> key.computeFactorTo(hostUnit, options.kilobyte()));
+        if (factor.isEmpty()) {
+            throw cell.createError(unit.describeAmbiguity(hostUnit));
+        }
+        return amount.multiply(factor.get());
+    }
+
+    private String describeUnitMismatch(Unit cellUnit) {
+        String capacity = "the --host capacity (" + resource.formatQuantity(resource.hostCapacity()) + ")";
+        if (hostUnit.isNone()) {
+            Unit exampleUnit = cellUnit.kind() == Unit.Kind.CORES ? Unit.CORES : cellUnit;
+            return "has a unit (" + cellUnit.symbol() + "), but " + capacity
+                    + " has none. Add the host's unit, as in --host " + resource.name() + "="
+                    + resource.hostCapacity().toPlainString() + exampleUnit.symbol() + ".";
+        }
+        if (cellUnit.isNone()) {
+            return "has no unit, but " + capacity + " has one. State the column's unit with --unit " + resource.name()
+                    + "=UNIT, or give the capacity as a plain number in that unit.";
+        }
+        return "has a unit (" + cellUnit.symbol() + ") that does not convert to the unit of " + capacity + ".";
+    }
+}

@@ -1,0 +1,30 @@
+package io.roundpack.model.input;
+
+import java.util.Locale;
+import java.util.Set;
+
+/** The spellings of true and false in exports, including those of localized spreadsheets. */
+final class Flags {
+    private static final Set<String> TRUE_WORDS =
+            Set.of("true", "yes", "y", "x", "1", "1.0", "wahr", "ja", "vrai", "oui", "verdadero", "waar", "vero");
+    private static final Set<String> FALSE_WORDS =
+            Set.of("false", "no", "n", "0", "0.0", "falsch", "nein", "faux", "non", "falso", "onwaar");
+
+    private Flags() {}
+
+    static boolean isTrue(String text) {
+        return TRUE_WORDS.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    static boolean isFalse(String text) {
+        return FALSE_WORDS.contains(text.toLowerCase(Locale.ROOT));
+    }
+
+    /** Parses a cell in which no text means false. */
+    static boolean parseFlag(Cell cell) {
+        if (!isTrue(cell.text()) && !isFalse(cell.text()) && !cell.text().isEmpty()) {
+            throw cell.createError("must be true, yes or 1, or else false, no, 0 or empty.");
+        }
+        return isTrue(cell.text());
+    }
+}

@@ -1,0 +1,64 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.joinEntries;
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.BadInputException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The row of a source that is closest to the required header.
+ *
+ * @param missingColumns for each required column that {@code header} lacks, the headers that it may have
+ */
+record HeaderMatch(RowSource source, Row header, List<List<String>> missingColumns) {
+    static final Comparator<HeaderMatch> BEST_FIRST = Comparator.<HeaderMatch>comparingInt(
+                    match -> match.missingColumns.size())
+            .thenComparingInt(match -> -match.header.fields().size());
+
+    private static final int MAX_HEADER_ROW = 100;
+
+    /** Returns the first row that has all required columns, or else the closest match; empty if there is no row. */
+    static Optional<HeaderMatch> findHeader(RowSource source, List<List<String>> requiredColumns) {
+        List<HeaderMatch> candidates = new ArrayList<>();
+        try {
+            source.visitRows(row -> {
+                HeaderMatch match = new HeaderMatch(
+                        source,
+                        row,
+                        requiredColumns.stream()
+                                .filter(headers -> headers.stream().noneMatch(row::hasColumn))
+                                .toList());
+                candidates.add(match);
+                return row.number() < MAX_HEADER_ROW && !match.isComplete();
+            });
+        } catch (BadInputException e) {
+            // Quoted fields are malformed under any delimiter but the file's own.
+            if (candidates.isEmpty()) {
+                throw e;
+            }
+        }
+        return candidates.stream().min(BEST_FIRST);
+    }
+
+    boolean isComplete() {
+        return missingColumns.isEmpty();
+    }
+
+    /** Describes the missing columns. {@code remedy} is a sentence. */
+    BadInputException createError(String remedy) {
+        List<String> missingNames = missingColumns.stream()
+                .map(headers -> quoteText(headers.get(0)))
+                .toList();
+        return BadInputException.forRow(
+                header.number(),
+                "the header has no column " + joinEntries(missingNames) + ". Its columns are "
+                        + joinEntries(header.fields().stream()
+                                .map(BadInputException::quoteText)
+                                .toList())
+                        + ". " + remedy);
+    }
+}

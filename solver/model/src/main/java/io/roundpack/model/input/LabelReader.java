@@ -1,0 +1,68 @@
+package io.roundpack.model.input;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.roundpack.model.ReadOptions;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Parses the columns that hold host, cluster or group names. */
+record LabelReader(ReadOptions options, InputErrors errors) {
+    static final Splitter LIST_SPLITTER =
+            Splitter.on(CharMatcher.anyOf(",;|\n")).trimResults().omitEmptyStrings();
+
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+
+    /** Returns the host or cluster of each cell. If all are numbers, as in placement.csv, 0 is one of them. */
+    List<Optional<String>> parseNames(List<Cell> cells) {
+        boolean isNumbered = cells.stream()
+                .allMatch(cell -> DIGITS.matchesAllOf(cell.text()) || LabelChecker.isEmpty(cell.text(), options));
+        LabelChecker checker = new LabelChecker(options, isNumbered);
+        return errors.parseCells(
+                cells,
+                cell -> Optional.ofNullable(checker.checkLabel(checkLength(cell), cell.text())),
+                Optional.empty());
+    }
+
+    /** Returns the distinct groups that each cell lists. */
+    List<List<String>> parseGroups(List<Cell> cells, boolean allowsSeveral) {
+        LabelChecker checker = new LabelChecker(options, /* acceptsZero= */ false);
+        return errors.parseCells(cells, cell -> parseGroups(checkLength(cell), checker, allowsSeveral), List.of());
+    }
+
+    private List<String> parseGroups(Cell cell, LabelChecker checker, boolean allowsSeveral) {
+        String text = cell.text();
+        if (LabelChecker.isEmpty(text, options)) {
+            return List.of();
+        }
+        // Splitting would leave a bracket on the first and the last name, and so separate them from their groups.
+        boolean isBracketed =
+                (text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"));
+        if (isBracketed
+                && !LabelChecker.isPlaceholder(text)
+                && !options.literalValues().contains(text)) {
+            throw cell.createError("is a list in brackets. Write the names alone, as in a;b, or pass --literal-value.");
+        }
+        Set<String> groups = new LinkedHashSet<>();
+        for (String label : LIST_SPLITTER.split(text)) {
+            String group = checker.checkLabel(cell, label);
+            if (group != null) {
+                groups.add(group);
+            }
+        }
+        if (groups.size() > 1 && !allowsSeveral) {
+            throw cell.createError("lists several groups. Give all VMs that must share a host one group.");
+        }
+        return new ArrayList<>(groups);
+    }
+
+    static Cell checkLength(Cell cell) {
+        if (cell.text().length() > SizeLimits.MAX_NAME_LENGTH) {
+            throw cell.createError("exceeds the limit of " + SizeLimits.MAX_NAME_LENGTH + " characters.");
+        }
+        return cell;
+    }
+}

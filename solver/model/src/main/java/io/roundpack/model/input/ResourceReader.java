@@ -1,0 +1,106 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputOptions.DecimalMark;
+import io.roundpack.model.Resource;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the column of each resource that --host names. */
+final class ResourceReader {
+    private static final Pattern CORE_FRACTION = Pattern.compile("\\d ?[mun](,|$)");
+
+    private final InputOptions options;
+    private final ColumnHeaders headers;
+    private final InputErrors errors;
+    private final List<String> resourceNames;
+    private final OptionValues host;
+    private final OptionValues units;
+    private final CapacityPolicy policy;
+
+    ResourceReader(InputOptions options, ColumnHeaders headers, InputErrors errors) {
+        this.options = options;
+        this.headers = headers;
+        this.errors = errors;
+        resourceNames = List.copyOf(options.host().keySet());
+        host = new OptionValues("--host", options.host());
+        units = new OptionValues("--unit", options.units());
+        units.checkNames(resourceNames);
+        policy = new CapacityPolicy(options);
+    }
+
+    List<ResourceColumn> readColumns(Table table) {
+        List<List<Cell>> cells = resourceNames.stream()
+                .map(name -> table.readColumn(headers.getHeader(name), name))
+                .toList();
+        Iterable<Cell> textCells = Iterables.filter(Iterables.concat(cells), cell -> !cell.isNumeric());
+        ContainerLists lists = ContainerLists.classifyFile(textCells, table.getDelimiter(), options);
+        NumberParser numbers = new NumberParser(selectDecimalMark(textCells, table.getDelimiter(), lists));
+        List<ResourceColumn> columns = new ArrayList<>();
+        for (String name : resourceNames) {
+            columns.add(readColumn(
+                    name, table.getHeaderText(headers.getHeader(name)), cells.get(columns.size()), numbers, lists));
+        }
+        policy.checkResources(columns.stream().map(ResourceColumn::resource).toList());
+        return columns;
+    }
+
+    private @Nullable DecimalMark selectDecimalMark(Iterable<Cell> cells, char delimiter, ContainerLists lists) {
+        if (lists == ContainerLists.PRESENT) {
+            return DecimalMark.POINT;
+        }
+        // RVTools writes whole numbers, so either mark separates thousands.
+        return options.decimalMark() != null || options.reading().rvtools()
+                ? options.decimalMark()
+                : NumberParser.inferDecimalMark(cells, delimiter);
+    }
+
+    private ResourceColumn readColumn(
+            String name, String headerText, List<Cell> cells, NumberParser numbers, ContainerLists lists) {
+        QuantityText capacityText = QuantityText.splitQuantity(requireNonNull(host.findValue(name)));
+        BigDecimal capacity = NumberParser.parseOptionNumber(capacityText.number());
+        Unit hostUnit = Unit.findUnit(capacityText.unit());
+        if (capacity == null || capacity.signum() == 0 || hostUnit == null) {
+            throw host.createError(name, "must be a positive number with an optional unit. " + Unit.EXAMPLES);
+        }
+        Unit declaredUnit = Unit.findUnit(Strings.nullToEmpty(units.findValue(name)));
+        if (declaredUnit == null) {
+            throw units.createError(name, "is an unknown unit. " + Unit.EXAMPLES);
+        }
+        if (headers.usesRvToolsHeader(name) && !hostUnit.isNone()) {
+            declaredUnit = declaredUnit.orElse(RvTools.getUnit(name));
+        }
+        Unit headerUnit = Header.parseHeader(headerText).unit();
+        // Options that spell out a header with its unit, as in --host disk_gb=900, state that unit on their side too.
+        if (declaredUnit.isNone() && normalizeName(headerText).equals(normalizeName(headers.getHeader(name)))) {
+            hostUnit = hostUnit.orElse(headerUnit);
+        }
+        Unit columnUnit = declaredUnit.orElse(headerUnit);
+        // Kubernetes writes whole cores as plain numbers beside fractions of a core.
+        if (hostUnit.kind() == Unit.Kind.CORES
+                && cells.stream()
+                        .anyMatch(cell -> CORE_FRACTION.matcher(cell.text()).find())) {
+            columnUnit = columnUnit.orElse(Unit.CORES);
+        }
+        if (!cells.isEmpty() && cells.stream().allMatch(cell -> cell.text().equals(LabelChecker.KUBERNETES_NONE))) {
+            errors.addColumnError("the column " + quoteText(headerText) + " is " + LabelChecker.KUBERNETES_NONE
+                    + ", which means no request, in every row. Check the export's field path, or remove " + name
+                    + " from --host.");
+        }
+        Resource resource = policy.createResource(name, hostUnit, capacity);
+        return ResourceColumn.parseColumn(
+                resource,
+                cells,
+                new DemandParser(resource, hostUnit, columnUnit, numbers, lists, options.reading()),
+                errors);
+    }
+}

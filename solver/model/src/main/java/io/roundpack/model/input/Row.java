@@ -1,0 +1,44 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.input.OptionValues.normalizeName;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The trimmed fields of one row, numbered from 1 as in a spreadsheet.
+ *
+ * @param numericFields the indexes of the fields that a workbook stores as numbers
+ */
+record Row(int number, List<String> fields, BitSet numericFields) {
+    Row(int number, List<String> fields) {
+        this(number, fields, new BitSet(0));
+    }
+
+    Cell getCell(int index, String column) {
+        return new Cell(number, column, index < fields.size() ? fields.get(index) : "", numericFields.get(index));
+    }
+
+    /** Returns the columns with this header or, if there are none, with this header followed by a unit. */
+    List<Integer> findColumns(String name) {
+        List<Integer> exactMatches = findColumns(name, UnaryOperator.identity());
+        return exactMatches.isEmpty()
+                ? findColumns(name, field -> Header.parseHeader(field).name())
+                : exactMatches;
+    }
+
+    private List<Integer> findColumns(String name, UnaryOperator<String> extractName) {
+        String key = normalizeName(name);
+        return IntStream.range(0, fields.size())
+                .filter(index ->
+                        normalizeName(extractName.apply(fields.get(index))).equals(key))
+                .boxed()
+                .toList();
+    }
+
+    boolean hasColumn(String name) {
+        return !findColumns(name).isEmpty();
+    }
+}

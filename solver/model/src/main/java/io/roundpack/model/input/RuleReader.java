@@ -1,0 +1,157 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.collect.Iterables;
+import io.roundpack.model.ReadOptions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what restricts the host of each row: its groups, its pin and its cluster. */
+final class RuleReader {
+    record RowRules(
+            @Nullable String affinityGroup,
+            List<String> antiAffinityGroups,
+            @Nullable String currentHost,
+            boolean pinned) {}
+
+    private final Table table;
+    private final ColumnHeaders headers;
+    private final ReadOptions options;
+    private final InputErrors errors;
+    private final List<Cell> names;
+    private final List<List<String>> affinityGroups;
+    private final List<List<String>> antiAffinityGroups;
+    private final List<Optional<String>> hosts;
+    private final Clusters clusters;
+
+    RuleReader(
+            Table table,
+            ColumnHeaders headers,
+            List<Cell> names,
+            List<HostsFile.Entry> inventory,
+            ReadOptions options,
+            InputErrors errors) {
+        this.table = table;
+        this.headers = headers;
+        this.options = options;
+        this.errors = errors;
+        this.names = names;
+        affinityGroups = readGroups(ColumnHeaders.AFFINITY_GROUP);
+        antiAffinityGroups = readGroups(ColumnHeaders.ANTI_AFFINITY_GROUP);
+        List<Optional<String>> noNames = Collections.nCopies(names.size(), Optional.empty());
+        hosts = readNames(ColumnHeaders.CURRENT_HOST).orElse(noNames);
+        List<Optional<String>> clusterNames = readNames(ColumnHeaders.CLUSTER)
+                .map(column -> options.rvtools() ? Clusters.nameStandaloneHosts(column, hosts) : column)
+                .orElse(noNames);
+        clusters = new Clusters(names, clusterNames, hosts, inventory, errors);
+    }
+
+    Clusters getClusters() {
+        return clusters;
+    }
+
+    List<RowRules> readRules() {
+        checkAffinityWithinClusters();
+        List<RvTools.Rules> clusterRules = (options.rvtools()
+                        ? RvTools.readRules(table, clusters.getRowClusters(), options, errors)
+                        : Optional.<List<RvTools.Rules>>empty())
+                .orElse(Collections.nCopies(names.size(), RvTools.Rules.NONE));
+        List<Boolean> flagPins = readPins(ColumnHeaders.PINNED);
+        List<Boolean> hostPins = readPins(ColumnHeaders.PINNED_HOST);
+        List<RowRules> rules = new ArrayList<>();
+        for (int index = 0; index < names.size(); index++) {
+            List<String> affinity = joinGroups(
+                    affinityGroups.get(index), clusterRules.get(index).affinity());
+            if (affinity.size() > 1) {
+                errors.addError(
+                        names.get(index).createError("has both an affinity_group and an Affinity rule. Keep one."));
+            }
+            rules.add(new RowRules(
+                    Iterables.getFirst(affinity, null),
+                    joinGroups(
+                            antiAffinityGroups.get(index),
+                            clusterRules.get(index).antiAffinity()),
+                    hosts.get(index).orElse(null),
+                    flagPins.get(index) || hostPins.get(index)));
+        }
+        return rules;
+    }
+
+    private static List<String> joinGroups(List<String> groups, List<String> moreGroups) {
+        if (moreGroups.isEmpty()) {
+            return groups;
+        }
+        Set<String> joined = new LinkedHashSet<>(groups);
+        joined.addAll(moreGroups);
+        return List.copyOf(joined);
+    }
+
+    private List<List<String>> readGroups(String column) {
+        return headers.readOptionalColumn(table, column)
+                .map(cells -> new LabelReader(options, errors)
+                        .parseGroups(cells, column.equals(ColumnHeaders.ANTI_AFFINITY_GROUP)))
+                .orElse(Collections.nCopies(names.size(), List.of()));
+    }
+
+    private Optional<List<Optional<String>>> readNames(String column) {
+        return headers.readOptionalColumn(table, column).map(new LabelReader(options, errors)::parseNames);
+    }
+
+    private void checkAffinityWithinClusters() {
+        List<Optional<String>> rowClusters = clusters.getRowClusters();
+        Map<String, Integer> firstIndexes = new HashMap<>();
+        for (int index = 0; index < names.size(); index++) {
+            for (String group : affinityGroups.get(index)) {
+                firstIndexes.putIfAbsent(group, index);
+                int firstIndex = firstIndexes.getOrDefault(group, index);
+                if (!rowClusters.get(firstIndex).equals(rowClusters.get(index))) {
+                    errors.addError(names.get(index)
+                            .createError(
+                                    "is in another cluster than its affinity_group",
+                                    " (" + quoteText(group) + ", first used in row "
+                                            + names.get(firstIndex).row() + ")."));
+                }
+            }
+        }
+    }
+
+    private List<Boolean> readPins(String column) {
+        List<Boolean> pins = new ArrayList<>(Collections.nCopies(names.size(), false));
+        List<Cell> cells = headers.readOptionalColumn(table, column).orElse(List.of());
+        for (int index = 0; index < cells.size(); index++) {
+            try {
+                pins.set(index, parsePin(cells.get(index), hosts.get(index)));
+            } catch (RowException e) {
+                errors.addError(e);
+            }
+        }
+        return pins;
+    }
+
+    /** A pin is the current host's name or, in the column pinned, a flag. */
+    private boolean parsePin(Cell cell, Optional<String> host) {
+        boolean acceptsFlags = cell.column().equals(ColumnHeaders.PINNED);
+        if (LabelChecker.isEmpty(cell.text(), options) || (acceptsFlags && Flags.isFalse(cell.text()))) {
+            return false;
+        }
+        if (host.isEmpty()) {
+            throw cell.createError("pins a VM that has no current_host.");
+        }
+        if (!cell.text().equals(host.get()) && !(acceptsFlags && Flags.isTrue(cell.text()))) {
+            throw cell.createError(
+                    acceptsFlags
+                            ? "must be true, yes or 1, or else false, no, 0 or empty"
+                            : "must be empty or the VM's current_host",
+                    acceptsFlags ? "." : " (" + quoteText(host.get()) + "), since a pinned VM never moves.");
+        }
+        return true;
+    }
+}

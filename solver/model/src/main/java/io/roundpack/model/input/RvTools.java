@@ -1,0 +1,150 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.input.OptionValues.normalizeName;
+
+import io.roundpack.model.ReadOptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** What --rvtools knows about the vInfo sheet. */
+final class RvTools {
+    static final String SHEET_NAME = "vInfo";
+
+    private static final String RULE_KINDS_HEADER = "Cluster rule(s)";
+    private static final String RULE_NAMES_HEADER = "Cluster rule name(s)";
+
+    /** The disk's header ends in MB or MiB, depending on the version. Both mean MiB. */
+    private static final Map<String, String> HEADERS = Map.of(
+            "name",
+            "VM",
+            "cpu",
+            "CPUs",
+            "memory",
+            "Memory",
+            "disk",
+            "Provisioned",
+            "currenthost",
+            "Host",
+            "namespace",
+            "VM ID");
+
+    private static final Map<String, Unit> UNITS =
+            Map.of("cpu", Unit.CORES, "memory", Unit.MEBIBYTES, "disk", Unit.MEBIBYTES);
+
+    private static final Set<String> INACTIVE_POWER_STATES = Set.of("poweredoff", "suspended");
+
+    /** The names of one VM's rules. */
+    record Rules(List<String> affinity, List<String> antiAffinity) {
+        static final Rules NONE = new Rules(List.of(), List.of());
+    }
+
+    private record ClusterRule(Optional<String> cluster, String name) {}
+
+    private RvTools() {}
+
+    static String getHeader(String column) {
+        return HEADERS.getOrDefault(normalizeName(column), column);
+    }
+
+    static Unit getUnit(String resourceName) {
+        return UNITS.getOrDefault(normalizeName(resourceName), Unit.NONE);
+    }
+
+    /** Removes the rows that use no host capacity. Ignoring a column keeps its rows. */
+    static void removeInactiveRows(Table table, ReadOptions options) {
+        removeRows(table, "Powerstate", state -> INACTIVE_POWER_STATES.contains(normalizeName(state)), options);
+        removeRows(table, "Template", Flags::isTrue, options);
+        removeRows(table, "SRM Placeholder", Flags::isTrue, options);
+    }
+
+    private static void removeRows(Table table, String header, Predicate<String> isInactive, ReadOptions options) {
+        if (table.hasColumn(header) && !RuleColumns.isIgnored(header, options)) {
+            table.retainRows(header, isInactive.negate());
+        }
+    }
+
+    /**
+     * Returns the rules of each row, if the table has them. Affinity rules that share a VM are merged under one name, so
+     * that a row has at most one.
+     */
+    static Optional<List<Rules>> readRules(
+            Table table, List<Optional<String>> clusters, ReadOptions options, InputErrors errors) {
+        if (!List.of(RULE_KINDS_HEADER, RULE_NAMES_HEADER).stream()
+                .allMatch(header -> table.hasUnusedColumn(header) && !RuleColumns.isIgnored(header, options))) {
+            return Optional.empty();
+        }
+        Map<Integer, Cell> kindsByRow = new HashMap<>();
+        table.readColumn(RULE_KINDS_HEADER, RULE_KINDS_HEADER).forEach(cell -> kindsByRow.put(cell.row(), cell));
+        List<Rules> rules = errors.parseCells(
+                table.readColumn(RULE_NAMES_HEADER, RULE_NAMES_HEADER),
+                names -> parseRules(
+                        kindsByRow.getOrDefault(names.row(), names), LabelReader.checkLength(names), options),
+                Rules.NONE);
+        return Optional.of(mergeAffinityRules(rules, clusters));
+    }
+
+    private static Rules parseRules(Cell kindsCell, Cell namesCell, ReadOptions options) {
+        List<String> kinds = LabelReader.LIST_SPLITTER.splitToList(kindsCell.text());
+        List<String> names = LabelReader.LIST_SPLITTER.splitToList(namesCell.text());
+        if (kinds.size() != names.size()
+                && (names.isEmpty() || Set.copyOf(kinds).size() != 1)) {
+            throw namesCell.createError(
+                    "does not have one name for each rule in " + quoteText(RULE_KINDS_HEADER) + ".");
+        }
+        Rules rules = new Rules(new ArrayList<>(), new ArrayList<>());
+        for (int index = 0; index < names.size(); index++) {
+            String name = names.get(index);
+            if (options.emptyValues().contains(name)) {
+                continue;
+            }
+            switch (normalizeName(kinds.get(Math.min(index, kinds.size() - 1)))) {
+                case "affinity" -> rules.affinity.add(name);
+                case "antiaffinity" -> rules.antiAffinity.add(name);
+                default ->
+                    throw kindsCell.createError("has a rule (" + quoteText(name) + ") that is neither Affinity nor Anti"
+                            + " Affinity. Pass --empty-value=" + quoteText(name) + " to ignore it, and pin its VMs if"
+                            + " they must not move.");
+            }
+        }
+        return rules;
+    }
+
+    private static List<Rules> mergeAffinityRules(List<Rules> rules, List<Optional<String>> clusters) {
+        Map<ClusterRule, ClusterRule> parents = new HashMap<>();
+        for (int index = 0; index < rules.size(); index++) {
+            List<String> names = rules.get(index).affinity;
+            for (String name : names) {
+                ClusterRule root = findRoot(parents, new ClusterRule(clusters.get(index), names.get(0)));
+                ClusterRule otherRoot = findRoot(parents, new ClusterRule(clusters.get(index), name));
+                if (!root.equals(otherRoot)) {
+                    parents.put(otherRoot, root);
+                }
+            }
+        }
+        List<Rules> merged = new ArrayList<>();
+        for (Rules rowRules : rules) {
+            Optional<String> cluster = clusters.get(merged.size());
+            merged.add(new Rules(
+                    rowRules.affinity.stream()
+                            .limit(1)
+                            .map(name -> findRoot(parents, new ClusterRule(cluster, name)).name)
+                            .toList(),
+                    rowRules.antiAffinity));
+        }
+        return merged;
+    }
+
+    private static ClusterRule findRoot(Map<ClusterRule, ClusterRule> parents, ClusterRule rule) {
+        ClusterRule root = rule;
+        for (ClusterRule parent = parents.get(root); parent != null; parent = parents.get(root)) {
+            root = parent;
+        }
+        return root;
+    }
+}

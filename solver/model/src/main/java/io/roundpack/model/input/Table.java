@@ -1,0 +1,133 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.joinEntries;
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.BadInputException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The header and data rows of a CSV file or a sheet. It records which columns were read. */
+final class Table {
+    private final Row header;
+    private final char delimiter;
+    private final List<Row> rows = new ArrayList<>();
+    private final BitSet usedColumns = new BitSet();
+    private int excludedRowCount;
+
+    /** Reads the rows below the header of {@code match}. Those of another width go to {@code errors}. */
+    Table(HeaderMatch match, InputErrors errors) {
+        header = match.header();
+        delimiter = match.source().getDelimiter();
+        match.source().visitRows(row -> {
+            if (row.number() > header.number() && checkFieldCount(row, errors)) {
+                rows.add(row);
+                SizeLimits.checkRowCount(row.number(), rows.size());
+            }
+            return true;
+        });
+    }
+
+    /** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
+    private boolean checkFieldCount(Row row, InputErrors errors) {
+        List<String> headers = header.fields();
+        List<String> fields = row.fields();
+        int namedCount = headers.size();
+        while (headers.get(namedCount - 1).isEmpty()) {
+            namedCount--;
+        }
+        boolean isShort = fields.size() < namedCount;
+        if (delimiter == RowSource.NO_DELIMITER
+                || (!isShort
+                        && String.join("", fields.subList(Math.min(headers.size(), fields.size()), fields.size()))
+                                .isEmpty())) {
+            return true;
+        }
+        errors.addError(new RowException(
+                row.number(),
+                isShort ? "too few fields" : "too many fields",
+                quoteText(String.join(String.valueOf(delimiter), fields))
+                        + " has " + fields.size() + " fields, but the header has " + namedCount + ". "
+                        + (isShort
+                                ? "The value of " + quoteText(headers.get(fields.size()))
+                                        + " is missing, or the file is truncated."
+                                : "A value that contains the delimiter must be quoted.")));
+        return false;
+    }
+
+    char getDelimiter() {
+        return delimiter;
+    }
+
+    int getExcludedRowCount() {
+        return excludedRowCount;
+    }
+
+    boolean hasColumn(String name) {
+        return header.hasColumn(name);
+    }
+
+    /** Returns whether the column exists and has not been read for another purpose. */
+    boolean hasUnusedColumn(String name) {
+        return hasColumn(name) && !usedColumns.get(getColumnIndex(name));
+    }
+
+    /** Returns the file's spelling of a header. */
+    String getHeaderText(String name) {
+        return header.fields().get(getColumnIndex(name));
+    }
+
+    /** Removes the rows whose text under the header {@code name} fails {@code condition}. */
+    void retainRows(String name, Predicate<String> condition) {
+        int index = getColumnIndex(name);
+        int rowCount = rows.size();
+        rows.removeIf(row -> !condition.test(row.getCell(index, name).text()));
+        excludedRowCount += rowCount - rows.size();
+    }
+
+    /** Returns the cells under the header {@code name}, which messages will call {@code label}. */
+    List<Cell> readColumn(String name, String label) {
+        int index = getColumnIndex(name);
+        usedColumns.set(index);
+        return getCells(index, label);
+    }
+
+    private List<Cell> getCells(int index, String label) {
+        return rows.stream().map(row -> row.getCell(index, label)).toList();
+    }
+
+    private int getColumnIndex(String name) {
+        List<Integer> indexes = header.findColumns(name);
+        if (indexes.size() > 1) {
+            List<String> matches = indexes.stream()
+                    .map(index -> quoteText(header.fields().get(index)) + " (column " + (index + 1) + ")")
+                    .toList();
+            throw BadInputException.forRow(
+                    header.number(),
+                    "the column " + quoteText(name) + " is ambiguous: it matches " + joinEntries(matches) + ".");
+        }
+        return indexes.get(0);
+    }
+
+    List<String> listUnusedHeaders() {
+        return streamUnusedIndexes().mapToObj(header.fields()::get).toList();
+    }
+
+    /** Returns the cells of each unused column whose header passes {@code condition}, labelled with that header. */
+    List<List<Cell>> listUnusedColumns(Predicate<String> condition) {
+        return streamUnusedIndexes()
+                .filter(index ->
+                        !rows.isEmpty() && condition.test(header.fields().get(index)))
+                .mapToObj(index -> getCells(index, header.fields().get(index)))
+                .toList();
+    }
+
+    private IntStream streamUnusedIndexes() {
+        return IntStream.range(0, header.fields().size())
+                .filter(index ->
+                        !usedColumns.get(index) && !header.fields().get(index).isEmpty());
+    }
+}

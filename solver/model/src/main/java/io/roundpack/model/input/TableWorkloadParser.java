@@ -1,0 +1,201 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.math.LongMath;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Builds one workload for each cluster from the columns of a CSV file or sheet that the options select. */
+final class TableWorkloadParser {
+    private static final Pattern TOTAL_LABEL = Pattern.compile(
+            "(grand )?(totals?|totale|totaal|sum|summe|somme|suma|gesamt|ergebnis):?", Pattern.CASE_INSENSITIVE);
+    private static final Pattern COUNT = Pattern.compile("\\d{1,18}([.,]0{1,2})?");
+
+    private final InputOptions options;
+    private final ReadOptions reading;
+    private final ColumnHeaders headers;
+    private final InputErrors errors = new InputErrors();
+
+    private TableWorkloadParser(InputOptions options) {
+        this.options = options;
+        reading = options.reading();
+        headers = new ColumnHeaders(options);
+    }
+
+    static List<Workload> parseWorkloads(InputFile file, List<HostsFile.Entry> inventory, InputOptions options) {
+        return new TableWorkloadParser(options).parseFile(file, inventory);
+    }
+
+    private List<Workload> parseFile(InputFile file, List<HostsFile.Entry> inventory) {
+        ResourceReader resourceReader = new ResourceReader(options, headers, errors);
+        Table table = readTable(file);
+        List<Cell> nameCells = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
+        errors.setRowNames(nameCells);
+        SizeLimits.checkWorkloadSize(1, 0, options.host().size());
+        List<ResourceColumn> columns = resourceReader.readColumns(table);
+        RuleReader ruleReader = new RuleReader(table, headers, nameCells, inventory, reading, errors);
+        List<RuleReader.RowRules> rules = ruleReader.readRules();
+        List<Optional<String>> clusters = ruleReader.getClusters().getRowClusters();
+        Optional<List<Cell>> countCells = headers.readOptionalColumn(table, ColumnHeaders.COUNT);
+        List<Long> counts = parseCounts(nameCells, countCells);
+        checkNames(nameCells, columns, /* hasOtherTotals= */ countCells.isPresent() || table.getExcludedRowCount() > 0);
+        List<String> names = VmNames.assignNames(nameCells, clusters, table, headers, errors);
+        RuleColumns.checkVmColumns(table, clusters, reading, errors);
+        errors.throwIfAny();
+
+        Map<Optional<String>, List<Vm>> vmsByCluster = new LinkedHashMap<>();
+        for (int index = 0; index < names.size(); index++) {
+            List<Long> demands = new ArrayList<>();
+            for (ResourceColumn column : columns) {
+                demands.add(column.scaleDemand(index).longValueExact());
+            }
+            RuleReader.RowRules rule = rules.get(index);
+            for (long copy = 1; copy <= counts.get(index); copy++) {
+                vmsByCluster
+                        .computeIfAbsent(clusters.get(index), key -> new ArrayList<>())
+                        .add(new Vm(
+                                counts.get(index) == 1 ? names.get(index) : names.get(index) + "#" + copy,
+                                nameCells.get(index).row(),
+                                demands,
+                                rule.affinityGroup(),
+                                rule.antiAffinityGroups(),
+                                rule.currentHost(),
+                                rule.pinned()));
+            }
+        }
+        InputSource source = new InputSource(
+                file.computeSha256(),
+                options,
+                table.listUnusedHeaders(),
+                table.getExcludedRowCount(),
+                columns.stream()
+                        .filter(ResourceColumn::isRounded)
+                        .map(column -> column.resource().name())
+                        .toList(),
+                null);
+        return createWorkloads(
+                source,
+                columns.stream().map(ResourceColumn::resource).toList(),
+                vmsByCluster,
+                ruleReader.getClusters());
+    }
+
+    private Table readTable(InputFile file) {
+        List<RowFilter> filters = RowFilter.parseFilters(reading);
+        String sheetName = reading.sheet() == null && reading.rvtools() && file.isWorkbook()
+                ? RvTools.SHEET_NAME
+                : reading.sheet();
+        HeaderMatch match = file.findHeader(
+                sheetName,
+                Stream.concat(
+                                headers.listRequiredHeaders().stream(),
+                                filters.stream().map(RowFilter::header))
+                        .distinct()
+                        .map(List::of)
+                        .toList());
+        if (!match.isComplete()) {
+            boolean suggestsRvTools = !reading.rvtools()
+                    && match.header().hasColumn("VM")
+                    && match.header().hasColumn("Powerstate");
+            throw match.createError(
+                    suggestsRvTools
+                            ? "Pass --rvtools for a vInfo sheet of RVTools."
+                            : "Use --column NAME=HEADER to select a column with another header.");
+        }
+        Table table = new Table(match, errors);
+        filters.forEach(filter -> filter.applyTo(table));
+        if (reading.rvtools()) {
+            RvTools.removeInactiveRows(table, reading);
+        }
+        return table;
+    }
+
+    private List<Long> parseCounts(List<Cell> names, Optional<List<Cell>> cells) {
+        List<Long> counts = cells.isPresent()
+                ? errors.parseCells(cells.get(), TableWorkloadParser::parseCount, 0L)
+                : Collections.nCopies(names.size(), 1L);
+        long vmCount = 0;
+        for (int index = 0; index < names.size(); index++) {
+            vmCount = LongMath.saturatedAdd(vmCount, counts.get(index));
+            SizeLimits.checkWorkloadSize(
+                    names.get(index).row(), vmCount, options.host().size());
+        }
+        return counts;
+    }
+
+    private static long parseCount(Cell cell) {
+        if (!COUNT.matcher(cell.text()).matches()) {
+            throw cell.createError("must be a whole number without separators. If the column is not a number of copies,"
+                    + " pass --ignore-column with its header.");
+        }
+        return new BigDecimal(cell.text().replace(',', '.')).longValueExact();
+    }
+
+    /** With {@code hasOtherTotals}, a total row need not equal the sum of the rows that were read. */
+    private void checkNames(List<Cell> names, List<ResourceColumn> columns, boolean hasOtherTotals) {
+        for (int index = 0; index < names.size(); index++) {
+            Cell name = names.get(index);
+            int rowIndex = index;
+            try {
+                if (LabelReader.checkLength(name).text().isEmpty()) {
+                    throw name.createError("is missing.");
+                }
+                if (TOTAL_LABEL.matcher(name.text()).matches()
+                        && !reading.literalValues().contains(name.text())
+                        && (hasOtherTotals || columns.stream().anyMatch(column -> column.isSumOfOtherRows(rowIndex)))) {
+                    throw name.createError("is the sum of the other rows, not a VM. Delete the row, or pass --exclude "
+                            + quoteText(headers.getHeader(ColumnHeaders.NAME) + "=" + name.text()) + ".");
+                }
+            } catch (RowException e) {
+                errors.addError(e);
+            }
+        }
+    }
+
+    private List<Workload> createWorkloads(
+            InputSource source,
+            List<Resource> resources,
+            Map<Optional<String>, List<Vm>> vmsByCluster,
+            Clusters clusters) {
+        if (vmsByCluster.isEmpty()) {
+            throw new BadInputException(
+                    source.excludedRowCount() > 0
+                            ? "the file has no VMs after the filters, which exclude " + source.excludedRowCount()
+                                    + " rows."
+                            : "the file has no VMs. Check that the export is complete.");
+        }
+        List<Workload> workloads = new ArrayList<>();
+        List<String> problems = new ArrayList<>();
+        vmsByCluster.forEach((cluster, vms) -> {
+            List<Host> inventory = clusters.listInventory(cluster);
+            try {
+                if (reading.hostsFile() != null && inventory.isEmpty()) {
+                    throw BadInputException.forRow(
+                            vms.get(0).row(),
+                            "--hosts lists no host of cluster " + quoteText(cluster.orElse("")) + ".");
+                }
+                workloads.add(new Workload(source.withCluster(cluster.orElse(null)), resources, vms, inventory));
+            } catch (BadInputException e) {
+                problems.add(String.valueOf(e.getMessage()));
+            }
+        });
+        BadInputException.checkNoProblems(problems);
+        return workloads;
+    }
+}
