@@ -61,11 +61,16 @@ final class HostLabels {
         return names;
     }
 
-    /** Returns new-1, new-2 and so on, or 0, 1 and so on if no host exists, without the names that are in use. */
+    /**
+     * Returns new-1, new-2 and so on, or 0, 1 and so on if no host exists, without the names that are in use. Where the
+     * input has several clusters, each name starts with that of the cluster.
+     */
     static Iterator<String> generateNewNames(Workload workload, Set<String> usedNames) {
         Set<String> existingNames = Set.copyOf(workload.getCurrentHostNames());
+        InputSource source = workload.getSource();
+        String prefix = source.clusterCount() > 1 ? source.cluster() + "-" : "";
         return IntStream.iterate(0, index -> index + 1)
-                .mapToObj(index -> existingNames.isEmpty() ? Integer.toString(index) : "new-" + (index + 1))
+                .mapToObj(index -> prefix + (existingNames.isEmpty() ? Integer.toString(index) : "new-" + (index + 1)))
                 .filter(name -> !existingNames.contains(name) && !usedNames.contains(name))
                 .iterator();
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param excludedRowCount the rows of the whole file that a filter removed
  * @param roundedResources the names of the resources whose demands were rounded up
  * @param cluster the cluster whose VMs the workload holds; null if the file names none
+ * @param clusterCount the number of workloads that the file yields
  */
 public record InputSource(
         String sha256,
@@ -19,14 +20,15 @@ public record InputSource(
         List<String> unusedColumns,
         int excludedRowCount,
         List<String> roundedResources,
-        @Nullable String cluster) {
+        @Nullable String cluster,
+        int clusterCount) {
     public InputSource {
         unusedColumns = List.copyOf(unusedColumns);
         roundedResources = List.copyOf(roundedResources);
     }
 
     public InputSource(String sha256, InputOptions options, List<String> unusedColumns) {
-        this(sha256, options, unusedColumns, 0, List.of(), null);
+        this(sha256, options, unusedColumns, 0, List.of(), null, 1);
     }
 
     /** Returns the caveat that every statement of a bound needs if demands were rounded. */
@@ -38,7 +40,8 @@ public record InputSource(
                         + " the exact demands; the lower bound is proved for the rounded ones.");
     }
 
-    public InputSource withCluster(@Nullable String newCluster) {
-        return new InputSource(sha256, options, unusedColumns, excludedRowCount, roundedResources, newCluster);
+    public InputSource withCluster(@Nullable String newCluster, int newClusterCount) {
+        return new InputSource(
+                sha256, options, unusedColumns, excludedRowCount, roundedResources, newCluster, newClusterCount);
     }
 }

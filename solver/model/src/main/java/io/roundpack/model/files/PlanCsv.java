@@ -72,7 +72,20 @@ public final class PlanCsv {
                         .toList());
     }
 
-    private static byte[] formatTable(List<String> header, List<List<String>> rows) {
+    /** Reverses {@link #formatTable}. The first row is the header. */
+    static List<List<String>> parseTable(byte[] content) throws IOException {
+        try (CSVParser parser = CSVParser.parse(new String(content, UTF_8), FORMAT)) {
+            return parser.stream().map(PlanCsv::unescapeFields).toList();
+        }
+    }
+
+    private static List<String> unescapeFields(CSVRecord record) {
+        return record.stream()
+                .map(field -> ESCAPE.matcher(field).replaceAll(""))
+                .toList();
+    }
+
+    static byte[] formatTable(List<String> header, List<List<String>> rows) {
         StringBuilder text = new StringBuilder();
         try (CSVPrinter printer = new CSVPrinter(text, FORMAT)) {
             printer.printRecord(header);
@@ -120,9 +133,7 @@ public final class PlanCsv {
         }
         Map<String, String> hostByName = new LinkedHashMap<>();
         for (CSVRecord record : records.subList(1, records.size())) {
-            List<String> fields = record.stream()
-                    .map(field -> ESCAPE.matcher(field).replaceAll(""))
-                    .toList();
+            List<String> fields = unescapeFields(record);
             if (fields.size() != PLACEMENT_HEADER.size() || fields.get(1).isEmpty()) {
                 throw BadInputException.forRow(
                         record.getRecordNumber(), quoteText(String.join(",", fields)) + " must be a name and a host.");

@@ -20,6 +20,9 @@ final class SourceJson {
         putUnlessDefault(fields, "excluded_rows", source.excludedRowCount());
         putUnlessDefault(fields, "rounded_resources", source.roundedResources());
         putUnlessDefault(fields, "cluster", source.cluster());
+        if (source.clusterCount() > 1) {
+            fields.put("cluster_count", source.clusterCount());
+        }
         return fields;
     }
 
@@ -63,7 +66,10 @@ final class SourceJson {
                         ? fields.getNumber("excluded_rows").intValueExact()
                         : 0,
                 fields.findTexts("rounded_resources"),
-                fields.findText("cluster"));
+                fields.findText("cluster"),
+                fields.hasField("cluster_count")
+                        ? fields.getNumber("cluster_count").intValueExact()
+                        : 1);
     }
 
     private static InputOptions parseOptions(JsonFields fields) {

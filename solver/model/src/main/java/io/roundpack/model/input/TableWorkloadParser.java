@@ -88,7 +88,8 @@ final class TableWorkloadParser {
                         .filter(ResourceColumn::isRounded)
                         .map(column -> column.resource().name())
                         .toList(),
-                null);
+                null,
+                1);
         return createWorkloads(
                 source,
                 columns.stream().map(ResourceColumn::resource).toList(),
@@ -168,6 +169,10 @@ final class TableWorkloadParser {
         }
     }
 
+    private static boolean hasCurrentHost(List<Vm> vms) {
+        return vms.stream().anyMatch(vm -> vm.currentHost() != null);
+    }
+
     private List<Workload> createWorkloads(
             InputSource source,
             List<Resource> resources,
@@ -182,15 +187,19 @@ final class TableWorkloadParser {
         }
         List<Workload> workloads = new ArrayList<>();
         List<String> problems = new ArrayList<>();
+        boolean hasHosts = reading.hostsFile() != null
+                || vmsByCluster.values().stream().anyMatch(TableWorkloadParser::hasCurrentHost);
         vmsByCluster.forEach((cluster, vms) -> {
             List<Host> inventory = clusters.listInventory(cluster);
             try {
-                if (reading.hostsFile() != null && inventory.isEmpty()) {
+                if (hasHosts && inventory.isEmpty() && (reading.hostsFile() != null || !hasCurrentHost(vms))) {
                     throw BadInputException.forRow(
                             vms.get(0).row(),
-                            "--hosts lists no host of cluster " + quoteText(cluster.orElse("")) + ".");
+                            "cluster " + quoteText(cluster.orElse(""))
+                                    + " has no host. Check its name, and list its hosts with --hosts.");
                 }
-                workloads.add(new Workload(source.withCluster(cluster.orElse(null)), resources, vms, inventory));
+                workloads.add(new Workload(
+                        source.withCluster(cluster.orElse(null), vmsByCluster.size()), resources, vms, inventory));
             } catch (BadInputException e) {
                 problems.add(String.valueOf(e.getMessage()));
             }

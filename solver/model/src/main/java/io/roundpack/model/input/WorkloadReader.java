@@ -48,8 +48,8 @@ public final class WorkloadReader {
                     .map(workload ->
                             quoteText(String.valueOf(workload.getSource().cluster())))
                     .toList();
-            throw new BadInputException(path + ": the column Cluster has several values (" + joinEntries(names)
-                    + "). Select one with --include, or read them all with readWorkloads.");
+            throw new BadInputException(path + ": the file has several clusters (" + joinEntries(names)
+                    + "). Select one with a row filter, or use readWorkloads and FleetRun.");
         }
         return workloads.get(0);
     }
@@ -71,6 +71,7 @@ public final class WorkloadReader {
                         .build());
         return readWorkloads(path, options).stream()
                 .anyMatch(other -> Objects.equals(other.getSource().cluster(), source.cluster())
+                        && other.getSource().clusterCount() == source.clusterCount()
                         && other.getSource().roundedResources().equals(source.roundedResources())
                         && other.getResources().equals(workload.getResources())
                         && other.getVms().equals(workload.getVms())

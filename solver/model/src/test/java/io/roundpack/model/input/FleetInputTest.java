@@ -209,6 +209,7 @@ class FleetInputTest {
     @CsvSource(delimiterString = "=>", textBlock = """
             a,1,x,h1,,,/b,1,y,h1,,, => row 3: the VM is in cluster "y", but its host "h1" is in "x" according to row 2
             a,1,x,h1,,,/b,1,,,,, => row 3: name "b" has no cluster
+            a,1,x,h1,,,/b,1,z,,,, => row 3: cluster "z" has no host
             a,1,x,h1,g,,/b,1,y,h2,g,, => row 3: name "b" is in another cluster than its affinity_group ("g", first used in row 2)
             a,5,x,h1,,,1/b,5,x,h1,,,1 => pins require host "h1" for VMs "a" (row 2), "b" (row 3), but their total cpu (10)
             a,1,x,h1,,g,1/b,1,x,h1,,g,1 => VMs "a" (row 2), "b" (row 3), but anti_affinity_group "g" requires separate hosts

@@ -1,0 +1,127 @@
+package io.roundpack.model.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+
+/**
+ * Derives a fleet's result files from those of its clusters' runs. Clusters share no host, so their host counts and
+ * lower bounds add up, and their moves may be interleaved in any way.
+ */
+public final class FleetFiles {
+    public static final String RESULT_FILE_NAME = "result.json";
+
+    /** The tables that are joined, if the clusters have them. */
+    public static final List<String> TABLE_FILE_NAMES =
+            List.of(PlanCsv.PLACEMENT_FILE_NAME, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME);
+
+    private static final List<String> SUMMED_FIELDS = List.of(
+            "hosts", "lower_bound", "gap", "spare_hosts", "migrations", "hosts_to_add", "nodes", "worker_seconds");
+    private static final List<String> MAXIMIZED_FIELDS = List.of("rounds", "wall_seconds");
+    private static final List<String> CLUSTER_FIELDS =
+            List.of("run_id", "status", "hosts", "lower_bound", "gap", "migrations", "hosts_to_add", "stop_reason");
+    private static final JSON CODEC =
+            JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS, JSON.Feature.PRETTY_PRINT_OUTPUT);
+
+    private FleetFiles() {}
+
+    /** Returns the content of each file by its name. result.json is last. */
+    public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index) throws IOException {
+        List<Path> runDirectories = index.listRunDirectories(directory);
+        Map<String, byte[]> contents = new LinkedHashMap<>();
+        Map<String, Object> total = sumResults(runDirectories, index);
+        for (String fileName : TABLE_FILE_NAMES) {
+            if (Files.exists(runDirectories.get(0).resolve(fileName))) {
+                byte[] table = joinTables(runDirectories, fileName, index);
+                contents.put(fileName, table);
+                if (fileName.equals(PlanCsv.PLACEMENT_FILE_NAME)) {
+                    total.put(
+                            "placement_sha256",
+                            Hashing.sha256().hashBytes(table).toString());
+                }
+            }
+        }
+        contents.put(RESULT_FILE_NAME, (CODEC.asString(total) + "\n").getBytes(UTF_8));
+        return contents;
+    }
+
+    /** Concatenates the tables with a further column, cluster. Rows with a step are merged in its order. */
+    private static byte[] joinTables(List<Path> runDirectories, String fileName, FleetIndex index) throws IOException {
+        List<String> header = new ArrayList<>();
+        List<List<String>> rows = new ArrayList<>();
+        for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
+            List<List<String>> table = PlanCsv.parseTable(
+                    Files.readAllBytes(runDirectories.get(cluster).resolve(fileName)));
+            header = new ArrayList<>(table.get(0));
+            for (List<String> row : table.subList(1, table.size())) {
+                List<String> extendedRow = new ArrayList<>(row);
+                extendedRow.add(index.clusterNames().get(cluster));
+                rows.add(extendedRow);
+            }
+        }
+        int stepColumn = header.indexOf("step");
+        if (stepColumn >= 0) {
+            rows.sort(Comparator.comparingInt(row -> Integer.parseInt(row.get(stepColumn))));
+        }
+        header.add("cluster");
+        return PlanCsv.formatTable(header, rows);
+    }
+
+    private static Map<String, Object> sumResults(List<Path> runDirectories, FleetIndex index) throws IOException {
+        List<JsonFields> results = new ArrayList<>();
+        List<Map<String, Object>> clusters = new ArrayList<>();
+        for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
+            Map<String, Object> result =
+                    CODEC.mapFrom(Files.readAllBytes(runDirectories.get(cluster).resolve(RESULT_FILE_NAME)));
+            results.add(new JsonFields(result));
+            Map<String, Object> fields = new LinkedHashMap<>();
+            fields.put("name", index.clusterNames().get(cluster));
+            fields.put("directory", index.getRunPath(cluster));
+            CLUSTER_FIELDS.stream().filter(result::containsKey).forEach(name -> fields.put(name, result.get(name)));
+            clusters.add(fields);
+        }
+        Map<String, Object> total = new LinkedHashMap<>();
+        total.put("format_version", FleetIndex.FORMAT_VERSION);
+        total.put(
+                "status",
+                results.stream().allMatch(result -> result.getText("status").equals("optimal"))
+                        ? "optimal"
+                        : "feasible");
+        SUMMED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::add, total));
+        MAXIMIZED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::max, total));
+        // A stop with a cause needs attention, so it takes precedence over a limit, and that over optimality.
+        JsonFields worstStop = results.stream()
+                .min(Comparator.<JsonFields, Boolean>comparing(
+                                result -> result.getText("stop_reason").equals("optimal"))
+                        .thenComparing(result -> result.getText("cause").isEmpty()))
+                .orElseThrow();
+        total.put("stop_reason", worstStop.getText("stop_reason"));
+        total.put("cause", worstStop.getText("cause"));
+        total.put("clusters", clusters);
+        total.put("input_sha256", results.get(0).getText("input_sha256"));
+        return total;
+    }
+
+    private static void combineField(
+            List<JsonFields> results, String name, BinaryOperator<BigDecimal> operator, Map<String, Object> total) {
+        if (results.stream().allMatch(result -> result.hasField(name))) {
+            total.put(
+                    name,
+                    results.stream()
+                            .map(result -> result.getNumber(name))
+                            .reduce(operator)
+                            .orElseThrow());
+        }
+    }
+}

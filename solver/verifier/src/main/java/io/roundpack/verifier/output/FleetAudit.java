@@ -1,0 +1,64 @@
+package io.roundpack.verifier.output;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.verifier.VerificationException.checkCondition;
+
+import io.roundpack.model.HostAction;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.Plan;
+import io.roundpack.model.files.FleetFiles;
+import io.roundpack.model.files.FleetIndex;
+import io.roundpack.verifier.VerificationException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks that the audited runs of a fleet cover one input, share no host, and imply the fleet's own files. */
+public final class FleetAudit {
+    private FleetAudit() {}
+
+    /**
+     * Audits the files in {@code directory}.
+     *
+     * @param plans the audited plan of each cluster of {@code index}
+     * @throws VerificationException if a run is missing or foreign, or a file does not follow from the runs
+     */
+    public static void auditFleet(Path directory, FleetIndex index, List<Plan> plans) throws IOException {
+        checkCondition(
+                Set.copyOf(index.clusterNames()).size() == plans.size(), "%s repeats a cluster", FleetIndex.FILE_NAME);
+        InputSource firstSource = plans.get(0).getWorkload().getSource();
+        Set<String> hostNames = new HashSet<>();
+        for (int cluster = 0; cluster < plans.size(); cluster++) {
+            String name = index.clusterNames().get(cluster);
+            checkCondition(
+                    plans.get(cluster).getWorkload().getSource().equals(firstSource.withCluster(name, plans.size())),
+                    "the run of cluster %s is not one of %d clusters of one input",
+                    quoteText(name),
+                    plans.size());
+            for (HostAction action : plans.get(cluster).listHostActions()) {
+                checkCondition(
+                        hostNames.add(action.hostName()), "host %s is in two clusters", quoteText(action.hostName()));
+            }
+        }
+        Map<String, byte[]> expectedFiles = FleetFiles.deriveFiles(directory, index);
+        for (Map.Entry<String, byte[]> expected : expectedFiles.entrySet()) {
+            Path file = directory.resolve(expected.getKey());
+            checkCondition(
+                    Files.exists(file) && Arrays.equals(Files.readAllBytes(file), expected.getValue()),
+                    "%s is missing or differs from what the clusters' results imply. If a cluster was resumed alone, resume"
+                            + " the whole directory",
+                    expected.getKey());
+        }
+        for (String fileName : FleetFiles.TABLE_FILE_NAMES) {
+            checkCondition(
+                    expectedFiles.containsKey(fileName) || Files.notExists(directory.resolve(fileName)),
+                    "%s exists, but the clusters have no current hosts",
+                    fileName);
+        }
+    }
+}
