@@ -120,7 +120,7 @@ class VerifyCommandTest {
             placement.csv    | (y,)h.               | $1h2             | anti_affinity_group      | anti-affinity
             placement.csv    | idle,h.\\n           | ''               | is missing               | exactly once
             placement.csv    | idle,h.              | idle,h5          | uses 5 hosts             | hosts is 4
-            root-prices.json | "bound":4            | "bound":5        | root-prices.json differs | dualValue more than
+            root-prices.json | "bound":4            | "bound":5        | root-prices.json differs | worth more than
             result.json      | (lower_bound"\\D*)4  | $15              | lower_bound is 5         | gap is 0
             result.json      | (status"\\W*)optimal | $1feasible       | status is feasible       | status is feasible
             result.json      | "gap"                | "hosts":3,"gap"  | Duplicate field          | hosts is 3
@@ -157,7 +157,7 @@ class VerifyCommandTest {
         assertThat(harness.startProcess(STANDALONE_CHECKER, original)
                         .expectExit(0)
                         .readStdout())
-                .contains("9 VMs on 4 hosts is feasible", "At least 4 hosts are needed if", "Not checked: patterns");
+                .contains("9 VMs on 4 hosts is feasible", "At least 4 hosts are needed if", "Not checked: loads");
     }
 
     @ParameterizedTest
