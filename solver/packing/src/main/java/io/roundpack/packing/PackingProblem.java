@@ -5,15 +5,19 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Placement;
-import io.roundpack.packing.hints.Findings;
 import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.node.ConflictGroupBound;
+import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.node.VolumeBound;
-import io.roundpack.packing.strategy.FindingsMerger;
-import io.roundpack.packing.strategy.RoundPlanner;
+import io.roundpack.packing.strategy.Strategy;
+import io.roundpack.packing.strategy.TaskContext;
+import io.roundpack.packing.tasks.PackingTreeTasks;
+import io.roundpack.packing.tasks.TaskKinds;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.FrontierSummary;
@@ -26,19 +30,20 @@ import io.roundpack.search.SearchState;
 import io.roundpack.search.SearchTask;
 import io.roundpack.search.Solution;
 import java.util.List;
+import java.util.Optional;
 
 /** Minimizes the number of hosts for one instance. */
 public final class PackingProblem implements SearchProblem {
     private final ProblemRecord record;
     private final Instance instance;
     private final RootTypes rootTypes;
-    private final FindingsMerger merger;
+    private final Strategy strategy;
 
     public PackingProblem(ProblemRecord record) {
         this.record = record;
         instance = PackingRecords.toInstance(record);
         rootTypes = new RootTypes(instance);
-        merger = new FindingsMerger(rootTypes.getNode());
+        strategy = new Strategy(rootTypes.getNode(), record.getParameters(), TaskKinds.ALL);
     }
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
@@ -78,33 +83,42 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
-        RoundPlanner planner = new RoundPlanner(rootTypes.getNode(), state, parseHints(state), frontier, limits);
-        return record.getHeuristicsDisabled() ? planner.planWithoutHeuristics() : planner.planWithHeuristics();
+        Optional<RoundRequest> request = record.getHeuristicsDisabled()
+                ? Optional.empty()
+                : strategy.planRound(state, parseHints(state), frontier, limits);
+        return request.orElseGet(() -> PackingTreeTasks.planAlone(frontier, limits.slotCount(), limits));
     }
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
-        return new PackingTask(
-                rootTypes, state, Suppliers.memoize(() -> parseHints(state)), seed, !record.getHeuristicsDisabled());
+        Incumbent incumbent =
+                new Incumbent(rootTypes.groupItems(PackingRecords.toHosts(state.incumbent())), state.lowerBound());
+        TaskContext context = new TaskContext(
+                rootTypes.getNode(),
+                record.getParameters(),
+                Suppliers.memoize(() -> parseHints(state)),
+                incumbent,
+                new SeededRandom(seed));
+        return new PackingTask(rootTypes, strategy, context, !record.getHeuristicsDisabled());
     }
 
     @Override
-    public ByteString combineSummaries(List<ByteString> findings) {
-        return merger.combineFindings(
-                        findings.stream().map(PackingProblem::parseFindings).toList())
+    public ByteString combineSummaries(List<ByteString> summaries) {
+        return strategy.combineSummaries(
+                        summaries.stream().map(PackingProblem::parseSummary).toList())
                 .toByteString();
     }
 
     @Override
-    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString findings) {
-        return merger.concludeRound(state, parseHints(state), frontier, parseFindings(findings));
+    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
+        return strategy.concludeRound(state, parseHints(state), frontier, parseSummary(summary));
     }
 
     private static SearchHints parseHints(SearchState state) {
         return PackingRecords.parseMessage(SearchHints.parser(), state.hints());
     }
 
-    private static Findings parseFindings(ByteString findings) {
-        return PackingRecords.parseMessage(Findings.parser(), findings);
+    private static TaskSummary parseSummary(ByteString summary) {
+        return PackingRecords.parseMessage(TaskSummary.parser(), summary);
     }
 }

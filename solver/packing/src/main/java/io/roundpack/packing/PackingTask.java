@@ -1,13 +1,12 @@
 package io.roundpack.packing;
 
 import com.google.protobuf.ByteString;
-import io.roundpack.packing.hints.Heuristic;
-import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.bound.CertificateTrees;
+import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.RootTypes;
-import io.roundpack.packing.node.SeededRandom;
-import io.roundpack.packing.pricing.PricingTree;
-import io.roundpack.packing.strategy.HeuristicRunner;
+import io.roundpack.packing.strategy.Strategy;
+import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.tree.PackingTreeSearch;
 import io.roundpack.packing.tree.TreeNode;
 import io.roundpack.records.packing.BoundCertificate;
@@ -16,41 +15,39 @@ import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.CertificateSink;
 import io.roundpack.search.MainTreeResult;
 import io.roundpack.search.OpenSubtree;
-import io.roundpack.search.SearchState;
 import io.roundpack.search.SearchTask;
 import io.roundpack.search.Solution;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the calls of one task attempt to the heuristics and the two trees. */
 final class PackingTask implements SearchTask {
-    private record LoadedBoundTree(BoundTree tree, TreeNode node, PricingTree pricingTree) {}
+    private record LoadedBoundTree(BoundTree tree, TreeNode node, CertificateTrees.Searcher searcher) {}
 
     private final RootTypes rootTypes;
     private final int initialHostCount;
     private final Incumbent incumbent;
-    private final HeuristicRunner heuristics;
+    private final Strategy strategy;
+    private final TaskContext context;
     private final TreeNode root;
     private final PackingTreeSearch treeSearch;
     private @Nullable LoadedBoundTree lastBoundTree;
 
-    PackingTask(
-            RootTypes rootTypes, SearchState state, Supplier<SearchHints> hints, long seed, boolean usesHeuristics) {
+    PackingTask(RootTypes rootTypes, Strategy strategy, TaskContext context, boolean usesHeuristics) {
         this.rootTypes = rootTypes;
-        SeededRandom random = new SeededRandom(seed);
-        initialHostCount = state.incumbent().objective();
-        incumbent = new Incumbent(rootTypes.groupItems(PackingRecords.toHosts(state.incumbent())), state.lowerBound());
-        heuristics = new HeuristicRunner(rootTypes.getNode(), hints, incumbent, random);
+        this.strategy = strategy;
+        this.context = context;
+        incumbent = context.incumbent;
+        initialHostCount = incumbent.getHostCount();
         root = TreeNode.createRoot(rootTypes.getNode());
-        treeSearch = new PackingTreeSearch(root, heuristics::getRootStart, incumbent, random, usesHeuristics);
+        treeSearch = new PackingTreeSearch(root, context::getRootStart, incumbent, context.random, usesHeuristics);
     }
 
     @Override
     public void runHeuristic(ByteString heuristic, WorkBudget budget) {
-        heuristics.runHeuristic(PackingRecords.parseMessage(Heuristic.parser(), heuristic), budget);
+        strategy.runTask(PackingRecords.parseMessage(TaskInput.parser(), heuristic), context, budget);
     }
 
     @Override
@@ -63,12 +60,13 @@ final class PackingTask implements SearchTask {
         if (lastBoundTree == null || !lastBoundTree.tree().equals(tree)) {
             TreeNode node = root.followPath(tree.nodePath());
             BoundCertificate certificate = PackingRecords.parseMessage(BoundCertificate.parser(), tree.definition());
-            lastBoundTree = new LoadedBoundTree(tree, node, new PricingTree(node.getProblem(), certificate));
+            lastBoundTree =
+                    new LoadedBoundTree(tree, node, CertificateTrees.createSearcher(node.getProblem(), certificate));
         }
         TreeNode node = lastBoundTree.node();
         return lastBoundTree
-                .pricingTree()
-                .search(subtree, budget, pattern -> heuristics.addRootColumn(node.expandComposites(pattern)));
+                .searcher()
+                .search(subtree, budget, pattern -> context.addRootColumn(node.expandComposites(pattern)));
     }
 
     @Override
@@ -80,6 +78,6 @@ final class PackingTask implements SearchTask {
 
     @Override
     public ByteString getSummary() {
-        return heuristics.buildFindings().toByteString();
+        return context.buildSummary().toByteString();
     }
 }

@@ -30,7 +30,7 @@ public final class RootProver {
     private static final double FINAL_STEP_SIZE = 0.0002;
     private static final int MOVE_COUNT = 10;
     /** Above the rounding errors of a pattern whose LP dual value is exactly 1. */
-    private static final long PRICING_THRESHOLD = HOST_DUAL_VALUE + 32;
+    static final long PRICING_THRESHOLD = HOST_DUAL_VALUE + 32;
 
     private final PackingNode root;
     private final Goal goal;
@@ -48,11 +48,6 @@ public final class RootProver {
 
     public Optional<Proposal> getProposal() {
         return Optional.ofNullable(best);
-    }
-
-    /** Tries the bound of a projection, which takes milliseconds where it applies. */
-    public void runProjection(WorkBudget budget) {
-        ProjectionProver.proposeCertificate(root, goal, random, budget).ifPresent(this::offerProposal);
     }
 
     /** Takes prices from the proximal master, with four times the work after each attempt that falls short. */

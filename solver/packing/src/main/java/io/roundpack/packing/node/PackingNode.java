@@ -171,11 +171,6 @@ public final class PackingNode {
                 Arrays.stream(types).mapToObj(type -> groups[type]).toArray(int[][]::new));
     }
 
-    /** Returns this node with {@code usableCapacities}, which must admit exactly the same patterns. */
-    public PackingNode withCapacities(long[] usableCapacities) {
-        return new PackingNode(usableCapacities.clone(), demands, counts, conflicts, groups);
-    }
-
     private static void addConflict(BitSet[] rows, int type, int otherType) {
         rows[type] = (BitSet) rows[type].clone();
         rows[type].set(otherType);

@@ -10,25 +10,25 @@ import java.util.stream.IntStream;
  * The types of a node in branching order, with their prices. All arrays are indexed by position in that order.
  * Quantities are shifted right until they fit an int lane, which keeps every feasible pattern feasible.
  */
-final class Knapsack {
+public final class Knapsack {
     /** The upper limit of every capacity, real or surrogate. Sums of three such values do not overflow an int. */
     static final int MAX_LANE_VALUE = (1 << 29) - 1;
 
-    final PackingNode node;
-    final int[] types;
-    final PriceVector priceVector;
+    public final PackingNode node;
+    public final int[] types;
+    public final PriceVector priceVector;
     /** At least the prices in {@link #priceVector}. */
     final long[] prices;
     /** The most copies that one feasible pattern can hold. */
-    final int[] copyLimits;
+    public final int[] copyLimits;
 
-    final int[] capacities;
+    public final int[] capacities;
     /** Indexed by dimension, then position. */
-    final int[][] demands;
+    public final int[][] demands;
     /** Whether any quantity was shifted, so that a pattern that fits {@link #capacities} may still be infeasible. */
     final boolean isRelaxed;
 
-    Knapsack(PriceVector priceVector, int[] order) {
+    public Knapsack(PriceVector priceVector, int[] order) {
         this.priceVector = priceVector;
         node = priceVector.node;
         types = order;
@@ -104,7 +104,7 @@ final class Knapsack {
         return copyLimits[last] > 1 ? last : last + 1;
     }
 
-    int size() {
+    public int size() {
         return types.length;
     }
 }

@@ -3,8 +3,6 @@ package io.roundpack.packing.pricing;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.packing.node.PackingNode;
-import io.roundpack.packing.node.Pattern;
-import io.roundpack.packing.node.Projection;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.MultiplierVector;
 import io.roundpack.records.packing.PriceArgument;
@@ -12,7 +10,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Turns LP prices into integer price certificates. A certificate is a claim until its pricing tree is closed. */
 public final class PriceCertificates {
@@ -34,30 +32,23 @@ public final class PriceCertificates {
                 knapsack, MultiplierSelector.selectInitial(knapsack, new WorkBudget(Long.MAX_VALUE)), bound));
     }
 
-    /** Returns the prices and cuts of {@code certificate}, over the relaxation of {@code node} that it refers to. */
+    /** Returns the prices and cuts of {@code certificate}. Only the verifier reads the relaxations of release 0.1.0. */
     public static PriceVector readPrices(PackingNode node, BoundCertificate certificate) {
         PriceArgument argument = certificate.getPrices();
-        List<Integer> dimensions = argument.getProjectedDimensionsList();
-        PackingNode relaxed = dimensions.isEmpty() ? node : new Projection(node, dimensions).createNode();
-        List<Long> capacities = argument.getUsableCapacitiesList();
-        return new PriceVector(
-                capacities.isEmpty() ? relaxed : relaxed.withCapacities(Longs.toArray(capacities)),
-                Longs.toArray(argument.getPricesList()),
-                argument.getCutsList());
+        return new PriceVector(node, Longs.toArray(argument.getPricesList()), argument.getCutsList());
     }
 
-    /** Keeps the patterns of a projection that {@code node} cannot hold from becoming its columns. */
-    static Consumer<Pattern> filterFeasible(PackingNode node, Consumer<Pattern> consumer) {
-        return pattern -> {
-            if (node.isFeasible(pattern)) {
-                consumer.accept(pattern);
-            }
-        };
-    }
-
-    static Knapsack readKnapsack(PackingNode node, BoundCertificate certificate) {
+    public static Knapsack readKnapsack(PackingNode node, BoundCertificate certificate) {
         int[] order = Ints.toArray(certificate.getPrices().getOrderList());
-        return new Knapsack(readPrices(node, certificate), order);
+        PriceVector prices = readPrices(node, certificate);
+        int[] pricedTypes = IntStream.range(0, node.getTypeCount())
+                .filter(type -> prices.getPrice(type) > 0 && node.getCount(type) > 0)
+                .toArray();
+        if (!Arrays.equals(Arrays.stream(order).sorted().toArray(), pricedTypes)) {
+            throw new IllegalArgumentException("order (" + order.length + " types) must list each of the "
+                    + pricedTypes.length + " priced types once, or its tree would omit patterns.");
+        }
+        return new Knapsack(prices, order);
     }
 
     static List<LagrangianBound> readBounds(Knapsack knapsack, BoundCertificate certificate) {
@@ -68,9 +59,6 @@ public final class PriceCertificates {
 
     static BoundCertificate toCertificate(Knapsack knapsack, List<LagrangianBound> bounds, int bound) {
         PriceArgument.Builder argument = PriceArgument.newBuilder().addAllCuts(knapsack.priceVector.cuts);
-        for (int dimension = 0; dimension < knapsack.capacities.length; dimension++) {
-            argument.addUsableCapacities(knapsack.node.getCapacity(dimension));
-        }
         for (LagrangianBound lagrangian : bounds) {
             MultiplierVector.Builder vector = argument.addMultipliersBuilder();
             Arrays.stream(lagrangian.multipliers).forEach(vector::addValues);

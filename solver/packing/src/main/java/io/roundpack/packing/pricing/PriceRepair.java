@@ -28,8 +28,7 @@ public final class PriceRepair {
             double startShare,
             double endShare,
             WorkBudget budget,
-            Consumer<Pattern> columns) {
-        Consumer<Pattern> violatedPatterns = PriceCertificates.filterFeasible(node, columns);
+            Consumer<Pattern> violatedPatterns) {
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
         long threshold = computeRepairThreshold(node, certificate);
         PatternStack stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));

@@ -13,7 +13,7 @@ public final class PriceVector {
     /** The integer price that stands for an LP price of 1. */
     public static final int HOST_DUAL_VALUE = 1 << 24;
 
-    final PackingNode node;
+    public final PackingNode node;
     final List<SubsetRowCut> cuts;
     private final long[] prices;
     /** Empty if there are no cuts. */
@@ -40,7 +40,11 @@ public final class PriceVector {
         return new PriceVector(node, rounded, cuts);
     }
 
-    long getPrice(int type) {
+    public PriceVector copy() {
+        return new PriceVector(node, prices.clone(), cuts);
+    }
+
+    public long getPrice(int type) {
         return prices[type];
     }
 

@@ -16,7 +16,6 @@ public final class PricingTree {
     private static final int MAX_COUNTEREXAMPLE_COUNT = 64;
     private static final long MIN_COUNTEREXAMPLE_WORK = 200_000;
 
-    private final PackingNode node;
     private final int childCount;
     private final long threshold;
     private final PatternStack stack;
@@ -24,13 +23,17 @@ public final class PricingTree {
     /** Builds the search tables. Their cost is charged to the first search, so keep the tree between searches. */
     public PricingTree(PackingNode node, BoundCertificate certificate) {
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
-        this.node = node;
         childCount = knapsack.size();
         threshold = knapsack.priceVector.computeThreshold(certificate.getBound());
         stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
     }
 
     public Subtree getRootChildren() {
+        return getRootChildren(childCount);
+    }
+
+    /** Returns the children of the root of a tree whose order has {@code childCount} types. */
+    public static Subtree getRootChildren(int childCount) {
         return new Subtree(List.of(new Step(0, childCount, 0)), childCount);
     }
 
@@ -38,7 +41,7 @@ public final class PricingTree {
      * Searches {@code subtree} depth-first until it is closed, a pattern exceeds the threshold or {@code budget} runs out.
      * Even with an exhausted budget, it closes or splits the subtree's first node.
      *
-     * @param counterexamples receives patterns above the threshold if the result is a refutation: at least one, unless they are feasible only in a projection
+     * @param counterexamples receives patterns above the threshold if the result is a refutation
      */
     public BoundTreeResult search(Subtree subtree, WorkBudget budget, Consumer<Pattern> counterexamples) {
         List<Step> path = subtree.path();
@@ -74,7 +77,7 @@ public final class PricingTree {
         patterns.addCurrent();
         patterns.collectPatterns(
                 childCount, budget.createSlice(MIN_COUNTEREXAMPLE_WORK + (budget.getUsed() - initialWork)));
-        patterns.reportPatterns(PriceCertificates.filterFeasible(node, counterexamples));
+        patterns.reportPatterns(counterexamples);
         return new BoundTreeResult.Refuted(nodeCount);
     }
 

@@ -1,4 +1,4 @@
-/** Decides what each round works on, and carries warm starts from one round to the next. */
+/** Divides each round among kinds of task, and carries their state from one round to the next. See docs/solver.md. */
 @NullMarked
 package io.roundpack.packing.strategy;
 

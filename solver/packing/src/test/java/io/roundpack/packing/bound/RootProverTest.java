@@ -40,15 +40,6 @@ class RootProverTest {
                         - tolerance);
     }
 
-    @Property(tries = 1000, seed = "1")
-    void usableCapacitiesAdmitEveryFeasiblePattern(@ForAll long seed) {
-        RandomKnapsack knapsack = new RandomKnapsack(new SeededRandom(seed));
-
-        PackingNode tightened = UsableCapacities.tightenCapacities(knapsack.node, new WorkBudget(Long.MAX_VALUE));
-
-        assertThat(knapsack.patterns).allMatch(tightened::isFeasible);
-    }
-
     @Test
     void cutsProveAHostMoreThanTheLp() {
         // Two triples in which any two VMs, and no VMs of different triples, share a host: the LP value is 3.
@@ -60,32 +51,8 @@ class RootProverTest {
         assertProven(node, propose(node, 4, true), 4);
     }
 
-    @Test
-    void catalogueSizesThatCannotFillAHostAreProvenWithASmallTree() {
-        // 33 VMs fill 99% of a host, and the volume bound is 6.
-        long[][] demands = new long[199][];
-        Arrays.setAll(demands, item -> new long[] {30, item});
-        PackingNode node = new RootTypes(new Instance(new long[] {1000, 100_000}, demands)).getNode();
-
-        assertProven(node, propose(node, 7, false), 7);
-    }
-
-    @Test
-    void projectionProvesABoundThatDependsOnOneCatalogueResource() {
-        // At most 13 of the 131 large VMs share a host. The small ones make the whole capacity usable.
-        long[][] demands = new long[140][];
-        Arrays.setAll(demands, item -> new long[] {item < 131 ? 72 : 1, item});
-        PackingNode node = new RootTypes(new Instance(new long[] {1000, 100_000}, demands)).getNode();
-        RootProver prover = new RootProver(node, new RootProver.Goal(11, 12, 1e9), new SeededRandom(1), pattern -> {});
-
-        prover.runProjection(new WorkBudget(100_000_000));
-
-        assertProven(node, prover.getProposal().map(Proposal::certificate), 11);
-    }
-
-    private static Optional<BoundCertificate> propose(PackingNode root, int minBound, boolean usesCuts) {
-        WorkBudget budget = new WorkBudget(5_000_000L * root.getTypeCount());
-        PackingNode node = UsableCapacities.tightenCapacities(root, budget);
+    private static Optional<BoundCertificate> propose(PackingNode node, int minBound, boolean usesCuts) {
+        WorkBudget budget = new WorkBudget(5_000_000L * node.getTypeCount());
         RootProver prover = new RootProver(
                 node, new RootProver.Goal(minBound, node.countItems(), 1e9), new SeededRandom(1), pattern -> {});
         if (usesCuts) {

@@ -1,9 +1,11 @@
 package io.roundpack.packing.pricing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.roundpack.model.Instance;
 import io.roundpack.packing.node.PackingNode;
-import io.roundpack.packing.node.Projection;
+import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.SubsetRowCut;
@@ -11,12 +13,12 @@ import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class PriceRepairTest {
     private final WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
@@ -48,27 +50,16 @@ class PriceRepairTest {
         assertThat(repaired.getBound() < 2 || knapsack.isProvenBy(repaired)).isTrue();
     }
 
-    @Property(tries = 1500, seed = "1")
-    void repairedProjectionIsTrueForTheProjectedNode(@ForAll long seed) {
-        SeededRandom random = new SeededRandom(seed);
-        RandomKnapsack knapsack = new RandomKnapsack(random);
-        PackingNode projected = new Projection(knapsack.node, List.of(0)).createNode();
-        int bound = PriceVector.roundPrices(projected, knapsack.prices, List.of())
-                .computeBound(PriceVector.HOST_DUAL_VALUE);
-        Optional<BoundCertificate> draft = PriceCertificates.createCertificate(projected, knapsack.prices, bound);
-        Assume.that(draft.isPresent());
-        BoundCertificate.Builder original = draft.orElseThrow().toBuilder();
-        original.getPricesBuilder().addProjectedDimensions(0);
+    @Test
+    void treeRefusesAnOrderThatOmitsAPricedType() {
+        PackingNode node = new RootTypes(new Instance(new long[] {10}, new long[][] {{4}, {5}, {6}})).getNode();
+        BoundCertificate.Builder certificate =
+                PriceCertificates.createCertificate(node, new double[] {0.5, 0.5, 0.5}, 2).orElseThrow().toBuilder();
+        certificate.getPricesBuilder().clearOrder().addOrder(0);
 
-        BoundCertificate part = PriceRepair.repairPart(knapsack.node, original.build(), 0, 1, budget, pattern -> {});
-        BoundCertificate repaired = PriceRepair.finishRepair(knapsack.node, original.build(), part);
-
-        assertThat(part.getPrices().getProjectedDimensionsList()).containsExactly(0);
-        assertThat(repaired.getPrices().getProjectedDimensionsList()).containsExactly(0);
-        assertThat(repaired.getBound() < 2
-                        || new PricingTree(knapsack.node, repaired).search(Subtree.ROOT, budget, pattern -> {})
-                                instanceof BoundTreeResult.Searched)
-                .isTrue();
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new PricingTree(node, certificate.build()))
+                .withMessageContaining("each of the 3 priced types");
     }
 
     private BoundCertificate createCertificateWithCuts(RandomKnapsack knapsack, SeededRandom random) {

@@ -1,0 +1,37 @@
+package io.roundpack.packing.count;
+
+/**
+ * A split of a node: child 0 has a count above {@code limit}, and child 1 a count of at most {@code limit}.
+ *
+ * @param index a listed row, or the number of listed rows plus a position for the copies of that position alone
+ */
+record Branching(int index, int limit) {
+    static final int CHILD_COUNT = 2;
+
+    static Branching decode(long encoded) {
+        return new Branching((int) (encoded >>> 32), (int) encoded);
+    }
+
+    long encode() {
+        return ((long) index << 32) | limit;
+    }
+
+    /** Restricts {@code lp} to one child, and returns false if that leaves a count no value. */
+    boolean applyChild(CountModel model, NodeLp lp, int childIndex) {
+        if (index < model.listedRowCount) {
+            int rowId = model.dimensionCount + index;
+            return childIndex == 0
+                    ? lp.restrictRow(rowId, limit + 1L, Long.MAX_VALUE)
+                    : lp.restrictRow(rowId, 0, limit);
+        }
+        int column = lp.columns.findColumn(index - model.listedRowCount);
+        if (column < 0) {
+            return childIndex == 1;
+        }
+        if (childIndex == 0 ? lp.upperBounds[column] <= limit : lp.lowerBounds[column] > limit) {
+            return false;
+        }
+        lp.restrictColumn(column, childIndex == 0 ? limit + 1 : 0, childIndex == 0 ? Integer.MAX_VALUE : limit);
+        return true;
+    }
+}

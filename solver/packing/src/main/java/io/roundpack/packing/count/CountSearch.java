@@ -1,0 +1,235 @@
+package io.roundpack.packing.count;
+
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.CountProofStep;
+import io.roundpack.search.Step;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A depth-first search of a count tree for patterns with a dual value above a threshold. Not thread-safe. */
+final class CountSearch {
+    private static final int MAX_ITERATION_COUNT = 200;
+    private static final double MIN_GROUP_COUNT = 1.01;
+
+    /** The LP must be this far below the threshold, so that rounding its duals keeps the node closed. */
+    private static final double CUTOFF_MARGIN = 1e-6;
+
+    enum Outcome {
+        CLOSED,
+        BRANCHED,
+        /** {@link #counterexample} is above the threshold. The node is evaluated again when the search continues. */
+        REFUTED
+    }
+
+    /** One node of the current path. */
+    static final class Frame {
+        final NodeLp lp;
+        Branching branching = new Branching(0, 0);
+        int childIndex;
+
+        /** Present if the selector chose {@link #branching}, so that it learns from the children. */
+        BranchSelector.@Nullable Choice choice;
+
+        boolean isEmpty;
+
+        private Frame(NodeLp lp) {
+            this.lp = lp;
+        }
+    }
+
+    final CountModel model;
+    private final ColumnSet allColumns;
+    private final RatioTest ratioTest;
+    private final ExactBound exactBound;
+    private final BranchSelector selector;
+    private final LpSolution solution;
+    private final NodeLp root;
+    private final List<Frame> frames = new ArrayList<>();
+    private long threshold;
+    private double cutoff;
+    int depth;
+    long nodeCount;
+    Pattern counterexample = Pattern.of();
+
+    @Nullable
+    Consumer<CountProofStep> proofSink;
+
+    CountSearch(CountModel model) {
+        this.model = model;
+        allColumns = new ColumnSet(model, IntStream.range(0, model.size()).toArray());
+        ratioTest = new RatioTest(model.size());
+        exactBound = new ExactBound(model.size());
+        selector = new BranchSelector(model, createLp());
+        solution = new LpSolution(model);
+        root = createLp();
+        ratioTest.work += 500L * model.size();
+    }
+
+    private NodeLp createLp() {
+        return new NodeLp(model, allColumns, ratioTest);
+    }
+
+    Frame getFrame(int frameDepth) {
+        if (frameDepth == frames.size()) {
+            frames.add(new Frame(createLp()));
+        }
+        return frames.get(frameDepth);
+    }
+
+    void moveToRoot(long newThreshold) {
+        threshold = newThreshold;
+        cutoff = (double) (threshold + 1) / PriceVector.HOST_DUAL_VALUE - CUTOFF_MARGIN;
+        root.solve(Double.NEGATIVE_INFINITY, MAX_ITERATION_COUNT);
+        depth = 0;
+        getFrame(0).lp.copyFrom(root);
+        getFrame(0).isEmpty = false;
+    }
+
+    /** Moves from the current node, which has a branching, to one of its children. */
+    void enterChild(int childIndex) {
+        Frame parent = getFrame(depth);
+        Frame child = getFrame(++depth);
+        parent.childIndex = childIndex;
+        parent.lp.updatePrices();
+        child.lp.copyFrom(parent.lp);
+        child.isEmpty = !parent.branching.applyChild(model, child.lp, childIndex);
+    }
+
+    /** Moves on from a node that closed or branched, and returns whether a node below {@code baseDepth} is left. */
+    boolean moveToNext(Outcome outcome, int baseDepth) {
+        if (outcome == Outcome.BRANCHED) {
+            enterChild(0);
+            return true;
+        }
+        while (depth > baseDepth) {
+            if (getFrame(--depth).childIndex == 0) {
+                enterChild(1);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Moves to the node at {@code path}, whose first step leads to the root. Returns false if an ancestor is closed. */
+    boolean moveToNode(List<Step> path, long newThreshold) {
+        moveToRoot(newThreshold);
+        for (Step step : path.subList(1, path.size())) {
+            Frame frame = getFrame(depth);
+            frame.branching = Branching.decode(step.branching());
+            frame.choice = null;
+            boolean isClosed = boundNode(frame);
+            emitStep(frame, isClosed);
+            if (isClosed) {
+                return false;
+            }
+            enterChild(step.childIndex());
+        }
+        return true;
+    }
+
+    Outcome evaluateNode() {
+        Frame frame = getFrame(depth);
+        nodeCount++;
+        Outcome outcome = boundNode(frame) ? Outcome.CLOSED : branchNode(frame);
+        Frame parent = getFrame(Math.max(0, depth - 1));
+        if (depth > 0 && parent.choice != null) {
+            double objective = outcome == Outcome.CLOSED ? cutoff : frame.lp.objective;
+            selector.recordGain(parent.choice, parent.childIndex, parent.lp.objective - objective);
+        }
+        if (outcome != Outcome.REFUTED) {
+            emitStep(frame, outcome == Outcome.CLOSED);
+        }
+        return outcome;
+    }
+
+    private void emitStep(Frame frame, boolean isClosed) {
+        if (proofSink != null) {
+            CountProofStep.Builder step = frame.isEmpty ? CountProofStep.newBuilder() : exactBound.toStep(frame.lp);
+            proofSink.accept((isClosed ? step : step.setBranching(frame.branching.encode())).build());
+        }
+    }
+
+    /** Solves the LP, and returns whether its duals close the node. Otherwise {@link #solution} is that of the LP. */
+    private boolean boundNode(Frame frame) {
+        if (frame.isEmpty) {
+            return true;
+        }
+        NodeLp lp = frame.lp;
+        NodeLp.Status status = lp.solve(cutoff, MAX_ITERATION_COUNT);
+        solution.size = 0;
+        for (int rowCount = 0; status == NodeLp.Status.OPTIMAL && rowCount < lp.rowCount; ) {
+            rowCount = lp.rowCount;
+            solution.readFrom(lp);
+            ratioTest.work += lp.columns.size() / 2 + 20L * solution.size;
+            int group = solution.findViolatedGroup(MIN_GROUP_COUNT);
+            if (group >= 0) {
+                lp.restrictRow(model.toGroupRowId(group), 0, 1);
+                solution.size = 0;
+                status = lp.solve(cutoff, MAX_ITERATION_COUNT);
+            }
+        }
+        boolean isRay = status == NodeLp.Status.INFEASIBLE;
+        if (exactBound.closeOrTighten(lp, lp.duals, isRay, threshold)) {
+            return true;
+        }
+        if (isRay) {
+            lp.discardDuals();
+        }
+        return false;
+    }
+
+    private Outcome branchNode(Frame frame) {
+        frame.choice = selector.selectBranching(frame.lp, solution, cutoff);
+        if (frame.choice != null) {
+            frame.branching = frame.choice.branching();
+            return Outcome.BRANCHED;
+        }
+        return findCounterexample() ? Outcome.REFUTED : branchOnColumn(frame);
+    }
+
+    private boolean findCounterexample() {
+        counterexample = solution.roundDown();
+        ratioTest.work += 1000;
+        return model.knapsack.priceVector.computeDualValue(counterexample) > threshold
+                && model.node.isFeasible(counterexample);
+    }
+
+    /** Makes progress where the LP offers no branching, as after a rounding error, so that every search ends. */
+    private Outcome branchOnColumn(Frame frame) {
+        NodeLp lp = frame.lp;
+        int selected = -1;
+        for (int index = 0; index < solution.size && selected < 0; index++) {
+            int column = lp.columns.findColumn(solution.positions[index]);
+            selected = column >= 0
+                            && lp.lowerBounds[column]
+                                    < Math.min(lp.upperBounds[column], Math.rint(solution.values[index]))
+                    ? column
+                    : -1;
+        }
+        for (int column = 0; column < lp.columns.size() && selected < 0; column++) {
+            selected = lp.lowerBounds[column] < lp.upperBounds[column] ? column : -1;
+        }
+        solution.readLowerBounds(lp);
+        if (findCounterexample()) {
+            return Outcome.REFUTED;
+        }
+        if (selected < 0 || !model.node.isFeasible(counterexample)) {
+            return Outcome.CLOSED;
+        }
+        frame.branching =
+                new Branching(model.listedRowCount + lp.columns.positions[selected], lp.lowerBounds[selected]);
+        return Outcome.BRANCHED;
+    }
+
+    void chargeWork(WorkBudget budget) {
+        budget.charge(ratioTest.work + exactBound.work + selector.work);
+        ratioTest.work = 0;
+        exactBound.work = 0;
+        selector.work = 0;
+    }
+}

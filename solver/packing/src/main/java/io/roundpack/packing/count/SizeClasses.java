@@ -1,0 +1,176 @@
+package io.roundpack.packing.count;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.CountRow;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the counts that a count tree branches on. Nested classes of similar types come from splitting the demand vectors
+ * recursively. Where demands cluster, as catalogue sizes do, a row also counts each cluster's size as a unit: one branch
+ * on it shows that the sizes cannot add up to the capacity, for which the classes alone need thousands.
+ */
+final class SizeClasses {
+    private static final int MAX_DIMENSION_COUNT = 6;
+
+    /** A dimension weighs in by its utilization to this power, since only the full ones decide what fits. */
+    private static final double UTILIZATION_EXPONENT = 6;
+
+    private static final double MIN_UNIT_UTILIZATION = 0.9;
+
+    /** A demand starts a new cluster if it is this many times the previous one, or the second ratio times the first. */
+    private static final double CLUSTER_GAP = 1.03;
+
+    private static final double CLUSTER_WIDTH = 1.25;
+    private static final int MAX_UNIT_COUNT = 10;
+    private static final int MAX_UNITS_PER_HOST = 1000;
+
+    /** A size just below a multiple of the unit counts as that multiple, as when the unit carries a fixed overhead. */
+    private static final double ROUNDING_OFFSET = 0.3;
+
+    private static final int SORT_WORK = 45;
+
+    /** The priced types. Each class is a range of it. */
+    final int[] order;
+
+    final List<CountRow> rows = new ArrayList<>();
+    private final PackingNode node;
+    private final WorkBudget budget;
+
+    /** The weighted relative demands, by rank of the dimension and type. */
+    private final float[][] features;
+
+    private record Cluster(double meanDemand, int copyCount) {}
+
+    SizeClasses(PriceVector prices, WorkBudget budget) {
+        node = prices.node;
+        this.budget = budget;
+        order = IntStream.range(0, node.getTypeCount())
+                .filter(type -> prices.getPrice(type) > 0 && node.getCount(type) > 0)
+                .toArray();
+        double hostCount = (double) prices.computeTotal() / PriceVector.HOST_DUAL_VALUE;
+        double[] utilizations = new double[node.getDimensionCount()];
+        for (int dimension = 0; dimension < utilizations.length; dimension++) {
+            for (int type : order) {
+                utilizations[dimension] += node.getCount(type) * node.getRelativeDemand(type, dimension) / hostCount;
+            }
+        }
+        List<Integer> dimensions = IntStream.range(0, utilizations.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(dimension -> -utilizations[dimension]))
+                .limit(MAX_DIMENSION_COUNT)
+                .toList();
+        features = new float[dimensions.size()][node.getTypeCount()];
+        for (int rank = 0; rank < features.length; rank++) {
+            double weight = StrictMath.pow(Math.min(1, utilizations[dimensions.get(rank)]), UTILIZATION_EXPONENT);
+            for (int type : order) {
+                features[rank][type] = (float) (weight * node.getRelativeDemand(type, dimensions.get(rank)));
+            }
+        }
+        splitClass(0, order.length);
+        for (int rank = 0; rank < features.length; rank++) {
+            if (rank == 0 || utilizations[dimensions.get(rank)] > MIN_UNIT_UTILIZATION) {
+                addUnitRows(dimensions.get(rank), features[rank]);
+            }
+        }
+    }
+
+    /** Lists a class and its subclasses. It is split where that removes the most variance of one dimension. */
+    private void splitClass(int start, int end) {
+        if (end - start < 2) {
+            return;
+        }
+        rows.add(CountRow.newBuilder().setStart(start).setEnd(end).build());
+        int[] types = Arrays.copyOfRange(order, start, end);
+        int bestSize = types.length / 2;
+        double bestGain = 0;
+        for (float[] feature : features) {
+            int[] sorted = sortTypes(types, feature);
+            double total = 0;
+            for (int type : sorted) {
+                total += feature[type];
+            }
+            double previousGain = bestGain;
+            double sum = 0;
+            for (int size = 1; size < sorted.length; size++) {
+                sum += feature[sorted[size - 1]];
+                double difference = sum / size - (total - sum) / (sorted.length - size);
+                double gain = difference * difference * size * (sorted.length - size);
+                if (gain > bestGain && feature[sorted[size - 1]] < feature[sorted[size]]) {
+                    bestGain = gain;
+                    bestSize = size;
+                }
+            }
+            if (bestGain > previousGain) {
+                System.arraycopy(sorted, 0, order, start, sorted.length);
+            }
+        }
+        splitClass(start, start + bestSize);
+        splitClass(start + bestSize, end);
+    }
+
+    private int[] sortTypes(int[] types, float[] feature) {
+        long[] keys = new long[types.length];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = ((long) Float.floatToIntBits(feature[types[index]]) << 32) | types[index];
+        }
+        Arrays.sort(keys);
+        int[] sorted = new int[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            sorted[index] = (int) keys[index];
+        }
+        budget.charge((long) SORT_WORK * keys.length);
+        return sorted;
+    }
+
+    private void addUnitRows(int dimension, float[] feature) {
+        int[] sorted = sortTypes(order, feature);
+        double[] clusterDemands = new double[node.getTypeCount()];
+        List<Cluster> clusters = new ArrayList<>();
+        for (int start = 0, end; start < sorted.length; start = end) {
+            end = findClusterEnd(sorted, start, dimension);
+            double totalDemand = 0;
+            int copyCount = 0;
+            for (int index = start; index < end; index++) {
+                totalDemand += node.getCount(sorted[index]) * node.getRelativeDemand(sorted[index], dimension);
+                copyCount += node.getCount(sorted[index]);
+            }
+            for (int index = start; index < end; index++) {
+                clusterDemands[sorted[index]] = totalDemand / copyCount;
+            }
+            clusters.add(new Cluster(totalDemand / copyCount, copyCount));
+        }
+        List<Cluster> units = clusters.stream()
+                .filter(cluster -> cluster.meanDemand() * MAX_UNITS_PER_HOST > 1)
+                .sorted(Comparator.comparingInt(cluster -> -cluster.copyCount()))
+                .limit(MAX_UNIT_COUNT)
+                .toList();
+        for (Cluster unit : units) {
+            CountRow.Builder row = CountRow.newBuilder().setEnd(order.length);
+            for (int type : order) {
+                row.addWeights((int) (clusterDemands[type] / unit.meanDemand() + ROUNDING_OFFSET));
+            }
+            rows.add(row.build());
+            budget.charge(20L * order.length);
+        }
+    }
+
+    private int findClusterEnd(int[] sortedTypes, int start, int dimension) {
+        double firstDemand = node.getRelativeDemand(sortedTypes[start], dimension);
+        double previousDemand = firstDemand;
+        int end = start + 1;
+        for (; end < sortedTypes.length; end++) {
+            double demand = node.getRelativeDemand(sortedTypes[end], dimension);
+            if (demand > CLUSTER_GAP * previousDemand || demand > CLUSTER_WIDTH * firstDemand) {
+                break;
+            }
+            previousDemand = demand;
+        }
+        return end;
+    }
+}

@@ -1,0 +1,5 @@
+/** Exact pricing by branching on counts of similar VMs, with an LP at each node. The rules are in docs/count-tree.md. */
+@NullMarked
+package io.roundpack.packing.count;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,18 @@
+package io.roundpack.packing.strategy;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.search.WorkBudget;
+
+/** Scales the budgets of the solver's parameters to an instance. */
+final class Budgets {
+    /** The work of the LP and of its dives depends on the types more than on their copies. */
+    private static final int MAX_COPIES_PER_TYPE = 3;
+
+    private Budgets() {}
+
+    /** Returns {@code seconds} at 1,000 VMs, in work units. */
+    static long scaleBudget(PackingNode root, double seconds) {
+        double size = Math.min(root.countItems(), MAX_COPIES_PER_TYPE * root.getTypeCount()) / 1000.0;
+        return (long) (seconds * WorkBudget.UNITS_PER_SECOND * Math.min(size, StrictMath.pow(size, 0.6)));
+    }
+}

@@ -1,0 +1,39 @@
+package io.roundpack.packing.strategy;
+
+import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.BoundTree;
+import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.SearchState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The state after a round while the kinds of task update it, each seeing the updates of the earlier ones. */
+public final class Conclusion {
+    public final PackingNode root;
+    public final SolverParameters parameters;
+
+    /** The merged incumbent and bound. */
+    public final SearchState state;
+
+    /** The merged frontier, without the changes below. */
+    public final FrontierSummary frontier;
+
+    public final SearchHints.Builder hints;
+    public final List<BoundTree> openedTrees = new ArrayList<>();
+    public final List<BoundTree> abandonedTrees = new ArrayList<>();
+
+    Conclusion(
+            PackingNode root,
+            SolverParameters parameters,
+            SearchState state,
+            FrontierSummary frontier,
+            SearchHints hints) {
+        this.root = root;
+        this.parameters = parameters;
+        this.state = state;
+        this.frontier = frontier;
+        this.hints = hints.toBuilder();
+    }
+}

@@ -1,0 +1,99 @@
+package io.roundpack.packing.strategy;
+
+import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.hints.RootProof;
+import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.hints.SearchHintsOrBuilder;
+import io.roundpack.packing.hints.TaskInput;
+import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.Estimates;
+import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.RoundConclusion;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+
+/**
+ * Runs a list of task kinds through the life of a round: plan, run, combine and conclude. After each round the phase is
+ * the first of these that applies:
+ *
+ * <ol>
+ *   <li>{@code PROOF} if an open root tree would prove the incumbent optimal.
+ *   <li>{@code RELAXATION} if the root LP is not usable.
+ *   <li>{@code SEARCH}.
+ * </ol>
+ */
+public final class Strategy {
+    private final PackingNode root;
+    private final SolverParameters parameters;
+    private final List<TaskKind> kinds;
+
+    /** @param kinds in the order in which they take slots and conclude a round */
+    public Strategy(PackingNode root, SolverParameters parameters, List<TaskKind> kinds) {
+        this.root = root;
+        this.parameters = parameters;
+        this.kinds = kinds;
+    }
+
+    /** Plans a round. It is empty if no enabled kind has work. */
+    public Optional<RoundRequest> planRound(
+            SearchState state, SearchHints hints, FrontierSummary frontier, RoundLimits limits) {
+        return SlotAllocator.allocateSlots(
+                new PlanningContext(root, parameters, state, hints, frontier, limits),
+                kinds.stream()
+                        .filter(kind -> !parameters.getDisabledKindsList().contains(kind.getName()))
+                        .toList());
+    }
+
+    public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
+        String name = RoundDraft.getKindName(input);
+        kinds.stream()
+                .filter(kind -> kind.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("The task kind (" + name + ") is unknown."))
+                .runTask(input, task, budget);
+    }
+
+    public TaskSummary combineSummaries(List<TaskSummary> summaries) {
+        TaskSummary.Builder combined = TaskSummary.newBuilder();
+        kinds.forEach(kind -> kind.combineSummaries(root, summaries, combined));
+        return combined.build();
+    }
+
+    public RoundConclusion concludeRound(
+            SearchState state, SearchHints hints, FrontierSummary frontier, TaskSummary summary) {
+        Conclusion conclusion = new Conclusion(root, parameters, state, frontier, hints);
+        kinds.forEach(kind -> kind.concludeRound(summary, conclusion));
+        SearchHints.Builder next = conclusion.hints;
+        if (hints.getPhase() == Phase.SEARCH) {
+            next.setSearchRoundCount(hints.getSearchRoundCount() + 1);
+        }
+        next.setPhase(selectPhase(state, next));
+        OptionalDouble lpEstimate =
+                hasUsableLp(next) ? OptionalDouble.of(next.getRootLp().getObjective()) : OptionalDouble.empty();
+        return new RoundConclusion(
+                next.build().toByteString(),
+                conclusion.openedTrees,
+                conclusion.abandonedTrees,
+                new Estimates(lpEstimate, OptionalDouble.empty()));
+    }
+
+    private Phase selectPhase(SearchState state, SearchHintsOrBuilder hints) {
+        RootProof proof = hints.getProof();
+        if (proof.hasOpenRoundCount()
+                && proof.getCertificate().getBound() >= state.incumbent().objective()) {
+            return Phase.PROOF;
+        }
+        return hasUsableLp(hints) ? Phase.SEARCH : Phase.RELAXATION;
+    }
+
+    private boolean hasUsableLp(SearchHintsOrBuilder hints) {
+        return hints.getRootLp().getIterationCount() >= parameters.getUsableIterationCount();
+    }
+}

@@ -1,0 +1,39 @@
+package io.roundpack.packing.tasks;
+
+import io.roundpack.packing.hints.NoInput;
+import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.hints.TaskInput;
+import io.roundpack.packing.strategy.PlanningContext;
+import io.roundpack.packing.strategy.RoundDraft;
+import io.roundpack.packing.strategy.TaskContext;
+import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.search.WorkBudget;
+
+/** Round 1. Each task tries the whole night, cheapest step first: local search, the root LP, its rounding and its proof. */
+final class OpeningTasks implements TaskKind {
+    @Override
+    public String getName() {
+        return "opening";
+    }
+
+    @Override
+    public double getWeight(PlanningContext context) {
+        return context.getPhase() == Phase.OPENING ? 1 : 0;
+    }
+
+    @Override
+    public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
+        round.addTasks(TaskInput.newBuilder().setOpening(NoInput.getDefaultInstance()), slotCount);
+    }
+
+    @Override
+    public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
+        LocalSearchTasks.reduceHosts(
+                task, budget.createSlice(task.scaleBudget(task.parameters.getOpeningLocalSearchBudget())));
+        if (!task.incumbent.isOptimal()) {
+            RootLpSolver solver = new RootLpSolver(task);
+            solver.improveSolution(budget.createSlice(task.scaleBudget(task.parameters.getOpeningLpBudget())));
+            CountProverTasks.proveBound(task, solver, budget);
+        }
+    }
+}

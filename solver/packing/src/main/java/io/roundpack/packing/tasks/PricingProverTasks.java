@@ -1,0 +1,129 @@
+package io.roundpack.packing.tasks;
+
+import io.roundpack.packing.bound.RootProver;
+import io.roundpack.packing.hints.CountProverRecord;
+import io.roundpack.packing.hints.PricingProverRecord;
+import io.roundpack.packing.hints.ProofGoal;
+import io.roundpack.packing.hints.RootProof;
+import io.roundpack.packing.hints.TaskInput;
+import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.strategy.Conclusion;
+import io.roundpack.packing.strategy.PlanningContext;
+import io.roundpack.packing.strategy.RoundDraft;
+import io.roundpack.packing.strategy.TaskContext;
+import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+
+/**
+ * Tunes root prices for a small pricing tree, where the count tree is too large. The first tree may take seconds, and each
+ * further attempt admits a larger one, so that weaker bounds come first.
+ */
+final class PricingProverTasks implements TaskKind {
+    @Override
+    public String getName() {
+        return "pricing_prover";
+    }
+
+    @Override
+    public double getWeight(PlanningContext context) {
+        boolean isPromising = context.hints().getPricingProver().getFailedRoundCount()
+                        < 2 * context.parameters().getRetryPeriod()
+                || context.isRetryRound();
+        CountProverRecord countProver = context.hints().getCountProver();
+        boolean hasCountProverFailed =
+                countProver.getHasUnfinishedTree() || context.hints().getSearchRoundCount() > 1;
+        boolean seeksProof =
+                RootTreeTasks.needsProposal(context) && context.isBoundShort() && hasCountProverFailed && isPromising;
+        return seeksProof || seeksReplacement(context) ? context.parameters().getProofWeight() : 0;
+    }
+
+    private static boolean seeksReplacement(PlanningContext context) {
+        int slotCount = context.limits().slotCount();
+        return context.hints().getProof().hasOpenRoundCount()
+                && estimateTreeWork(context) > context.parameters().getReplacementSpeedup() * estimateRoundWork(context)
+                && (slotCount >= context.parameters().getRetryPeriod() || context.isRetryRound());
+    }
+
+    /** A tree that outlasts its estimate is taken to need as much again. */
+    private static double estimateTreeWork(PlanningContext context) {
+        RootProof proof = context.hints().getProof();
+        return Math.max(proof.getWork(), proof.getOpenRoundCount() * estimateRoundWork(context) / 4);
+    }
+
+    private static double estimateRoundWork(PlanningContext context) {
+        long budget = context.scaleBudget(context.parameters().getMaxBudget()) / 2;
+        return (double) Math.max(context.limits().minBudget(), budget)
+                * context.limits().slotCount();
+    }
+
+    @Override
+    public long getMinBudget(PlanningContext context) {
+        return context.scaleBudget(context.parameters().getMinPricingProverBudget());
+    }
+
+    @Override
+    public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
+        ProofGoal.Builder goal = createGoal(context, round);
+        int maxCount = Math.min(
+                context.parameters().getMaxPricingProverCount(),
+                1 + context.limits().slotCount() / 8);
+        if (context.hints().hasProof()) {
+            goal.setMinBound(context.hints().getProof().getCertificate().getBound())
+                    .setMaxWork(estimateTreeWork(context) / context.parameters().getReplacementSpeedup());
+            maxCount = 1;
+        }
+        round.addTasks(TaskInput.newBuilder().setPricingProver(goal), Math.min(slotCount, maxCount));
+    }
+
+    /** Returns the goal of any bound above the proven one, with a tree of the size that this attempt admits. */
+    static ProofGoal.Builder createGoal(PlanningContext context, RoundDraft round) {
+        SolverParameters parameters = context.parameters();
+        PricingProverRecord history = context.hints().getPricingProver();
+        int lowerBound = context.state().lowerBound();
+        double workPerSlot = Math.min(
+                parameters.getMaxTreeSeconds() * WorkBudget.UNITS_PER_SECOND,
+                round.getBudget() * StrictMath.pow(parameters.getTreeEscalationFactor(), history.getRoundCount()) / 2);
+        boolean needsCheapBound = history.getFailedRoundCount() == 0
+                && context.getLpEstimate() > (1 + parameters.getMaxInitialGap()) * lowerBound + 1;
+        return ProofGoal.newBuilder()
+                .setMinBound(lowerBound + 1)
+                .setMaxBound(context.getHostCount())
+                .setMaxWork(
+                        needsCheapBound
+                                ? round.getBudget() / 4.0
+                                : context.limits().slotCount() * workPerSlot);
+    }
+
+    @Override
+    public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
+        RootProver prover = createProver(task, input.getPricingProver());
+        prover.runProximalLp(task.getRootStart(), budget);
+        task.summary.setHasPricingAttempt(true);
+        prover.getProposal().ifPresent(proposal -> RootTreeTasks.reportProposal(task, proposal));
+    }
+
+    static RootProver createProver(TaskContext task, ProofGoal goal) {
+        return new RootProver(
+                task.root,
+                new RootProver.Goal(goal.getMinBound(), goal.getMaxBound(), goal.getMaxWork()),
+                task.random,
+                task::addRootColumn);
+    }
+
+    @Override
+    public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
+        combined.setHasPricingAttempt(summaries.stream().anyMatch(TaskSummary::getHasPricingAttempt));
+    }
+
+    @Override
+    public void concludeRound(TaskSummary summary, Conclusion conclusion) {
+        if (summary.getHasPricingAttempt() && !conclusion.hints.hasProof()) {
+            PricingProverRecord.Builder history = conclusion.hints.getPricingProverBuilder();
+            history.setRoundCount(history.getRoundCount() + 1)
+                    .setFailedRoundCount(history.getFailedRoundCount() + (summary.hasProposal() ? 0 : 1));
+        }
+    }
+}

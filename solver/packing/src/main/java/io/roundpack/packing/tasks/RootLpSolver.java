@@ -1,0 +1,66 @@
+package io.roundpack.packing.tasks;
+
+import io.roundpack.packing.dive.LpRounding;
+import io.roundpack.packing.hints.RootLpRecord;
+import io.roundpack.packing.lp.ColumnGeneration;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.strategy.TaskContext;
+import io.roundpack.search.WorkBudget;
+
+/** One task's copy of the shared root LP. */
+final class RootLpSolver {
+    private static final double FINAL_STEP_SIZE = 0.001;
+    private static final double RESTART_STEP_SIZE = 0.12;
+    private static final int MAX_MOVE_COUNT = 10;
+    private static final int MAX_UPDATE_COUNT = 12;
+    private static final int REPORTED_COLUMNS_PER_TYPE = 2;
+
+    final ColumnGeneration lp;
+    private final TaskContext task;
+    private int iterationCount;
+
+    RootLpSolver(TaskContext task) {
+        this.task = task;
+        lp = new ColumnGeneration(task.root, task.getRootStart(), task.random);
+        iterationCount = task.getHints().getRootLp().getIterationCount();
+    }
+
+    /** Runs column generation with a falling step size. Small instances stop before {@code budget} is exhausted. */
+    void improveSolution(WorkBudget budget) {
+        int priorIterationCount = iterationCount;
+        int maxIterationCount = 100 + task.root.getTypeCount();
+        double totalWork = Math.max(1, budget.getRemaining());
+        do {
+            // Shifting dual value between resources needs large steps, and precise prices need small ones.
+            double progress = Math.max(
+                    1 - budget.getRemaining() / totalWork,
+                    (double) (iterationCount - priorIterationCount) / maxIterationCount);
+            double stepSize =
+                    RESTART_STEP_SIZE * StrictMath.pow(FINAL_STEP_SIZE / RESTART_STEP_SIZE, progress * progress);
+            // While the pool is poor, long walks are wasted and many updates make the prices overshoot.
+            lp.generateColumns(Math.min(MAX_MOVE_COUNT, 1 + iterationCount / 10), budget);
+            lp.solveMaster(stepSize, Math.min(MAX_UPDATE_COUNT, 3 + iterationCount / 10), budget);
+            iterationCount++;
+        } while (!budget.isExhausted() && iterationCount - priorIterationCount < maxIterationCount);
+    }
+
+    /** Offers the rounded solution as a placement. */
+    void roundSolution(WorkBudget budget) {
+        LpRounding.searchPlacement(
+                task.root,
+                lp.createSnapshot(REPORTED_COLUMNS_PER_TYPE),
+                task.incumbent,
+                task.random,
+                budget.createSlice(task.scaleBudget(task.parameters.getRoundingBudget())));
+    }
+
+    /** Adds the solution to the task's summary. */
+    void reportSolution() {
+        task.summary
+                .setRootLp(RootLpRecord.newBuilder()
+                        .setWarmStart(WarmStartRecords.toRecord(lp.createSnapshot(REPORTED_COLUMNS_PER_TYPE)))
+                        .setIterationCount(iterationCount)
+                        .setObjective(lp.getObjective()))
+                .setRootLpWeight(1);
+    }
+}

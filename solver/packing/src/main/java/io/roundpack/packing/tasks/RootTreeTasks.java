@@ -1,0 +1,117 @@
+package io.roundpack.packing.tasks;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.packing.bound.CertificateTrees;
+import io.roundpack.packing.bound.Proposal;
+import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.hints.RootProof;
+import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.strategy.Conclusion;
+import io.roundpack.packing.strategy.PlanningContext;
+import io.roundpack.packing.strategy.RoundDraft;
+import io.roundpack.packing.strategy.TaskContext;
+import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.BoundTree;
+import java.util.Comparator;
+import java.util.List;
+
+/** Opens the tree of the best proposal for the root's bound, and searches it. At most one such tree is open. */
+final class RootTreeTasks implements TaskKind {
+    @Override
+    public String getName() {
+        return "root_tree";
+    }
+
+    /** Returns whether the provers may run. */
+    static boolean needsProposal(PlanningContext context) {
+        return context.getPhase() == Phase.SEARCH && !context.hints().hasProof();
+    }
+
+    static void reportProposal(TaskContext task, Proposal proposal) {
+        task.summary.getProposalBuilder().setCertificate(proposal.certificate()).setWork(proposal.work());
+    }
+
+    @Override
+    public double getWeight(PlanningContext context) {
+        return context.hints().getProof().hasOpenRoundCount()
+                ? context.parameters().getProofWeight()
+                : 0;
+    }
+
+    @Override
+    public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
+        RootProof proof = context.hints().getProof();
+        boolean trustsEstimate = proof.getOpenRoundCount() == 0
+                && context.frontier().boundTrees().size() == 1;
+        round.addBoundTreeSlots(
+                trustsEstimate ? (int) Math.min(slotCount, 1 + 2 * proof.getWork() / round.getBudget()) : slotCount);
+    }
+
+    @Override
+    public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
+        summaries.stream()
+                .filter(TaskSummary::hasProposal)
+                .map(TaskSummary::getProposal)
+                .max(Comparator.comparingInt(
+                                (RootProof proof) -> proof.getCertificate().getBound())
+                        .thenComparingDouble(proof -> -proof.getWork()))
+                .ifPresent(combined::setProposal);
+    }
+
+    @Override
+    public void concludeRound(TaskSummary summary, Conclusion conclusion) {
+        SearchHints.Builder hints = conclusion.hints;
+        int lowerBound = conclusion.state.lowerBound();
+        if (summary.getProposal().getCertificate().getBound()
+                >= Math.max(lowerBound + 1, hints.getProof().getCertificate().getBound())) {
+            hints.setProof(summary.getProposal());
+        }
+        RootProof proof = hints.getProof();
+        ByteString definition = proof.getCertificate().toByteString();
+        boolean isOpen = conclusion.frontier.boundTrees().stream()
+                .anyMatch(tree -> tree.definition().equals(definition));
+        if (proof.getCertificate().getBound() <= lowerBound) {
+            hints.clearProof();
+        } else if (isOpen) {
+            hints.getProofBuilder().setOpenRoundCount(proof.getOpenRoundCount() + 1);
+        } else if (proof.hasOpenRoundCount()) {
+            handleRefutation(conclusion);
+        } else if (!proof.hasRepair()) {
+            openTree(conclusion, definition);
+            return;
+        }
+        if (summary.getHasPricingAttempt()) {
+            // A root tree of the packing search is untuned, and may be larger than a prover's by many orders of
+            // magnitude.
+            conclusion.frontier.boundTrees().stream()
+                    .filter(tree ->
+                            tree.nodePath().isEmpty() && !tree.definition().equals(definition))
+                    .forEach(conclusion.abandonedTrees::add);
+        }
+    }
+
+    /** A prover searches a count tree before it proposes it, so only pricing trees are repaired. */
+    private static void handleRefutation(Conclusion conclusion) {
+        RootProof proof = conclusion.hints.getProof();
+        if (proof.getRepairCount() >= conclusion.parameters.getMaxRepairCount()
+                || proof.getCertificate().getPrices().hasCountBranching()) {
+            conclusion.hints.clearProof();
+        } else {
+            conclusion.hints.getProofBuilder().getRepairBuilder().setRepaired(proof.getCertificate());
+        }
+    }
+
+    private static void openTree(Conclusion conclusion, ByteString definition) {
+        BoundCertificate certificate = conclusion.hints.getProof().getCertificate();
+        conclusion.hints.getProofBuilder().setOpenRoundCount(0);
+        conclusion.openedTrees.add(new BoundTree(
+                List.of(), certificate.getBound(), definition, CertificateTrees.getRootChildren(certificate)));
+        conclusion.frontier.boundTrees().stream()
+                .filter(other -> other.bound() <= certificate.getBound()
+                        || other.nodePath().isEmpty())
+                .forEach(conclusion.abandonedTrees::add);
+    }
+}
