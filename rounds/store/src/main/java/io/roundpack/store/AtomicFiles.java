@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -85,6 +87,16 @@ public final class AtomicFiles {
         } catch (FileAlreadyExistsException e) {
             // NFS reports EEXIST for a retransmitted link request whose first copy succeeded.
             return Files.isSameFile(file, temporaryFile);
+        } catch (NoSuchFileException e) {
+            // A later driver has deleted the temporary file.
+            throw e;
+        } catch (FileSystemException | UnsupportedOperationException e) {
+            String cause = e instanceof FileSystemException failure ? failure.getReason() : null;
+            throw new IOException(
+                    "Cannot create " + file + " as a hard link: " + Objects.requireNonNullElse(cause, e.toString())
+                            + ". Its file system must support hard links, which FAT, exFAT and many SMB and"
+                            + " object-store mounts do not.",
+                    e);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

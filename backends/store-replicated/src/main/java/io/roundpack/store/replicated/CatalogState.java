@@ -150,7 +150,9 @@ final class CatalogState {
             case CLOSE_RUN -> {
                 // Ending the epoch releases its pins, and keeps its driver fenced if the run is reopened.
                 if (!header.hasCloseReason()) {
-                    header.setCloseReason(command.getCloseRun().getReason()).setEpoch(header.getEpoch() + 1);
+                    header.setCloseReason(command.getCloseRun().getReason())
+                            .setClosedMillis(command.getCloseRun().getNowMillis())
+                            .setEpoch(header.getEpoch() + 1);
                 }
             }
             case REOPEN_RUN -> {

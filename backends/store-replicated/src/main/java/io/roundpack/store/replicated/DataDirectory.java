@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.store.FileLocks;
 import io.roundpack.store.Pack;
 import io.roundpack.store.PackDirectory;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
@@ -31,20 +32,20 @@ import org.jspecify.annotations.Nullable;
 final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 1;
     private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
-    /** Packs never take the last free space, so the log can still record the deletion of a run. */
-    private static final int MIN_FREE_BYTES_FOR_PACKS = 128 << 20;
 
     private final Path root;
+    private final long reservedBytes;
     private final FileChannel lockChannel;
     private final Map<Long, PackDirectory> packsByRun = new ConcurrentHashMap<>();
     private @Nullable TermIndex writtenEntry;
 
     DataDirectory(ReplicaOptions options) throws IOException {
         root = options.dataDirectory();
+        reservedBytes = options.reservedBytes();
         AtomicFiles.createDirectories(root);
         lockChannel = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
-            if (lockChannel.tryLock() == null) {
+            if (!FileLocks.tryLock(lockChannel, root, /* shared= */ false)) {
                 throw new IOException("Another master is using the data directory " + root);
             }
             checkFormat(options);
@@ -63,8 +64,17 @@ final class DataDirectory implements Closeable {
     }
 
     void writePack(long runNumber, Pack pack) throws IOException {
-        checkFreeSpace(MIN_FREE_BYTES_FOR_PACKS);
+        checkFreeSpace(reservedBytes);
         getPacks(runNumber).writePack(pack);
+    }
+
+    long getFreeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
+    /** Returns why {@link #writePack} would fail for lack of space. */
+    Optional<String> findSpaceProblem() {
+        return findSpaceProblem(reservedBytes);
     }
 
     /** Frees the memory of a run's pack index. The next read rebuilds it. */
@@ -130,11 +140,18 @@ final class DataDirectory implements Closeable {
     }
 
     private void checkFreeSpace(long minFreeBytes) throws IOException {
-        long freeBytes = root.toFile().getUsableSpace();
-        if (freeBytes < minFreeBytes) {
-            throw new IOException("The disk of %s is full: %d bytes are free, expected at least %d"
-                    .formatted(root, freeBytes, minFreeBytes));
+        Optional<String> problem = findSpaceProblem(minFreeBytes);
+        if (problem.isPresent()) {
+            throw new DiskFullException(problem.get());
         }
+    }
+
+    private Optional<String> findSpaceProblem(long minFreeBytes) {
+        long freeBytes = getFreeBytes();
+        return freeBytes < minFreeBytes
+                ? Optional.of("The disk of %s is full: %d MiB are free, expected at least %d MiB"
+                        .formatted(root, freeBytes >> 20, minFreeBytes >> 20))
+                : Optional.empty();
     }
 
     private Path getRunDirectory(long runNumber) {

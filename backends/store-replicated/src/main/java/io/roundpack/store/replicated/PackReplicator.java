@@ -8,7 +8,6 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
-import io.roundpack.rpc.Rpc;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobUnavailableException;
@@ -34,8 +33,6 @@ import org.slf4j.LoggerFactory;
 final class PackReplicator {
     private static final Logger LOGGER = LoggerFactory.getLogger(PackReplicator.class);
     private static final long LOCAL_WRITE_TIMEOUT_SECONDS = 5;
-    /** A pack holds one such blob and up to 4 MiB of others, and must fit in one message. */
-    private static final int MAX_BLOB_BYTES = Rpc.MAX_MESSAGE_BYTES - (8 << 20);
 
     private final DataDirectory directory;
     private final List<Peer> peers;
@@ -73,12 +70,40 @@ final class PackReplicator {
         return fetchedPackCount.get();
     }
 
+    /**
+     * Fails if no majority of the masters is known to have space, and one of them is full. Otherwise a write is worth
+     * trying: if only the leader is full, its failure makes another master lead.
+     */
+    void checkSpace() throws DiskFullException {
+        List<String> problems = new ArrayList<>();
+        directory.findSpaceProblem().ifPresent(problems::add);
+        int writableCount = 1 - problems.size();
+        for (Peer peer : peers) {
+            Optional<String> problem =
+                    peer.getLastProbe().map(probe -> probe.reply().getDiskProblem());
+            if (problem.equals(Optional.of(""))) {
+                writableCount++;
+            } else {
+                problem.ifPresent(text -> problems.add(peer + ": " + text));
+            }
+        }
+        if (2 * writableCount <= peers.size() + 1 && !problems.isEmpty()) {
+            throw new DiskFullException("The cluster can store nothing until runs are deleted or disk space is freed. "
+                    + String.join("; ", problems) + ".");
+        }
+    }
+
     /** Returns once {@code blobs} are durable on {@code leader} and, if there are others, on one more master. */
     List<PackId> replicateBlobs(RaftNode leader, long runNumber, long epoch, Collection<Blob> blobs)
             throws IOException {
         for (Blob blob : blobs) {
-            checkArgument(blob.content().size() <= MAX_BLOB_BYTES, "Blob %s exceeds %s bytes", blob, MAX_BLOB_BYTES);
+            checkArgument(
+                    blob.content().size() <= RunCatalog.MAX_BLOB_BYTES,
+                    "Blob %s exceeds %s bytes",
+                    blob,
+                    RunCatalog.MAX_BLOB_BYTES);
         }
+        checkSpace();
         List<Pack> packs = Pack.buildPacks(epoch, blobs);
         for (Pack pack : packs) {
             replicatePack(leader, runNumber, pack);

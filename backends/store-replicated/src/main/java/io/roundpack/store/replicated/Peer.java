@@ -43,6 +43,11 @@ final class Peer implements AutoCloseable {
     private static final long RAFT_TIMEOUT_SECONDS = 5;
     private static final long PACK_TIMEOUT_SECONDS = 30;
     private static final long RESPONSIVE_NANOS = MILLISECONDS.toNanos(500);
+    /** A master whose process or log is down needs both others to rejoin anyway, so its exclusion costs nothing. */
+    private static final long DOWN_ABSENCE_NANOS = SECONDS.toNanos(1);
+    /** A silent master may be only paused or cut off. While it is excluded, it cannot stand in for another. */
+    private static final long SILENT_ABSENCE_NANOS = SECONDS.toNanos(5);
+
     private static final int TIMEOUTS_BEFORE_RECONNECT = 2;
     /** Bounds the memory that a slow or paused peer holds. It fetches the packs that it missed by itself. */
     private static final int MAX_UPLOADS = 16;
@@ -63,6 +68,8 @@ final class Peer implements AutoCloseable {
 
     private volatile @Nullable Probe lastProbe;
     private volatile String probeError = "";
+    private volatile boolean absent;
+    private long lastLogNanos = System.nanoTime();
     private int timeoutCount;
 
     Peer(ReplicaOptions options, int masterIndex, Credentials credentials) {
@@ -82,11 +89,20 @@ final class Peer implements AutoCloseable {
         return Optional.ofNullable(lastProbe);
     }
 
-    /** Returns whether the peer answered so recently that it cannot be a leader that has since been replaced. */
-    boolean isResponsive() {
+    /** Returns the last reply if it is so recent that the peer cannot be a leader that has since been replaced. */
+    Optional<ProbeReply> findRecentReply() {
         return getLastProbe()
                 .filter(probe -> System.nanoTime() - probe.receivedNanos() < RESPONSIVE_NANOS)
-                .isPresent();
+                .map(Probe::reply);
+    }
+
+    boolean isResponsive() {
+        return findRecentReply().isPresent();
+    }
+
+    /** Returns whether the peer has reported no log for so long that it should be excluded from the quorum. */
+    boolean isAbsent() {
+        return absent;
     }
 
     /** Returns why the last {@link #refreshProbe} failed; empty if it succeeded. */
@@ -110,17 +126,22 @@ final class Peer implements AutoCloseable {
             lastProbe = new Probe(reply, sentNanos, System.nanoTime());
             probeError = "";
             timeoutCount = 0;
+            if (reply.hasLog()) {
+                lastLogNanos = System.nanoTime();
+            }
+            absent = System.nanoTime() - lastLogNanos > DOWN_ABSENCE_NANOS;
             if (packChannel.getState(true) == ConnectivityState.TRANSIENT_FAILURE) {
                 packChannel.resetConnectBackoff();
             }
         } catch (StatusRuntimeException e) {
             lastProbe = null;
             probeError = describeError(e);
+            boolean silent = e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
+            absent = System.nanoTime() - lastLogNanos > (silent ? SILENT_ABSENCE_NANOS : DOWN_ABSENCE_NANOS);
             pendingTransfers.forEach(transfer -> transfer.cancel(true));
             controlChannel.resetConnectBackoff();
             // After a partition, a new connection works at once, while the old one is in retransmission backoff.
-            if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED
-                    && ++timeoutCount % TIMEOUTS_BEFORE_RECONNECT == 0) {
+            if (silent && ++timeoutCount % TIMEOUTS_BEFORE_RECONNECT == 0) {
                 controlChannel.enterIdle();
                 packChannel.enterIdle();
             }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.WriteRejectedException.Reason;
@@ -12,27 +13,34 @@ import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.CommandResult;
 import io.roundpack.store.replicated.proto.LogState;
+import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.RunHeader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -43,6 +51,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftNode implements Closeable {
     private static final long WRITE_TIMEOUT_SECONDS = 15;
 
+    private final int masterIndex;
+    private final int masterCount;
+    private final boolean trustDisk;
     private final RecoveryGuard guard;
     private final boolean mayCreateCluster;
     private final CatalogStateMachine stateMachine = new CatalogStateMachine(this::recordFailure);
@@ -56,7 +67,10 @@ final class RaftNode implements Closeable {
     /** Loads the log and starts the server. */
     RaftNode(ReplicaOptions options, DataDirectory directory, List<Peer> peers, int snapshotInterval)
             throws IOException {
-        guard = new RecoveryGuard(peers.isEmpty() || options.startMode() == StartMode.TRUST_DISK);
+        masterIndex = options.masterIndex();
+        masterCount = options.getMasterCount();
+        trustDisk = peers.isEmpty() || options.startMode() == StartMode.TRUST_DISK;
+        guard = new RecoveryGuard(trustDisk);
         mayCreateCluster = options.startMode() == StartMode.CREATE
                 && directory.listRunNumbers().isEmpty();
         Parameters parameters = new Parameters();
@@ -99,7 +113,8 @@ final class RaftNode implements Closeable {
         return stateMachine.getLastAppliedTermIndex();
     }
 
-    boolean isLedBy(int masterIndex) {
+    /** Returns whether Ratis has elected this master, which may not have caught up. */
+    boolean isElected() {
         return RaftSettings.getPeerId(masterIndex).equals(division.getInfo().getLeaderId());
     }
 
@@ -112,13 +127,22 @@ final class RaftNode implements Closeable {
     }
 
     LogState describeLog() {
+        LogState.Builder log = LogState.newBuilder();
+        // Read before the last entry, which then covers every commit that preceded this configuration.
+        RaftConfiguration members = division.getRaftConf();
+        if (members.getPreviousPeers().isEmpty()) {
+            IntStream.range(0, masterCount)
+                    .filter(index -> members.getPeer(RaftSettings.getPeerId(index)) == null)
+                    .forEach(log::setExcludedIndex);
+        } else {
+            log.setChangingMembers(true);
+        }
         TermIndex lastEntry =
                 Objects.requireNonNullElse(division.getRaftLog().getLastEntryTermIndex(), RecoveryGuard.EMPTY_LOG);
         // The log is empty after a snapshot has replaced it.
         lastEntry = Comparators.max(lastEntry, getLastApplied());
         OptionalLong termBound = guard.findTermBound();
-        return LogState.newBuilder()
-                .setTerm(Math.max(division.getInfo().getCurrentTerm(), termBound.orElse(0)))
+        return log.setTerm(Math.max(division.getInfo().getCurrentTerm(), termBound.orElse(0)))
                 .setTermVerified(termBound.isPresent())
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
@@ -130,20 +154,51 @@ final class RaftNode implements Closeable {
 
     /** Passes the latest probes to the guard. Those from before this node's start say nothing about its disk. */
     void observePeers(List<Peer> peers) {
-        List<LogState> logs = peers.stream()
+        guard.observeResponsivePeers(peers.stream()
+                .flatMap(peer -> peer.findRecentReply().stream())
+                .map(ProbeReply::getLog)
+                .toList());
+        List<ProbeReply> replies = peers.stream()
                 .flatMap(peer -> peer.getLastProbe().stream())
                 .filter(probe ->
                         probe.sentNanos() - startNanos > 0 && probe.reply().hasLog())
-                .map(probe -> probe.reply().getLog())
-                .collect(Collectors.toCollection(ArrayList::new));
-        guard.observeResponsivePeers(peers.stream()
-                .filter(Peer::isResponsive)
-                .flatMap(peer -> peer.getLastProbe().stream())
-                .map(probe -> probe.reply().getLog())
-                .toList());
-        if (logs.size() == 2) {
-            logs.add(describeLog());
-            guard.observeLogs(logs);
+                .map(Peer.Probe::reply)
+                .toList();
+        for (ProbeReply reply : replies) {
+            if (Membership.excludesThirdMaster(reply, masterIndex)) {
+                guard.observeOnlyOtherMember(reply.getLog(), describeLog());
+            }
+        }
+        if (replies.size() == 2) {
+            guard.observeLogs(List.of(replies.get(0).getLog(), replies.get(1).getLog(), describeLog()));
+        }
+    }
+
+    RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        guard.checkVote(request);
+        RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        if (division.getRaftConf().getPeer(candidateId) == null) {
+            // Ratis would tell it to shut down, which delays its readmission.
+            throw new IOException(candidateId + " is excluded from the quorum");
+        }
+        RequestVoteReplyProto reply = server.requestVote(request);
+        // Ratis ignores the vote of an empty log, without which two members could never replace a lost disk. The guard
+        // has made the stricter check, unless the disk is trusted.
+        return trustDisk ? reply : reply.toBuilder().clearLastEntry().build();
+    }
+
+    /** Returns once the configuration without {@code excludedIndex}, or of all masters, is committed. */
+    void setExcludedMaster(OptionalInt excludedIndex) throws IOException {
+        SetConfigurationRequest request = new SetConfigurationRequest(
+                clientId,
+                server.getId(),
+                RaftSettings.GROUP_ID,
+                callCount.incrementAndGet(),
+                RaftSettings.createMembers(masterCount, excludedIndex));
+        try {
+            awaitReply(server.setConfigurationAsync(request));
+        } catch (ExecutionException | TimeoutException e) {
+            throw new NotLeaderException("The masters did not confirm the change: " + Throwables.getRootCause(e));
         }
     }
 
@@ -160,19 +215,13 @@ final class RaftNode implements Closeable {
         long firstUnusedIndex = division.getRaftLog().getNextIndex();
         RaftClientReply reply;
         try {
-            reply = server.submitClientRequestAsync(request).get(WRITE_TIMEOUT_SECONDS, SECONDS);
-            if (!reply.isSuccess()) {
-                throw new ExecutionException(reply.getException());
-            }
+            reply = awaitReply(server.submitClientRequestAsync(request));
         } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
             if (e instanceof TimeoutException && division.getRaftLog().getFlushIndex() < firstUnusedIndex) {
                 recordFailure(new IOException("A write to the log took over " + WRITE_TIMEOUT_SECONDS + " s"));
             }
             throw new NotLeaderException(
                     "The masters did not confirm " + command.getOperationCase() + ": " + Throwables.getRootCause(e));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while replicating " + command.getOperationCase());
         }
         CommandResult result =
                 CommandResult.parseFrom(reply.getMessage().getContent().toByteArray());
@@ -198,6 +247,21 @@ final class RaftNode implements Closeable {
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    @CanIgnoreReturnValue
+    private static RaftClientReply awaitReply(Future<RaftClientReply> future)
+            throws ExecutionException, TimeoutException, InterruptedIOException {
+        try {
+            RaftClientReply reply = future.get(WRITE_TIMEOUT_SECONDS, SECONDS);
+            if (!reply.isSuccess()) {
+                throw new ExecutionException(reply.getException());
+            }
+            return reply;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("Interrupted while replicating a log entry");
+        }
     }
 
     /** Ratis itself starts from a log whose snapshot or last entries are missing. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.ratis.RaftConfigKeys;
@@ -36,12 +37,14 @@ final class RaftSettings {
     }
 
     static RaftGroup createGroup(int masterCount) {
-        return RaftGroup.valueOf(
-                GROUP_ID,
-                IntStream.range(0, masterCount)
-                        .mapToObj(index ->
-                                RaftPeer.newBuilder().setId(getPeerId(index)).build())
-                        .toList());
+        return RaftGroup.valueOf(GROUP_ID, createMembers(masterCount, OptionalInt.empty()));
+    }
+
+    static List<RaftPeer> createMembers(int masterCount, OptionalInt excludedIndex) {
+        return IntStream.range(0, masterCount)
+                .filter(index -> !excludedIndex.equals(OptionalInt.of(index)))
+                .mapToObj(index -> RaftPeer.newBuilder().setId(getPeerId(index)).build())
+                .toList();
     }
 
     /** @param snapshotInterval the number of log entries after which a snapshot replaces them */

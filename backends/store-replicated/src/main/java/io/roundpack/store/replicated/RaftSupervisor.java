@@ -2,6 +2,7 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -110,7 +111,7 @@ final class RaftSupervisor implements Closeable {
         try {
             node = new RaftNode(options, directory, peers, snapshotInterval);
         } catch (IOException e) {
-            if (peers.isEmpty() || !peers.stream().allMatch(RaftSupervisor::hasReadableLog)) {
+            if (!canRestoreLog()) {
                 throw e;
             }
             Path target = directory.quarantineLog();
@@ -119,11 +120,15 @@ final class RaftSupervisor implements Closeable {
         }
     }
 
-    private static boolean hasReadableLog(Peer peer) {
-        return peer.getLastProbe()
+    /** Returns whether every other member of the quorum has a log. */
+    private boolean canRestoreLog() {
+        List<ProbeReply> replies = peers.stream()
+                .flatMap(peer -> peer.getLastProbe().stream())
                 .map(Peer.Probe::reply)
                 .filter(reply -> reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0)
-                .isPresent();
+                .toList();
+        return replies.size() == 2
+                || replies.stream().anyMatch(reply -> Membership.excludesThirdMaster(reply, options.masterIndex()));
     }
 
     private void recordFailure(String message) {

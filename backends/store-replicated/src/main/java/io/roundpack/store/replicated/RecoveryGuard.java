@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * the highest term and the newest log among all three bound what it may have forgotten. Until it has these bounds it
  * takes no part in Raft. Then it follows no leader below that term, and supports no candidate below that log. While the
  * other two form a quorum it does not vote at all before it has caught up. See journal/master-recovery.md.
+ *
+ * <p>A peer whose log ends in a configuration without the third master has been in every quorum since that change, so
+ * its state alone gives the bounds. docs/durability.md has the argument.
  */
 final class RecoveryGuard {
     static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, -1);
@@ -27,6 +30,7 @@ final class RecoveryGuard {
     /** The last log entry of each responsive peer that has caught up. */
     private List<TermIndex> livePeerEntries = List.of();
 
+    private boolean peersFormQuorum;
     private boolean caughtUp;
     private String problem = "Waiting for the other masters";
 
@@ -39,7 +43,6 @@ final class RecoveryGuard {
 
     /** Takes the states of all three masters, each observed after this master started. */
     synchronized void observeLogs(List<LogState> logs) {
-        long term = logs.stream().mapToLong(LogState::getTerm).max().orElseThrow();
         List<TermIndex> lastEntries =
                 logs.stream().map(RecoveryGuard::getLastEntry).toList();
         TermIndex newestEntry = Collections.max(lastEntries);
@@ -51,8 +54,13 @@ final class RecoveryGuard {
             problem = "Two masters have empty data directories, so commits may be lost. To continue from the third,"
                     + " copy its data directory to one of them";
         } else {
-            lowerBounds(new Bounds(term, newestEntry));
+            lowerBounds(computeBounds(logs));
         }
+    }
+
+    /** Takes the state of a peer that has excluded the third master, observed after this master started. */
+    synchronized void observeOnlyOtherMember(LogState peerLog, LogState ownLog) {
+        lowerBounds(computeBounds(List.of(peerLog, ownLog)));
     }
 
     synchronized void observeResponsivePeers(List<LogState> logs) {
@@ -60,6 +68,8 @@ final class RecoveryGuard {
                 .filter(LogState::getCaughtUp)
                 .map(RecoveryGuard::getLastEntry)
                 .toList();
+        peersFormQuorum = livePeerEntries.size() == 2
+                && logs.stream().noneMatch(log -> log.hasExcludedIndex() || log.getChangingMembers());
     }
 
     /** Guards a request to append entries or to install a snapshot. */
@@ -83,7 +93,7 @@ final class RecoveryGuard {
         TermIndex candidateEntry = TermIndex.valueOf(request.getCandidateLastEntry());
         boolean allowed = bounds != null
                 && (request.getPreVote() || request.getCandidateTerm() > bounds.term())
-                && (caughtUp || (livePeerEntries.size() < 2 && candidateEntry.compareTo(bounds.lastEntry()) >= 0));
+                && (caughtUp || (!peersFormQuorum && candidateEntry.compareTo(bounds.lastEntry()) >= 0));
         if (!allowed) {
             throw new IOException("A restarted master does not vote in term %d for a log that ends at %s"
                     .formatted(request.getCandidateTerm(), candidateEntry));
@@ -109,7 +119,16 @@ final class RecoveryGuard {
     }
 
     synchronized String getProblem() {
-        return caughtUp ? "" : problem;
+        if (caughtUp) {
+            return "";
+        }
+        return bounds == null ? problem : "Catching up with the committed log and its blobs";
+    }
+
+    private static Bounds computeBounds(List<LogState> logs) {
+        return new Bounds(
+                logs.stream().mapToLong(LogState::getTerm).max().orElseThrow(),
+                Collections.max(logs.stream().map(RecoveryGuard::getLastEntry).toList()));
     }
 
     private static TermIndex getLastEntry(LogState log) {
@@ -123,6 +142,5 @@ final class RecoveryGuard {
                 : new Bounds(
                         Math.min(bounds.term(), observed.term()),
                         Comparators.min(bounds.lastEntry(), observed.lastEntry()));
-        problem = "Catching up with the committed log and its blobs";
     }
 }

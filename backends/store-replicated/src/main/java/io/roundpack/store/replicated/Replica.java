@@ -13,13 +13,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +80,7 @@ public final class Replica implements Closeable {
     }
 
     public BindableService getService() {
-        return new ReplicationService(options, supervisor, directory, clock);
+        return new ReplicationService(options, supervisor, directory, clock, peers);
     }
 
     /** Loads the log and joins the cluster in the background. {@link #close} does not notify {@code listener}. */
@@ -95,6 +95,7 @@ public final class Replica implements Closeable {
             return POLL_INTERVAL;
         });
         startLoop("announce leadership", () -> announceLeadership(listener));
+        startLoop("change the members", this::updateMembers);
         startLoop("synchronize packs", this::synchronizePacks);
         startLoop("scrub packs", this::scrubPacks);
         startLoop("record the clock skew", this::recordClockSkew);
@@ -105,23 +106,37 @@ public final class Replica implements Closeable {
     }
 
     public ReplicaStatus getStatus() {
+        Optional<String> spaceProblem = directory.findSpaceProblem();
         RaftNode node = supervisor.findNode().orElse(null);
-        if (node == null) {
-            return new ReplicaStatus(Role.FAILED, 0, -1, replicator.getFetchedPackCount(), supervisor.getFailure());
-        }
-        LogState log = node.describeLog();
+        LogState log = node == null ? LogState.getDefaultInstance() : node.describeLog();
         Role role = log.getLeader() ? Role.LEADER : Role.FOLLOWER;
-        String problem = "";
-        if (!log.getCaughtUp()) {
-            role = Role.RECOVERING;
-            problem = Stream.concat(
-                            Stream.of(node.getGuard().getProblem()),
-                            peers.stream().map(Peer::getProbeError))
-                    .filter(text -> !text.isEmpty())
-                    .collect(Collectors.joining("; "));
+        List<String> problems = new ArrayList<>();
+        if (node == null) {
+            role = Role.FAILED;
+            problems.add(supervisor.getFailure());
+        } else {
+            spaceProblem.ifPresent(problems::add);
+            if (!log.getCaughtUp()) {
+                role = Role.RECOVERING;
+                problems.add(node.getGuard().getProblem());
+                peers.forEach(peer -> problems.add(peer.getProbeError()));
+            }
         }
+        if (log.hasExcludedIndex()) {
+            problems.add("The quorum excludes " + options.masterAddresses().get(log.getExcludedIndex())
+                    + " until it returns");
+        } else if (log.getChangingMembers()) {
+            problems.add("The members of the quorum are changing");
+        }
+        problems.removeIf(String::isEmpty);
         return new ReplicaStatus(
-                role, log.getTerm(), node.getLastApplied().getIndex(), replicator.getFetchedPackCount(), problem);
+                role,
+                log.getTerm(),
+                node == null ? -1 : node.getLastApplied().getIndex(),
+                replicator.getFetchedPackCount(),
+                directory.getFreeBytes(),
+                spaceProblem.isPresent(),
+                String.join("; ", problems));
     }
 
     @Override
@@ -156,6 +171,14 @@ public final class Replica implements Closeable {
         return POLL_INTERVAL;
     }
 
+    private Duration updateMembers() throws IOException {
+        RaftNode node = supervisor.findNode().orElse(null);
+        if (node != null && node.findLeaderTerm().isPresent()) {
+            Membership.updateMembers(node, peers);
+        }
+        return PROBE_INTERVAL;
+    }
+
     /** The first complete pass over a complete log ends the recovery. */
     private Duration synchronizePacks() throws IOException {
         RaftNode node = supervisor.findNode().orElse(null);
@@ -166,7 +189,7 @@ public final class Replica implements Closeable {
             maintenance.synchronizePacks(node);
         } catch (IOException e) {
             // After a full restart Raft may elect a master that cannot catch up, which would block the others.
-            if (node.isLedBy(options.masterIndex()) && !node.getGuard().isCaughtUp()) {
+            if (node.isElected() && !node.getGuard().isCaughtUp()) {
                 node.recordFailure(e);
             }
             throw e;

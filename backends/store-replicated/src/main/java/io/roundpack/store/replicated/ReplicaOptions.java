@@ -12,9 +12,16 @@ import java.util.Set;
  *
  * @param masterAddresses the gRPC address of every master, in the same order on each of them
  * @param masterIndex this master's index in {@code masterAddresses}
+ * @param reservedBytes the free space that packs never take, so that the log can still record the deletion of a run
  */
 public record ReplicaOptions(
-        Path dataDirectory, List<HostAndPort> masterAddresses, int masterIndex, StartMode startMode) {
+        Path dataDirectory,
+        List<HostAndPort> masterAddresses,
+        int masterIndex,
+        StartMode startMode,
+        long reservedBytes) {
+    public static final long DEFAULT_RESERVED_BYTES = 128L << 20;
+
     /** What a starting master may assume about the cluster. */
     public enum StartMode {
         /** Joins an existing cluster, with a current, old or empty disk. */
@@ -22,8 +29,8 @@ public record ReplicaOptions(
         /** Like {@link #JOIN}, but creates the cluster if the disks of all masters are empty. */
         CREATE,
         /**
-         * Trusts this disk without hearing from both other masters, so that two masters can restart while the third is
-         * gone. It is not the default because it loses commits if the disk is an old copy. Use it only when no third
+         * Trusts this disk without hearing from both other masters, so that two masters can restart when the third was lost
+         * before they could exclude it. It is not the default because it loses commits if the disk is an old copy. Use it only when no third
          * master can be started, not even an empty one (journal/master-recovery.md).
          */
         TRUST_DISK
@@ -42,6 +49,10 @@ public record ReplicaOptions(
                 "masterIndex (%s) is not an index of masterAddresses (%s)",
                 masterIndex,
                 masterAddresses);
+    }
+
+    public ReplicaOptions(Path dataDirectory, List<HostAndPort> masterAddresses, int masterIndex, StartMode startMode) {
+        this(dataDirectory, masterAddresses, masterIndex, startMode, DEFAULT_RESERVED_BYTES);
     }
 
     int getMasterCount() {

@@ -32,17 +32,24 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private final RaftSupervisor supervisor;
     private final DataDirectory directory;
     private final ClusterClock clock;
+    private final List<Peer> peers;
 
     @FunctionalInterface
     private interface RaftHandler {
         byte[] handleRequest(RaftNode node, byte[] payload) throws IOException;
     }
 
-    ReplicationService(ReplicaOptions options, RaftSupervisor supervisor, DataDirectory directory, ClusterClock clock) {
+    ReplicationService(
+            ReplicaOptions options,
+            RaftSupervisor supervisor,
+            DataDirectory directory,
+            ClusterClock clock,
+            List<Peer> peers) {
         this.options = options;
         this.supervisor = supervisor;
         this.directory = directory;
         this.clock = clock;
+        this.peers = peers;
     }
 
     @Override
@@ -50,7 +57,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         sendReply(observer, () -> {
             ProbeReply.Builder reply = ProbeReply.newBuilder()
                     .setMasterIndex(options.masterIndex())
-                    .setMasterCount(options.getMasterCount());
+                    .setMasterCount(options.getMasterCount())
+                    .setDiskProblem(directory.findSpaceProblem().orElse(""));
+            peers.stream().filter(Peer::isAbsent).map(Peer::getMasterIndex).forEach(reply::addAbsentIndexes);
             supervisor.findNode().ifPresent(node -> reply.setLog(node.describeLog()));
             clock.describeClocks(reply);
             return reply.build();
@@ -59,11 +68,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     @Override
     public void requestVote(RaftMessage message, StreamObserver<RaftMessage> observer) {
-        sendRaftReply(message, observer, (node, payload) -> {
-            RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(payload);
-            node.getGuard().checkVote(request);
-            return node.getServer().requestVote(request).toByteArray();
-        });
+        sendRaftReply(
+                message,
+                observer,
+                (node, payload) -> node.requestVote(RequestVoteRequestProto.parseFrom(payload))
+                        .toByteArray());
     }
 
     @Override

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.roundpack.rpc.Rpc;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.CrashPoints;
@@ -26,6 +27,9 @@ import java.util.Optional;
  * Reason#RUN_NOT_OPEN}.
  */
 public final class RunCatalog {
+    /** A pack holds one such blob and up to 4 MiB of others, and must fit in one message. */
+    public static final int MAX_BLOB_BYTES = Rpc.MAX_MESSAGE_BYTES - (8 << 20);
+
     /** Every master keeps the metadata and the close reason in memory. Larger data belongs in attachments. */
     private static final int MAX_METADATA_BYTES = 64 << 10;
 
@@ -78,6 +82,11 @@ public final class RunCatalog {
         return describeRun(run, readClockMillis(leader.getState()));
     }
 
+    /** Fails if too many masters have a full disk for a round to be committed. */
+    public void checkSpace() throws DiskFullException {
+        replicator.checkSpace();
+    }
+
     public Optional<RunInfo> findRun(String runId) throws IOException {
         long nowMillis = readClockMillis(supervisor.getLeaderNode().getState());
         return findHeader(runId).map(run -> describeRun(run, nowMillis));
@@ -96,7 +105,9 @@ public final class RunCatalog {
     /** Fences the run's driver and rejects further commits. A run that is already closed keeps its first reason. */
     public RunInfo closeRun(String runId, String reason) throws IOException {
         return updateRun(startCommand(getHeader(runId))
-                .setCloseRun(Command.CloseRun.newBuilder().setReason(Ascii.truncate(reason, MAX_TEXT_LENGTH, "..."))));
+                .setCloseRun(Command.CloseRun.newBuilder()
+                        .setReason(Ascii.truncate(reason, MAX_TEXT_LENGTH, "..."))
+                        .setNowMillis(readClockMillis(supervisor.getLeaderNode().getState()))));
     }
 
     /** Opens the run, replaces its metadata, and moves its deadline to {@code newTimeLimit} from now if present. */
@@ -161,6 +172,8 @@ public final class RunCatalog {
     }
 
     private static RunInfo describeRun(RunHeader run, long nowMillis) {
+        // Release 0.1.0 recorded no time of closing. A run closes by its deadline at the latest.
+        long closedMillis = run.getClosedMillis() == 0 ? run.getDeadlineMillis() : run.getClosedMillis();
         return new RunInfo(
                 run.getRunId(),
                 run.getSubmission().getMetadata(),
@@ -169,6 +182,7 @@ public final class RunCatalog {
                         .toList(),
                 run.hasCloseReason() ? Optional.of(run.getCloseReason()) : Optional.empty(),
                 Duration.ofMillis(run.getDeadlineMillis() - nowMillis),
+                Duration.ofMillis(run.hasCloseReason() ? Math.max(0, nowMillis - closedMillis) : 0),
                 run.getCommitCount());
     }
 }

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param attachmentIds the blobs given at creation, in their order; the run's store reads them
  * @param closeReason empty while the run is open
  * @param remainingTime the time until the deadline; negative after it
+ * @param timeSinceClose zero while the run is open
  */
 public record RunInfo(
         String runId,
@@ -19,6 +20,7 @@ public record RunInfo(
         List<BlobId> attachmentIds,
         Optional<String> closeReason,
         Duration remainingTime,
+        Duration timeSinceClose,
         int commitCount) {
     public boolean isOpen() {
         return closeReason.isEmpty();

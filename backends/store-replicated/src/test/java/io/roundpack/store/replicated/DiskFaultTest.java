@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import static io.roundpack.store.RunStoreContract.createBlob;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.RunStore;
@@ -10,6 +11,7 @@ import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -117,6 +119,38 @@ class DiskFaultTest extends ReplicaFixture {
     }
 
     @Test
+    void oneFullDiskStopsNothingEvenIfAnotherMasterRestarts() throws IOException {
+        int leader = startCluster(3);
+        cluster.restartWithFullDisk((leader + 1) % 3);
+        commitRoundsAcrossFailovers(1);
+
+        cluster.stopMaster(leader);
+        cluster.startMaster(leader, StartMode.JOIN);
+
+        commitRoundsAcrossFailovers(1);
+        assertNoCommitIsLost();
+        assertThat(cluster.getStatus((leader + 1) % 3).problem()).contains("is full");
+    }
+
+    @Test
+    void twoFullDisksRefuseWritesByNameAndAllowDeletion() throws IOException {
+        int leader = startCluster(3);
+        for (int index : List.of((leader + 1) % 3, (leader + 2) % 3)) {
+            waitForPacks(index);
+            cluster.restartWithFullDisk(index);
+            ReplicaCluster.waitUntil(() -> cluster.getStatus(index).role() != ReplicaStatus.Role.RECOVERING);
+        }
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+
+        await().untilAsserted(() -> assertThatThrownBy(() -> commitRounds(1))
+                .isInstanceOf(DiskFullException.class)
+                .hasMessageContainingAll(
+                        cluster.getDirectory((leader + 1) % 3) + " is full",
+                        cluster.getDirectory((leader + 2) % 3) + " is full"));
+        assertThat(catalog.deleteRun(RUN_ID)).isTrue();
+    }
+
+    @Test
     void logAndUnnamedBlobsAndDeletedRunsAreCollected() throws IOException {
         int leader = startCluster(3);
         RunStore store = openLeaderStore();
@@ -144,5 +178,12 @@ class DiskFaultTest extends ReplicaFixture {
 
         assertThatThrownBy(() -> cluster.startMaster(0, StartMode.JOIN))
                 .hasMessageContaining("for 1 masters, expected version 1 for 3 masters");
+    }
+
+    /** A full master that is elected gives way at its first write, which fails. */
+    private void commitRoundsAcrossFailovers(int roundCount) {
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .untilAsserted(() -> commitRounds(roundCount));
     }
 }

@@ -4,20 +4,14 @@ import static io.roundpack.store.RunStoreContract.writeRound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Stopwatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MasterFailureTest extends ReplicaFixture {
-    /** Longer than an election takes, so that one that must not happen would have happened. */
-    private static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void cutOffLeaderAnswersNothingAndIsReplaced(boolean bothDirections) throws IOException {
@@ -138,29 +132,5 @@ class MasterFailureTest extends ReplicaFixture {
 
         cluster.waitForRecovery();
         assertNoCommitIsLost();
-    }
-
-    private void saveDisk(int index) throws IOException {
-        cluster.stopMaster(index);
-        copyDirectory(cluster.getDirectory(index), root.resolve("backup"));
-        cluster.startMaster(index, StartMode.JOIN);
-        cluster.waitForRecovery();
-    }
-
-    /** Stops the master and replaces its disk by the saved copy. */
-    private void restoreDisk(int index) throws IOException {
-        cluster.stopMaster(index);
-        deleteDirectory(cluster.getDirectory(index));
-        copyDirectory(root.resolve("backup"), cluster.getDirectory(index));
-    }
-
-    private void assertNeverLeader(Integer... indexes) {
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        while (stopwatch.elapsed().compareTo(ELECTION_WINDOW) < 0) {
-            for (int index : indexes) {
-                assertThatThrownBy(cluster.getCatalog(index)::listRuns).isInstanceOf(NotLeaderException.class);
-            }
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
-        }
     }
 }

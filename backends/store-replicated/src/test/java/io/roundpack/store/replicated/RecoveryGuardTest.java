@@ -55,6 +55,17 @@ class RecoveryGuardTest {
     }
 
     @Test
+    void votesBesideTwoLivePeersIfOneOfThemIsExcluded() {
+        LogState member = LIVE_PEER.toBuilder().setExcludedIndex(2).build();
+        guard.observeOnlyOtherMember(member, createLog(2, TermIndex.valueOf(2, 7)));
+        guard.observeResponsivePeers(List.of(member, LIVE_PEER));
+
+        assertThat(allowsVote(5, NEWEST_ENTRY)).isFalse();
+        assertThat(allowsVote(6, TermIndex.valueOf(4, 19))).isFalse();
+        assertThat(allowsVote(6, NEWEST_ENTRY)).isTrue();
+    }
+
+    @Test
     void standsForElectionOnlyIfNoCaughtUpPeerCanWin() throws IOException {
         observeLogs(NEWEST_ENTRY);
         guard.observeResponsivePeers(List.of(LIVE_PEER));

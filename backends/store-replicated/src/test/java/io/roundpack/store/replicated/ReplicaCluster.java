@@ -75,18 +75,37 @@ final class ReplicaCluster implements AutoCloseable {
     }
 
     void startMaster(int index, StartMode mode) throws IOException {
+        startMaster(index, mode, ReplicaOptions.DEFAULT_RESERVED_BYTES);
+    }
+
+    /** Restarts a master so that its disk has room for the log but not for packs. */
+    void restartWithFullDisk(int index) throws IOException {
+        stopMaster(index);
+        startMaster(index, StartMode.JOIN, Long.MAX_VALUE);
+    }
+
+    /** Answers probes like a master whose disk has no room even for the log. */
+    void startWithoutLog(int index) throws IOException {
+        openReplica(index, StartMode.JOIN, Long.MAX_VALUE);
+    }
+
+    private void openReplica(int index, StartMode mode, long reservedBytes) throws IOException {
         List<HostAndPort> addresses = IntStream.range(0, masterCount)
                 .mapToObj(callee -> HostAndPort.fromParts(
                         "127.0.0.1", servers.get(new Link(index, callee)).getPort()))
                 .toList();
         InstantSource wallClock = () -> Instant.now().plus(clockOffsets.getOrDefault(index, Duration.ZERO));
         Replica replica = new Replica(
-                new ReplicaOptions(getDirectory(index), addresses, index, mode),
+                new ReplicaOptions(getDirectory(index), addresses, index, mode, reservedBytes),
                 credentials,
                 wallClock,
                 snapshotInterval);
         replicas.put(index, replica);
-        replica.start(new LeadershipListener() {
+    }
+
+    private void startMaster(int index, StartMode mode, long reservedBytes) throws IOException {
+        openReplica(index, mode, reservedBytes);
+        replicas.get(index).start(new LeadershipListener() {
             @Override
             public void onLeadershipGained(long term) {
                 termByLeader.put(index, term);
@@ -104,10 +123,14 @@ final class ReplicaCluster implements AutoCloseable {
         termByLeader.remove(index);
     }
 
+    /** Stops all masters at one instant, so that none is excluded. */
     void stopAll() throws IOException {
-        for (int index : List.copyOf(replicas.keySet())) {
-            stopMaster(index);
+        List<Replica> running = List.copyOf(replicas.values());
+        replicas.clear();
+        for (Replica replica : running) {
+            replica.close();
         }
+        termByLeader.clear();
     }
 
     void cutCalls(int caller, int callee) {
@@ -157,6 +180,13 @@ final class ReplicaCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
+    /** Waits until both other masters report that the quorum excludes {@code index}. */
+    void waitForExclusion(int index) {
+        waitUntil(() -> IntStream.range(0, masterCount)
+                .filter(other -> other != index)
+                .allMatch(other -> getStatus(other).problem().contains("The quorum excludes")));
+    }
+
     /** Waits until every running master has caught up, and returns the leader's index. */
     int waitForRecovery() {
         waitUntil(() -> replicas.values().stream()
@@ -191,7 +221,7 @@ final class ReplicaCluster implements AutoCloseable {
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
                 Replica callee = replicas.get(link.callee());
                 if (callee == null || cutLinks.contains(link)) {
-                    call.close(Status.UNAVAILABLE, new Metadata());
+                    call.close(cutLinks.contains(link) ? Status.DEADLINE_EXCEEDED : Status.UNAVAILABLE, new Metadata());
                     return new ServerCall.Listener<>() {};
                 }
                 ServerCallHandler<?, ?> handler = callee.getService()

@@ -3,10 +3,13 @@ package io.roundpack.store.replicated;
 import static io.roundpack.store.RunStoreContract.createBlob;
 import static io.roundpack.store.RunStoreContract.writeRound;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
 import io.roundpack.store.Commit;
@@ -31,6 +34,9 @@ abstract class ReplicaFixture {
     static final String RUN_ID = "run";
     static final Duration TIME_LIMIT = Duration.ofMinutes(30);
     static final int SNAPSHOT_INTERVAL = 16;
+
+    /** Longer than an election takes, so that one that must not happen would have happened. */
+    private static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
 
     @TempDir
     Path root;
@@ -78,6 +84,30 @@ abstract class ReplicaFixture {
         await().ignoreExceptions()
                 .atMost(Duration.ofMinutes(1))
                 .until(() -> listFiles(index, ".*\\.pack").size() == 2 * acknowledgedCommits.size());
+    }
+
+    void saveDisk(int index) throws IOException {
+        cluster.stopMaster(index);
+        copyDirectory(cluster.getDirectory(index), root.resolve("backup"));
+        cluster.startMaster(index, StartMode.JOIN);
+        cluster.waitForRecovery();
+    }
+
+    /** Stops the master and replaces its disk by the saved copy. */
+    void restoreDisk(int index) throws IOException {
+        cluster.stopMaster(index);
+        deleteDirectory(cluster.getDirectory(index));
+        copyDirectory(root.resolve("backup"), cluster.getDirectory(index));
+    }
+
+    void assertNeverLeader(Integer... indexes) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (stopwatch.elapsed().compareTo(ELECTION_WINDOW) < 0) {
+            for (int index : indexes) {
+                assertThatThrownBy(cluster.getCatalog(index)::listRuns).isInstanceOf(NotLeaderException.class);
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        }
     }
 
     List<Path> listFiles(int index, String namePattern) throws IOException {

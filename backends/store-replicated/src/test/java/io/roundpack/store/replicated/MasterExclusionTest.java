@@ -1,0 +1,133 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MasterExclusionTest extends ReplicaFixture {
+    @Test
+    void twoMastersRestartInTurnAndTogetherWithoutTheThird() throws IOException {
+        int lost = startCluster(3);
+        List<Integer> remaining = List.of((lost + 1) % 3, (lost + 2) % 3);
+        cluster.stopMaster(lost);
+        cluster.waitForExclusion(lost);
+
+        for (int index : remaining) {
+            cluster.stopMaster(index);
+            cluster.startMaster(index, StartMode.JOIN);
+            // A snapshot replaces the entries of the exclusion.
+            commitRounds(SNAPSHOT_INTERVAL);
+        }
+        cluster.stopAll();
+        for (int index : remaining) {
+            cluster.startMaster(index, StartMode.JOIN);
+        }
+        commitRounds(1);
+        assertNoCommitIsLost();
+
+        cluster.startMaster(lost, StartMode.JOIN);
+        cluster.waitForRecovery();
+        cluster.stopMaster(remaining.get(0));
+        commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void oldEmptyOrDamagedDiskIsRestoredFromTheOnlyOtherMember() throws IOException {
+        int leader = startCluster(3);
+        int restored = (leader + 1) % 3;
+        int lost = (leader + 2) % 3;
+        saveDisk(restored);
+        cluster.stopMaster(lost);
+        cluster.waitForExclusion(lost);
+        commitRounds(2);
+
+        restoreDisk(restored);
+        cluster.stopAll();
+        cluster.startMaster(restored, StartMode.JOIN);
+        cluster.startMaster(leader, StartMode.JOIN);
+        commitRounds(1);
+        assertNoCommitIsLost();
+
+        waitForPacks(restored);
+        cluster.stopMaster(leader);
+        deleteDirectory(cluster.getDirectory(leader));
+        cluster.startMaster(leader, StartMode.JOIN);
+        commitRounds(1);
+        assertNoCommitIsLost();
+
+        waitForPacks(leader);
+        cluster.stopMaster(restored);
+        Damage.FLIPPED_BYTE.applyTo(listFiles(restored, "log_.*"));
+        cluster.startMaster(restored, StartMode.JOIN);
+        commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void oldDiskFormsNoQuorumWithTheExcludedMaster() throws IOException {
+        int leader = startCluster(3);
+        int restored = (leader + 1) % 3;
+        int excluded = (leader + 2) % 3;
+        saveDisk(restored);
+        cluster.isolateMaster(excluded);
+        cluster.waitForExclusion(excluded);
+        commitRounds(1);
+
+        restoreDisk(restored);
+        cluster.isolateMaster(leader);
+        cluster.connectMasters(restored, excluded);
+        cluster.startMaster(restored, StartMode.JOIN);
+
+        assertNeverLeader(restored, excluded);
+        cluster.healNetwork();
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    /** The old disk says that the absent master is excluded, although it has since been part of a quorum. */
+    @Test
+    void exclusionOnAnOldDiskHasNoEffectAfterAReadmission() throws IOException {
+        int leader = startCluster(3);
+        int restored = (leader + 1) % 3;
+        int readmitted = (leader + 2) % 3;
+        cluster.stopMaster(readmitted);
+        cluster.waitForExclusion(readmitted);
+        cluster.stopMaster(restored);
+        copyDirectory(cluster.getDirectory(restored), root.resolve("backup"));
+        cluster.startMaster(restored, StartMode.JOIN);
+        cluster.startMaster(readmitted, StartMode.JOIN);
+        cluster.waitForRecovery();
+        cluster.stopMaster(leader);
+        commitRounds(1);
+
+        restoreDisk(restored);
+        cluster.stopAll();
+        cluster.startMaster(restored, StartMode.JOIN);
+        cluster.startMaster(leader, StartMode.JOIN);
+
+        assertNeverLeader(restored, leader);
+        cluster.startMaster(readmitted, StartMode.JOIN);
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void masterThatCannotOpenItsLogIsExcluded() throws IOException {
+        int leader = startCluster(3);
+        int failed = (leader + 1) % 3;
+        cluster.stopMaster(failed);
+        cluster.startWithoutLog(failed);
+        cluster.waitForExclusion(failed);
+
+        cluster.stopMaster(leader);
+        cluster.startMaster(leader, StartMode.JOIN);
+
+        commitRounds(1);
+        assertNoCommitIsLost();
+        assertThat(cluster.getStatus(failed).role()).isEqualTo(ReplicaStatus.Role.FAILED);
+    }
+}
