@@ -39,12 +39,9 @@ final class Membership {
         }
     }
 
-    /** Returns whether the sender of {@code reply} and the master {@code ownIndex} are the only members. */
-    static boolean excludesThirdMaster(ProbeReply reply, int ownIndex) {
-        LogState log = reply.getLog();
-        return log.hasExcludedIndex()
-                && log.getExcludedIndex() != ownIndex
-                && log.getExcludedIndex() != reply.getMasterIndex();
+    /** Returns whether the last configuration in {@code log} consists of these two masters. */
+    static boolean holdsOnly(LogState log, int firstIndex, int secondIndex) {
+        return log.hasExcludedIndex() && log.getExcludedIndex() != firstIndex && log.getExcludedIndex() != secondIndex;
     }
 
     /** A master of release 0.1.0 confirms nothing. As the next leader it would never readmit the absent one. */

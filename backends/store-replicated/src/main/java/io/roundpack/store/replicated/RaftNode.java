@@ -152,26 +152,37 @@ final class RaftNode implements Closeable {
                 .build();
     }
 
-    /** Passes the latest probes to the guard. Those from before this node's start say nothing about its disk. */
+    /** Passes the latest probes to the guard. */
     void observePeers(List<Peer> peers) {
         guard.observeResponsivePeers(peers.stream()
                 .flatMap(peer -> peer.findRecentReply().stream())
                 .map(ProbeReply::getLog)
                 .toList());
-        List<ProbeReply> replies = peers.stream()
-                .flatMap(peer -> peer.getLastProbe().stream())
-                .filter(probe ->
-                        probe.sentNanos() - startNanos > 0 && probe.reply().hasLog())
-                .map(Peer.Probe::reply)
-                .toList();
+        List<ProbeReply> replies = listRepliesSinceStart(peers);
+        LogState ownLog = describeLog();
         for (ProbeReply reply : replies) {
-            if (Membership.excludesThirdMaster(reply, masterIndex)) {
-                guard.observeOnlyOtherMember(reply.getLog(), describeLog());
+            LogState newestLog = RecoveryGuard.isNewer(ownLog, reply.getLog()) ? ownLog : reply.getLog();
+            if (Membership.holdsOnly(newestLog, masterIndex, reply.getMasterIndex())) {
+                guard.observeOnlyOtherMember(reply.getLog(), ownLog);
             }
         }
         if (replies.size() == 2) {
-            guard.observeLogs(List.of(replies.get(0).getLog(), replies.get(1).getLog(), describeLog()));
+            guard.observeLogs(List.of(replies.get(0).getLog(), replies.get(1).getLog(), ownLog));
         }
+    }
+
+    /**
+     * Returns whether this log excludes one master, and a newer log holds only this master and its own. That change
+     * needed this master's acknowledgement, so the disk is an old copy. Ratis would refuse the vote that the peer needs.
+     */
+    boolean hasObsoleteMembers(List<Peer> peers) {
+        List<ProbeReply> replies = listRepliesSinceStart(peers);
+        LogState ownLog = describeLog();
+        return ownLog.hasExcludedIndex()
+                && replies.stream()
+                        .anyMatch(reply -> RecoveryGuard.isNewer(reply.getLog(), ownLog)
+                                && Membership.holdsOnly(reply.getLog(), masterIndex, reply.getMasterIndex())
+                                && reply.getLog().getExcludedIndex() != ownLog.getExcludedIndex());
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
@@ -247,6 +258,16 @@ final class RaftNode implements Closeable {
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    /** A probe from before this node's start says nothing about its disk. */
+    private List<ProbeReply> listRepliesSinceStart(List<Peer> peers) {
+        return peers.stream()
+                .flatMap(peer -> peer.getLastProbe().stream())
+                .filter(probe ->
+                        probe.sentNanos() - startNanos > 0 && probe.reply().hasLog())
+                .map(Peer.Probe::reply)
+                .toList();
     }
 
     @CanIgnoreReturnValue

@@ -87,6 +87,10 @@ final class RaftSupervisor implements Closeable {
                 recordFailure("The storage in " + directory + " has failed: " + nodeFailure.get());
                 node = null;
                 current.close();
+            } else if (!current.getGuard().isCaughtUp() && current.hasObsoleteMembers(peers)) {
+                node = null;
+                current.close();
+                replaceLog("The log in " + directory + " is an old copy");
             } else if (!current.getGuard().isCaughtUp()) {
                 current.observePeers(peers);
             }
@@ -114,10 +118,14 @@ final class RaftSupervisor implements Closeable {
             if (!canRestoreLog()) {
                 throw e;
             }
-            Path target = directory.quarantineLog();
-            LOGGER.warn("{}. Moved it to {}; restoring the log from the other masters", e.getMessage(), target);
-            node = new RaftNode(options, directory, peers, snapshotInterval);
+            replaceLog(String.valueOf(e.getMessage()));
         }
+    }
+
+    private void replaceLog(String problem) throws IOException {
+        Path target = directory.quarantineLog();
+        LOGGER.warn("{}. Moved it to {}; restoring the log from the other masters", problem, target);
+        node = new RaftNode(options, directory, peers, snapshotInterval);
     }
 
     /** Returns whether every other member of the quorum has a log. */
@@ -128,7 +136,9 @@ final class RaftSupervisor implements Closeable {
                 .filter(reply -> reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0)
                 .toList();
         return replies.size() == 2
-                || replies.stream().anyMatch(reply -> Membership.excludesThirdMaster(reply, options.masterIndex()));
+                || replies.stream()
+                        .anyMatch(reply ->
+                                Membership.holdsOnly(reply.getLog(), options.masterIndex(), reply.getMasterIndex()));
     }
 
     private void recordFailure(String message) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * takes no part in Raft. Then it follows no leader below that term, and supports no candidate below that log. While the
  * other two form a quorum it does not vote at all before it has caught up. See journal/master-recovery.md.
  *
- * <p>A peer whose log ends in a configuration without the third master has been in every quorum since that change, so
- * its state alone gives the bounds. docs/durability.md has the argument.
+ * <p>If the newer of this master's and one peer's log ends in a configuration of only these two, both have been in
+ * every quorum since that change, so their states alone give the bounds. docs/durability.md has the argument.
  */
 final class RecoveryGuard {
     static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, -1);
@@ -58,7 +58,7 @@ final class RecoveryGuard {
         }
     }
 
-    /** Takes the state of a peer that has excluded the third master, observed after this master started. */
+    /** Takes the state of the only other member of the newer log's configuration, observed after this master started. */
     synchronized void observeOnlyOtherMember(LogState peerLog, LogState ownLog) {
         lowerBounds(computeBounds(List.of(peerLog, ownLog)));
     }
@@ -123,6 +123,10 @@ final class RecoveryGuard {
             return "";
         }
         return bounds == null ? problem : "Catching up with the committed log and its blobs";
+    }
+
+    static boolean isNewer(LogState log, LogState otherLog) {
+        return getLastEntry(log).compareTo(getLastEntry(otherLog)) > 0;
     }
 
     private static Bounds computeBounds(List<LogState> logs) {

@@ -103,6 +103,7 @@ class MasterExclusionTest extends ReplicaFixture {
         cluster.waitForRecovery();
         cluster.stopMaster(leader);
         commitRounds(1);
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(readmitted).problem().contains("The quorum excludes"));
 
         restoreDisk(restored);
         cluster.stopAll();
