@@ -11,20 +11,22 @@ final class Durations {
 
     private Durations() {}
 
-    /** Parses 500ms, 1.5s, 30m or 1h30m. A plain number is in seconds. */
+    /** Parses 500ms, 1.5s, 30m, 1h30m or 30d. A plain number is in seconds. */
     static Duration parseDuration(String text) {
         String value = Ascii.toLowerCase(text);
         try {
             Duration duration = value.endsWith("ms")
                     ? Duration.ofMillis(Long.parseLong(value.substring(0, value.length() - 2)))
-                    : Duration.parse("PT" + value + (value.matches("[0-9.]+") ? "s" : ""));
+                    : Duration.parse(
+                            (value.endsWith("d") ? "P" : "PT") + value + (value.matches("[0-9.]+") ? "s" : ""));
             if (duration.isNegative() || duration.compareTo(MAX_DURATION) > 0) {
                 throw new TypeConversionException(
                         "'" + text + "' must be between 0s and " + MAX_DURATION.toHours() + "h.");
             }
             return duration;
         } catch (DateTimeParseException | NumberFormatException e) {
-            throw new TypeConversionException("'" + text + "' is not a duration such as 500ms, 90s, 30m or 1h30m.");
+            throw new TypeConversionException(
+                    "'" + text + "' is not a duration such as 500ms, 90s, 30m, 1h30m or 30d.");
         }
     }
 }

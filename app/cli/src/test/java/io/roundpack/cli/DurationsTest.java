@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DurationsTest {
     @ParameterizedTest
-    @CsvSource({"500ms, 500", "1.5s, 1500", "90, 90000", "30m, 1800000", "1H30M, 5400000"})
+    @CsvSource({"500ms, 500", "1.5s, 1500", "90, 90000", "30m, 1800000", "1H30M, 5400000", "2d, 172800000"})
     void parsesEachUnit(String text, long expectedMillis) {
         assertThat(Durations.parseDuration(text)).hasMillis(expectedMillis);
     }

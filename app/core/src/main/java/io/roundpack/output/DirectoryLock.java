@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.store.FileLocks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -43,7 +44,7 @@ public final class DirectoryLock implements Closeable {
                         Set.of(CREATE, WRITE),
                         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
                 for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
-                    if (channel.tryLock() != null) {
+                    if (FileLocks.tryLock(channel, directory, /* shared= */ false)) {
                         LOCKED_FILES.add(file);
                         return new DirectoryLock(file, channel);
                     }
@@ -66,7 +67,7 @@ public final class DirectoryLock implements Closeable {
                 return LOCKED_FILES.contains(file);
             }
             try (FileChannel channel = FileChannel.open(file, READ)) {
-                return channel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null;
+                return !FileLocks.tryLock(channel, directory, /* shared= */ true);
             }
         }
     }

@@ -57,6 +57,9 @@ final class RoundLoop {
     private final Optional<RefinementRounds> refinementRounds;
     private final CommitLog log;
 
+    /** The time to compute round 0, which round 1 adds to the run's total. */
+    private long initialRoundNanos;
+
     private long lastCommitNanos;
     private int failedRoundCount;
     private String lastTaskError = "";
@@ -161,8 +164,12 @@ final class RoundLoop {
         return Optional.empty();
     }
 
+    /** The manifest has no timings, so that a client can compute the same one while its cluster is unreachable. */
     private RoundState commitInitialRound() throws IOException {
-        return commitWithoutTasks(RoundMerger.createInitialRound(problem, checker, options.planning()));
+        MergedRound round = RoundMerger.createInitialRound(problem, checker, options.planning());
+        initialRoundNanos = clock.measureElapsedNanos();
+        commitRound(round, RoundTimings.getDefaultInstance());
+        return round.state();
     }
 
     private RoundState commitUpgradeRound(RoundState state) throws IOException {
@@ -170,10 +177,7 @@ final class RoundLoop {
                 "Run {} changes its code version, which abandons its hints and {} bound trees",
                 environment.runId(),
                 state.proof().liveTrees().size());
-        return commitWithoutTasks(RoundMerger.createUpgradeRound(state, options.planning()));
-    }
-
-    private RoundState commitWithoutTasks(MergedRound round) throws IOException {
+        MergedRound round = RoundMerger.createUpgradeRound(state, options.planning());
         RoundTimings previous = log.getLastManifest().getTimings();
         long planNanos = clock.measureElapsedNanos();
         commitRound(
@@ -248,6 +252,7 @@ final class RoundLoop {
         MergedRound round = merger.mergeResults(plan, result, timings.getShortenedForDeadline());
         timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
         timings.setTotalWallNanos(previous.getTotalWallNanos()
+                + (state.round() == 0 ? initialRoundNanos : 0)
                 + lastCommitNanos
                 + timings.getPlanNanos()
                 + jobNanos

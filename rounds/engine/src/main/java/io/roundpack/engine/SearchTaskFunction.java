@@ -82,6 +82,8 @@ public final class SearchTaskFunction implements TaskFunction {
         return CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumSize(CACHE_SIZE)
+                // A large run that has ended must not keep the heap from the next one.
+                .softValues()
                 .build();
     }
 

@@ -10,7 +10,7 @@ public final class RunMirror {
     private final RunStore target;
     private final long epoch;
     /** The blobs of the last copied commit. The next one often names them again, and they are not fetched twice. */
-    private Set<BlobId> previousBlobIds = Set.of();
+    private volatile Set<BlobId> previousBlobIds = Set.of();
 
     /** Becomes the only writer of {@code target}. */
     public RunMirror(RunStore target) throws IOException {
@@ -27,8 +27,8 @@ public final class RunMirror {
         return commits;
     }
 
-    /** Copies {@code commit}, which must be the target's next round, with its blobs. */
-    public synchronized void copyCommit(Commit commit, BlobReader source) throws IOException {
+    /** Copies {@code commit}, with its blobs. It must be the target's next round or one that it holds. A slow {@code source} blocks no other call. */
+    public void copyCommit(Commit commit, BlobReader source) throws IOException {
         List<BlobId> newBlobIds = new ArrayList<>(commit.blobIds());
         newBlobIds.removeAll(previousBlobIds);
         target.putBlobs(epoch, source.readBlobs(newBlobIds));

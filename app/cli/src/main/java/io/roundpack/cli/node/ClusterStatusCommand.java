@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Show the masters and workers of a cluster. Exits with status 1 if it has no leader.",
+        description = "Show the masters and workers of a cluster. Exits with status 1 if it can commit nothing.",
         footer = "  roundpack cluster status --cluster m1:7400,m2:7400,m3:7400")
 final class ClusterStatusCommand implements Callable<Integer> {
     @Mixin
@@ -51,14 +51,25 @@ final class ClusterStatusCommand implements Callable<Integer> {
         } else {
             Console.printLine("The cluster at " + cluster.formatMasters() + " is " + health + ".\n");
             Console.printTable(
-                    List.of("address", "role", "code_version", "term", "applied_index", "active_runs", "problem"),
+                    List.of(
+                            "address",
+                            "role",
+                            "code_version",
+                            "term",
+                            "applied_index",
+                            "active_runs",
+                            "disk_free_mib",
+                            "problem"),
                     masters);
             Console.printLine(workers.isEmpty() ? "\nNo worker is connected to a leader." : "\nWorkers:");
             if (!workers.isEmpty()) {
                 Console.printTable(List.copyOf(workers.get(0).keySet()), workers);
             }
         }
-        return snapshot.getHealth() == ClusterSnapshot.Health.UNAVAILABLE ? ExitCode.SOFTWARE : ExitCode.OK;
+        return switch (snapshot.getHealth()) {
+            case HEALTHY, DEGRADED -> ExitCode.OK;
+            case FULL, UNAVAILABLE -> ExitCode.SOFTWARE;
+        };
     }
 
     private static Map<String, Object> describeMaster(HostAndPort address, MasterStatus status) {
@@ -70,6 +81,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 "applied_index", status.getAppliedIndex(),
                 "fetched_packs", status.getFetchedPackCount(),
                 "active_runs", status.getActiveRunCount(),
+                "disk_free_mib", status.getDiskFreeBytes() >> 20,
                 "problem", status.getProblem());
     }
 

@@ -1,20 +1,26 @@
 package io.roundpack.cli.node;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.SchedulerMixin;
 import io.roundpack.cli.StateHome;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.runtime.DriverTrialMain;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.master.MasterNode;
+import io.roundpack.service.master.RunPolicy;
 import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -32,6 +38,8 @@ import picocli.CommandLine.Option;
             "      --data /var/lib/roundpack --create-cluster"
         })
 public final class MasterCommand implements Callable<Integer> {
+    private static final Duration MIN_RETENTION = Duration.ofMinutes(1);
+
     @Option(
             names = "--address",
             paramLabel = "HOST:PORT",
@@ -45,7 +53,11 @@ public final class MasterCommand implements Callable<Integer> {
             description = "All 1 or 3 masters, in the same order on each. Default: only this one.")
     private @Nullable List<HostAndPort> masters;
 
-    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "The address to bind. Default: --address.")
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description =
+                    "The address to bind. Default: --address, or all interfaces if that is a host name of a loopback address.")
     private @Nullable HostAndPort bindAddress;
 
     @Option(names = "--data", paramLabel = "DIR", description = "The data directory. Default: ~/.roundpack/master.")
@@ -62,6 +74,12 @@ public final class MasterCommand implements Callable<Integer> {
             description = "Start without hearing from both other masters. Loses rounds if the disk is an old copy.")
     private boolean trustDisk;
 
+    @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            description = "Delete each run this long after it has stopped, such as 30d. Default: keep all runs.")
+    private @Nullable Duration retention;
+
     @Mixin
     private MetricsOptions metrics;
 
@@ -69,28 +87,52 @@ public final class MasterCommand implements Callable<Integer> {
     private SchedulerMixin scheduler = new SchedulerMixin();
 
     private final SearchTaskFunction function;
+    private final List<String> trialCommand;
 
     public MasterCommand() {
-        this(TaskCode.createTaskFunction());
+        this(TaskCode.createTaskFunction(), DriverTrialMain.createCommand());
     }
 
     /** For benchmarks that run other task code. */
     public MasterCommand(SearchTaskFunction function) {
+        this(function, List.of());
+    }
+
+    private MasterCommand(SearchTaskFunction function, List<String> trialCommand) {
         this.function = function;
+        this.trialCommand = trialCommand;
     }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (retention != null && retention.compareTo(MIN_RETENTION) < 0) {
+            throw new BadInputException(
+                    "--retention must be at least 1m, so that clients can fetch their results. Omit it to keep all runs.");
+        }
         MasterNode.Options options = new MasterNode.Options(
-                Objects.requireNonNullElse(bindAddress, address),
+                Objects.requireNonNullElseGet(bindAddress, () -> selectBindAddress(address)),
                 createReplicaOptions(),
-                scheduler.toSchedulerOptions());
+                scheduler.toSchedulerOptions(),
+                new RunPolicy(
+                        Optional.ofNullable(retention), Runtime.getRuntime().maxMemory(), trialCommand));
         NodeLifecycle lifecycle = new NodeLifecycle();
         try (MasterNode unused = MasterNode.start(options, readCredentials(), function, metrics.startEndpoint())) {
             Console.printLine("Master listening on " + options.bindAddress());
             lifecycle.awaitStopRequest();
         }
         return ExitCode.OK;
+    }
+
+    /** Debian maps a machine's own name to 127.0.1.1, while other machines resolve it to an external address. */
+    private static HostAndPort selectBindAddress(HostAndPort address) {
+        String host = address.getHost();
+        if (InetAddresses.isInetAddress(host) || host.matches("(?i)(.*[.-])?localhost(\\.localdomain)?")) {
+            return address;
+        }
+        InetSocketAddress resolved = new InetSocketAddress(host, address.getPort());
+        return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress()
+                ? HostAndPort.fromParts("0.0.0.0", address.getPort())
+                : address;
     }
 
     private Credentials readCredentials() throws IOException {

@@ -31,6 +31,7 @@ final class MetricsOptions {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("roundpack.build", () -> 1)
+                .description("1 for the code version of this node")
                 .tag("code_version", TaskCode.getVersion())
                 .register(registry);
         HTTPServer.builder()

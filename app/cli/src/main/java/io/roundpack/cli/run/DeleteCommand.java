@@ -1,28 +1,104 @@
 package io.roundpack.cli.run;
 
+import io.roundpack.api.Backend;
+import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
+import io.roundpack.model.BadInputException;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "delete",
-        description = "Delete a stopped run from a cluster. Output directories are not changed.",
-        footer = "  roundpack delete 20270108-020000-5f3a9c1e --cluster m1:7400,m2:7400,m3:7400")
+        description = "Delete stopped runs from a cluster. Output directories are not changed.",
+        footer = {
+            "  roundpack delete 20270108-020000-5f3a9c1e --cluster m1:7400,m2:7400,m3:7400",
+            "  roundpack delete --older-than 30d --cluster m1:7400,m2:7400,m3:7400"
+        })
 public final class DeleteCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DIR|RUN_ID", description = "The runs' output directories, or their ids on the cluster.")
+    private List<Path> names = new ArrayList<>();
+
+    @Option(
+            names = "--older-than",
+            paramLabel = "DURATION",
+            description = "Delete every run that stopped at least this long ago, such as 30d. 0s selects all of them.")
+    private @Nullable Duration minAge;
+
+    @Option(names = "--dry-run", description = "Only print the runs that would be deleted.")
+    private boolean dryRun;
+
     @Mixin
-    private RunArgument run;
+    private ClusterOptions clusterOptions;
 
     @Override
     public Integer call() throws IOException {
-        try (ClusterClient client = run.getCluster().openClient()) {
-            // Deletion is idempotent, so only the lookup reports a mistyped id.
-            client.deleteRun(client.getRunStatus(run.getRunId()).getRunId());
-            Console.printLine("Run " + run.getRunId() + " is deleted.");
+        if (names.isEmpty() == (minAge == null)) {
+            throw new BadInputException("Give either the runs to delete or --older-than.");
+        }
+        Map<Backend.Cluster, Set<String>> runIdsByCluster = minAge == null ? findNamedRuns() : findOldRuns(minAge);
+        for (Map.Entry<Backend.Cluster, Set<String>> entry : runIdsByCluster.entrySet()) {
+            try (ClusterClient client = entry.getKey().openClient()) {
+                for (String runId : entry.getValue()) {
+                    if (!dryRun) {
+                        client.deleteRun(runId);
+                    }
+                    Console.printLine("Run " + runId + (dryRun ? " would be deleted." : " is deleted."));
+                }
+            }
         }
         return ExitCode.OK;
+    }
+
+    /** Fails before anything is deleted if a name is mistyped or its run is still running. */
+    private Map<Backend.Cluster, Set<String>> findNamedRuns() throws IOException {
+        Map<Backend.Cluster, Set<String>> runIdsByCluster = new LinkedHashMap<>();
+        for (Path name : names) {
+            RunArgument run = new RunArgument(name, clusterOptions);
+            runIdsByCluster
+                    .computeIfAbsent(run.getCluster(), cluster -> new LinkedHashSet<>())
+                    .add(run.getRunId());
+        }
+        for (Map.Entry<Backend.Cluster, Set<String>> entry : runIdsByCluster.entrySet()) {
+            try (ClusterClient client = entry.getKey().openClient()) {
+                for (String runId : entry.getValue()) {
+                    if (!client.getRunStatus(runId).hasStop()) {
+                        throw new IOException("Run " + runId + " is still running. Cancel it first.");
+                    }
+                }
+            }
+        }
+        return runIdsByCluster;
+    }
+
+    private Map<Backend.Cluster, Set<String>> findOldRuns(Duration age) throws IOException {
+        Backend.Cluster cluster = clusterOptions.getCluster();
+        Set<String> runIds = new LinkedHashSet<>();
+        try (ClusterClient client = cluster.openClient()) {
+            for (RunStatus run : client.listRuns()) {
+                if (run.hasStop() && run.getMillisSinceStop() >= age.toMillis()) {
+                    runIds.add(run.getRunId());
+                }
+            }
+        }
+        if (runIds.isEmpty()) {
+            Console.printLine("No run stopped that long ago.");
+        }
+        return Map.of(cluster, runIds);
     }
 }

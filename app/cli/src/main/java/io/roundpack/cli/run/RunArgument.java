@@ -19,6 +19,14 @@ final class RunArgument {
     @Mixin
     private ClusterOptions clusterOptions;
 
+    /** For picocli, which sets the fields. */
+    RunArgument() {}
+
+    RunArgument(Path name, ClusterOptions clusterOptions) {
+        this.name = name;
+        this.clusterOptions = clusterOptions;
+    }
+
     Optional<Path> findDirectory() {
         return Run.isRunId(name.toString()) && !OutputDirectory.holdsRun(name) ? Optional.empty() : Optional.of(name);
     }

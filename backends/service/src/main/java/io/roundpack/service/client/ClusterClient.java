@@ -197,7 +197,7 @@ public final class ClusterClient implements AutoCloseable {
 
     private static MasterStatus describeFailure(Throwable failure) {
         return MasterStatus.newBuilder()
-                .setRole("unreachable")
+                .setRole(ClusterSnapshot.UNREACHABLE_ROLE)
                 .setProblem(LeaderConnection.describeCause(failure))
                 .build();
     }

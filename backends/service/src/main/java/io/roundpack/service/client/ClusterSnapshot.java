@@ -12,14 +12,17 @@ import java.util.Set;
 /** What each master says about itself. One that did not respond has the role {@code unreachable}. */
 public record ClusterSnapshot(Map<HostAndPort, MasterStatus> masters) {
     static final String LEADER_ROLE = "leader";
+    static final String UNREACHABLE_ROLE = "unreachable";
     private static final Set<String> CAUGHT_UP_ROLES = Set.of(LEADER_ROLE, "follower");
 
     /** The state of the masters. */
     public enum Health {
-        /** There is a leader, and every master has caught up. */
+        /** There is a leader, and no master reports a problem. */
         HEALTHY,
         /** There is a leader, but the loss of another master may stop the cluster. */
         DEGRADED,
+        /** There is a leader, but too few masters have disk space to commit a round. */
+        FULL,
         UNAVAILABLE
     }
 
@@ -34,7 +37,15 @@ public record ClusterSnapshot(Map<HostAndPort, MasterStatus> masters) {
         if (findLeader().isEmpty()) {
             return Health.UNAVAILABLE;
         }
-        return masters.values().stream().allMatch(master -> CAUGHT_UP_ROLES.contains(master.getRole()))
+        long writableCount = masters.values().stream()
+                .filter(master -> !master.getDiskFull() && !master.getRole().equals(UNREACHABLE_ROLE))
+                .count();
+        if (2 * writableCount <= masters.size() && masters.values().stream().anyMatch(MasterStatus::getDiskFull)) {
+            return Health.FULL;
+        }
+        return masters.values().stream()
+                        .allMatch(master -> CAUGHT_UP_ROLES.contains(master.getRole())
+                                && master.getProblem().isEmpty())
                 ? Health.HEALTHY
                 : Health.DEGRADED;
     }

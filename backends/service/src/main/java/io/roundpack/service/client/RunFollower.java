@@ -4,6 +4,7 @@ import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.store.Commit;
 import io.roundpack.store.RunMirror;
+import io.roundpack.store.RunReader;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.proto.CommitRecord;
 import java.io.IOException;
@@ -26,6 +27,12 @@ public final class RunFollower {
         this.commitListener = commitListener;
     }
 
+    /** Copies round 0 from {@code source} instead of the cluster. It may be called beside {@link #copyNewCommits}. */
+    public void copyInitialRound(RunReader source) throws IOException {
+        mirror.copyCommit(source.readCommit(0), source);
+        notifyListener();
+    }
+
     /** Like {@link #copyNewCommits}, but waits for round 0 of a run that has only just started. */
     public RunStatus copyResult() throws IOException {
         RunStatus status;
@@ -43,12 +50,16 @@ public final class RunFollower {
             RunUpdate update = client.watchRun(runId, target.countCommits());
             for (CommitRecord commit : update.getCommitsList()) {
                 mirror.copyCommit(Commit.fromRecord(commit), client.createBlobReader(runId));
-                commitListener.run();
+                notifyListener();
             }
             RunStatus status = update.getStatus();
             if (status.getCommitCount() <= target.countCommits()) {
                 return status;
             }
         }
+    }
+
+    private synchronized void notifyListener() {
+        commitListener.run();
     }
 }

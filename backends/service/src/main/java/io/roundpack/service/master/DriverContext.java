@@ -17,6 +17,8 @@ record DriverContext(
         SearchTaskFunction function,
         MasterMetrics metrics,
         ChangeSignal changes,
+        TrialProcess trial,
+        HeapAccounts heapAccounts,
         CrashPoints crashPoints) {
     private static final Logger LOGGER = LoggerFactory.getLogger(DriverContext.class);
 
@@ -30,11 +32,13 @@ record DriverContext(
 
     void closeRun(String runId, CloseReason reason) throws IOException {
         catalog.closeRun(runId, reason.formatText());
-        metrics.recordRunStop(reason);
+        heapAccounts.clearRun(runId);
+        metrics.recordRunStop(reason.reason());
         changes.signalChange();
         LOGGER.atInfo()
                 .addKeyValue("run_id", runId)
                 .addKeyValue("reason", reason.reason())
+                .addKeyValue("cause", reason.cause())
                 .log("Closed a run");
     }
 }

@@ -7,12 +7,15 @@ import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.RunOutcome;
+import io.roundpack.engine.StopReason;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.store.RunStore;
+import io.roundpack.store.replicated.DiskFullException;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,18 +24,21 @@ import org.slf4j.MDC;
 
 /**
  * The thread that drives one open run on the leader and closes it at its end. It restarts the driver after a storage
- * failure, such as a lost quorum or a full disk, until the run's deadline.
+ * failure, such as a lost quorum or a full disk, until the run's deadline. A run that exhausts the heap is closed.
  */
 final class HostedDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedDriver.class);
     private static final Duration RESTART_DELAY = Duration.ofMillis(250);
+    private static final String MEMORY_ADVICE =
+            "Give the masters more memory and resume it, or solve it without a cluster.";
 
     private final DriverContext context;
     private final String runId;
     private final Thread thread;
     private volatile @Nullable RunDriver driver;
     private volatile boolean stopped;
-    private volatile String lastError = "";
+    private volatile @Nullable IOException lastError;
+    private boolean passedTrial;
 
     HostedDriver(DriverContext context, String runId) {
         this.context = context;
@@ -46,18 +52,15 @@ final class HostedDriver {
         return !stopped;
     }
 
-    /** Returns why the run is making no progress, or an empty string. */
-    String getLastError() {
-        return lastError;
+    /** Returns why the run is making no progress. */
+    Optional<IOException> findLastError() {
+        return Optional.ofNullable(lastError);
     }
 
     /** Ends the thread soon and leaves the run open. The next driver's epoch fences a commit that is under way. */
     void requestStop() {
         stopped = true;
-        RunDriver currentDriver = driver;
-        if (currentDriver != null) {
-            currentDriver.cancelRun();
-        }
+        cancelDriver();
     }
 
     /** Like {@link #requestStop}, and returns only once this thread can no longer close the run. */
@@ -65,18 +68,29 @@ final class HostedDriver {
         requestStop();
     }
 
+    private void cancelDriver() {
+        RunDriver currentDriver = driver;
+        if (currentDriver != null) {
+            currentDriver.cancelRun();
+        }
+    }
+
     private void superviseDriver() {
         MDC.put("run_id", runId);
-        try {
+        try (HeapAccounts.Account account = context.heapAccounts().openAccount(runId, this::cancelDriver)) {
             while (!stopped) {
                 try {
                     Optional<RunInfo> run = context.catalog().findRun(runId).filter(RunInfo::isOpen);
                     if (run.isEmpty()) {
                         return;
                     }
-                    closeRun(driveRun(run.get()));
+                    closeRun(driveRun(run.get(), account));
                 } catch (IOException e) {
                     recordError(e);
+                    Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
+                } catch (OutOfMemoryError e) {
+                    context.heapAccounts().handleOutOfMemory();
+                    LOGGER.error("The driver ran out of memory", e);
                     Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
                 }
             }
@@ -85,27 +99,42 @@ final class HostedDriver {
         }
     }
 
-    private CloseReason driveRun(RunInfo run) throws IOException {
+    private CloseReason driveRun(RunInfo run, HeapAccounts.Account account) throws IOException {
+        if (context.heapAccounts().hasExhaustedHeap(runId)) {
+            return CloseReason.forFailure("The run exhausted the leader's heap. " + MEMORY_ADVICE);
+        }
         try {
-            return runDriver(run);
+            CloseReason reason = runDriver(run, account);
+            return context.heapAccounts().hasExhaustedHeap(runId) ? driveRun(run, account) : reason;
         } catch (IOException e) {
-            if (!run.remainingTime().isNegative() || lastError.isEmpty()) {
+            if (!run.remainingTime().isNegative() || lastError == null) {
                 throw e;
             }
             // A restart failed too, and it began after the deadline.
             return CloseReason.forFailure(String.valueOf(e.getMessage()));
-        } catch (RuntimeException | InterruptedException e) {
+        } catch (RuntimeException | InterruptedException | StackOverflowError e) {
             LOGGER.error("The driver failed", e);
             return CloseReason.forFailure(e.toString());
         }
     }
 
-    private CloseReason runDriver(RunInfo run) throws IOException, InterruptedException {
+    private CloseReason runDriver(RunInfo run, HeapAccounts.Account account) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
+        // No round is searched that could not be committed.
+        context.catalog().checkSpace();
+        if (lastError instanceof DiskFullException) {
+            lastError = null;
+        }
         RunStore store = context.catalog().openStore(runId, context.crashPoints());
         RunSpec spec = RunQueries.readDefinition(run, store).getSpec();
-        // During an upgrade the next leader may have the run's version, so this too is retried.
-        context.function().checkCodeVersion(spec);
+        if (!passedTrial && context.trial().exhaustsHeap(spec, () -> stopped)) {
+            return CloseReason.forFailure("The run needs more than %d MiB, which is half of the leader's heap. %s"
+                    .formatted(context.trial().getHeapBytes() >> 20, MEMORY_ADVICE));
+        }
+        if (stopped) {
+            return new CloseReason(StopReason.CANCELLED, "");
+        }
+        passedTrial = true;
         RunDriver newDriver = new RunDriver(runId, store, context.backend(), context.function(), Ticker.systemTicker());
         driver = newDriver;
         if (stopped) {
@@ -117,7 +146,10 @@ final class HostedDriver {
         RunLimits limits = new RunLimits(
                         run.remainingTime().minusNanos(System.nanoTime() - startNanos), metadata.getMaxRound())
                 .withMaxWorkerSeconds(metadata.getMaxWorkerSeconds());
-        RunOutcome outcome = newDriver.startRun(RunOptions.fromSpec(spec), limits, this::recordCommit);
+        RunOutcome outcome = newDriver.startRun(RunOptions.fromSpec(spec), limits, round -> {
+            account.startRound();
+            recordCommit(round);
+        });
         return new CloseReason(outcome.stopReason(), outcome.lastTaskError());
     }
 
@@ -129,7 +161,7 @@ final class HostedDriver {
     }
 
     private void recordCommit(RoundReport round) {
-        lastError = "";
+        lastError = null;
         context.changes().signalChange();
         context.metrics().recordRound(round);
         LOGGER.atInfo()
@@ -141,10 +173,10 @@ final class HostedDriver {
     }
 
     private void recordError(IOException error) {
-        String message = String.valueOf(error.getMessage());
-        if (!stopped && !message.equals(lastError)) {
-            LOGGER.warn("The driver stopped and will be restarted: {}", message);
+        IOException previous = lastError;
+        if (!stopped && (previous == null || !Objects.equals(error.getMessage(), previous.getMessage()))) {
+            LOGGER.warn("The driver stopped and will be restarted: {}", error.getMessage());
         }
-        lastError = message;
+        lastError = error;
     }
 }

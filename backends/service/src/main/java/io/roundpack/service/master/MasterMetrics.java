@@ -1,56 +1,114 @@
 package io.roundpack.service.master;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaStatus;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** The metrics of a master's replica and runs. No label holds a run id or any input. */
+/**
+ * The metrics of a master's replica and runs. No label holds a run id or any input. Every series exists from the
+ * start, because an alert on an increase cannot see the first value of a new one.
+ */
 final class MasterMetrics {
+    private static final Set<StopReason> CLIENT_REASONS =
+            EnumSet.of(StopReason.CLUSTER_UNREACHABLE, StopReason.DETACHED);
+
     private final MeterRegistry registry;
+    private final Replica replica;
+    private final Counter driverStarts;
+    private final Map<StopReason, Counter> runStops;
+    private final Map<Boolean, Timer> roundTimeByCutShort;
+    private final Timer commitTime;
+    private final DistributionSummary utilization;
+    private final DistributionSummary frontierBytes;
 
     MasterMetrics(MeterRegistry registry, Replica replica) {
         this.registry = registry;
-        for (ReplicaStatus.Role role : ReplicaStatus.Role.values()) {
-            Gauge.builder("roundpack.master.role", () -> replica.getStatus().role() == role ? 1 : 0)
-                    .tag("role", Ascii.toLowerCase(role.name()))
-                    .register(registry);
-        }
-        Gauge.builder("roundpack.master.term", () -> replica.getStatus().term()).register(registry);
-        Gauge.builder(
-                        "roundpack.master.applied.index",
-                        () -> replica.getStatus().appliedIndex())
+        this.replica = replica;
+        bindReplica();
+        driverStarts = Counter.builder("roundpack.driver.starts")
+                .description("Starts and restarts of drivers on this master")
                 .register(registry);
-        FunctionCounter.builder("roundpack.master.fetched.packs", replica, source ->
-                        (double) source.getStatus().fetchedPackCount())
+        runStops = Maps.toMap(
+                Sets.complementOf(CLIENT_REASONS),
+                reason -> Counter.builder("roundpack.runs.stopped")
+                        .description("Runs that this master has closed")
+                        .tag("reason", Ascii.toLowerCase(reason.name()))
+                        .register(registry));
+        roundTimeByCutShort = Maps.toMap(
+                Set.of(false, true),
+                cutShort -> Timer.builder("roundpack.round")
+                        .description("Wall time of the committed rounds")
+                        .tag("cut_short", cutShort.toString())
+                        .register(registry));
+        commitTime = Timer.builder("roundpack.round.commit")
+                .description("Time to store and commit a round")
+                .register(registry);
+        utilization = DistributionSummary.builder("roundpack.round.utilization")
+                .description("Share of a round's slot time in attempts whose output was used")
+                .register(registry);
+        frontierBytes = DistributionSummary.builder("roundpack.round.frontier.bytes")
+                .description("Size of the frontier after a round")
                 .register(registry);
     }
 
     void bindActiveRuns(Supplier<Number> activeRunCount) {
-        Gauge.builder("roundpack.runs.active", activeRunCount).register(registry);
+        Gauge.builder("roundpack.runs.active", activeRunCount)
+                .description("Runs that this master is driving")
+                .register(registry);
     }
 
     void recordDriverStart() {
-        registry.counter("roundpack.driver.starts").increment();
+        driverStarts.increment();
     }
 
-    void recordRunStop(CloseReason reason) {
-        registry.counter(
-                        "roundpack.runs.stopped",
-                        "reason",
-                        Ascii.toLowerCase(reason.reason().name()))
-                .increment();
+    void recordRunStop(StopReason reason) {
+        Objects.requireNonNull(runStops.get(reason)).increment();
     }
 
     void recordRound(RoundReport round) {
-        registry.timer("roundpack.round", "cut_short", Boolean.toString(round.cutShort()))
-                .record(round.getWallTime());
-        registry.timer("roundpack.round.commit").record(round.phases().commit());
-        registry.summary("roundpack.round.utilization").record(round.getUtilization());
-        registry.summary("roundpack.round.frontier.bytes").record((double) round.frontierBytes());
+        Objects.requireNonNull(roundTimeByCutShort.get(round.cutShort())).record(round.getWallTime());
+        commitTime.record(round.phases().commit());
+        utilization.record(round.getUtilization());
+        frontierBytes.record((double) round.frontierBytes());
+    }
+
+    private void bindReplica() {
+        for (ReplicaStatus.Role role : ReplicaStatus.Role.values()) {
+            buildGauge("role", "1 for this master's current role", status -> status.role() == role ? 1 : 0)
+                    .tag("role", Ascii.toLowerCase(role.name()))
+                    .register(registry);
+        }
+        buildGauge("term", "Current Raft term", ReplicaStatus::term).register(registry);
+        buildGauge("applied.index", "Index of the last applied log entry", ReplicaStatus::appliedIndex)
+                .register(registry);
+        buildGauge("disk.free.bytes", "Free space on the disk of the data directory", ReplicaStatus::freeBytes)
+                .register(registry);
+        buildGauge("disk.full", "1 if the disk has no space for rounds", status -> status.diskFull() ? 1 : 0)
+                .register(registry);
+        FunctionCounter.builder("roundpack.master.fetched.packs", replica, source ->
+                        (double) source.getStatus().fetchedPackCount())
+                .description("Packs fetched from other masters to catch up or to repair a file")
+                .register(registry);
+    }
+
+    private Gauge.Builder<?> buildGauge(String name, String description, Function<ReplicaStatus, Number> value) {
+        return Gauge.builder("roundpack.master." + name, () -> value.apply(replica.getStatus()))
+                .description(description);
     }
 }

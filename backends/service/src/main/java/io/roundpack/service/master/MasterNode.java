@@ -24,7 +24,8 @@ public final class MasterNode implements Closeable {
     private final Closer resources;
 
     /** The configuration of a master. */
-    public record Options(HostAndPort bindAddress, ReplicaOptions replica, SchedulerOptions scheduler) {}
+    public record Options(
+            HostAndPort bindAddress, ReplicaOptions replica, SchedulerOptions scheduler, RunPolicy runs) {}
 
     private MasterNode(Closer resources) {
         this.resources = resources;
@@ -53,8 +54,16 @@ public final class MasterNode implements Closeable {
             new BatchMetrics(batchMaster).bindTo(registry);
             MasterMetrics metrics = new MasterMetrics(registry, replica);
             DriverContext context = new DriverContext(
-                    replica.getCatalog(), batchMaster, function, metrics, new ChangeSignal(), crashPoints);
-            RunSupervisor supervisor = new RunSupervisor(context);
+                    replica.getCatalog(),
+                    batchMaster,
+                    function,
+                    metrics,
+                    new ChangeSignal(),
+                    new TrialProcess(
+                            options.runs().trialCommand(), options.runs().getRunHeapBytes()),
+                    new HeapAccounts(),
+                    crashPoints);
+            RunSupervisor supervisor = new RunSupervisor(context, options.runs());
             metrics.bindActiveRuns(supervisor::countActiveRuns);
 
             List<BindableService> services = new ArrayList<>(batchMaster.getServices());

@@ -16,6 +16,7 @@ import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.RunReader;
+import io.roundpack.store.replicated.DiskFullException;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -97,11 +98,17 @@ final class RunQueries {
         RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
         RunStatus.Builder status = RunStatus.newBuilder()
                 .setRunId(run.runId())
-                .setCause(supervisor.getLastError(run.runId()))
+                .setMillisSinceStop(run.timeSinceClose().toMillis())
                 .setRemainingMillis(run.remainingTime().toMillis())
                 .setMaxRound(metadata.getMaxRound())
                 .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())
                 .setCommitCount(run.commitCount());
+        if (run.isOpen()) {
+            supervisor
+                    .findLastError(run.runId())
+                    .ifPresent(error -> status.setCause(String.valueOf(error.getMessage()))
+                            .setDiskFull(error instanceof DiskFullException));
+        }
         run.closeReason()
                 .map(CloseReason::parseText)
                 .ifPresent(stop -> status.setStop(RunStop.newBuilder().setReason(stop.reason()))

@@ -22,6 +22,7 @@ import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.WriteRejectedException;
+import io.roundpack.store.replicated.DiskFullException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
@@ -138,6 +139,8 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase {
                 || (failure instanceof WriteRejectedException rejection
                         && rejection.getReason() == WriteRejectedException.Reason.CONFLICT)) {
             return Status.FAILED_PRECONDITION.withDescription(failure.getMessage());
+        } else if (failure instanceof DiskFullException full && full.isMajorityFull()) {
+            return Status.RESOURCE_EXHAUSTED.withDescription(failure.getMessage());
         } else if (failure instanceof IOException) {
             // A missing blob too: a master that holds it may return.
             return Status.UNAVAILABLE.withDescription(failure.getMessage());

@@ -1,5 +1,7 @@
 package io.roundpack.service.master;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -31,8 +33,11 @@ import org.slf4j.LoggerFactory;
 final class RunSupervisor implements LeadershipListener, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSupervisor.class);
     private static final long RECONCILE_INTERVAL_MILLIS = 500;
+    /** Bounds how long a backlog of deletions delays a resume or a cancellation. */
+    private static final int MAX_EXPIRED_RUNS_PER_PASS = 16;
 
     private final DriverContext context;
+    private final RunPolicy policy;
     private final RunCatalog catalog;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
             .setNameFormat("run-supervisor")
@@ -47,7 +52,8 @@ final class RunSupervisor implements LeadershipListener, Closeable {
     /** Present exactly while this master is the leader. */
     private @Nullable Future<?> reconciliation;
 
-    RunSupervisor(DriverContext context) {
+    RunSupervisor(DriverContext context, RunPolicy policy) {
+        this.policy = policy;
         this.context = context;
         this.catalog = context.catalog();
     }
@@ -79,13 +85,22 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         return (int) drivers.values().stream().filter(HostedDriver::isActive).count();
     }
 
-    String getLastError(String runId) {
-        return findDriver(runId).map(HostedDriver::getLastError).orElse("");
+    Optional<IOException> findLastError(String runId) {
+        return findDriver(runId).flatMap(HostedDriver::findLastError);
     }
 
     void submitRun(SubmitRunRequest request) throws IOException {
         RunDefinition definition = request.getDefinition();
-        context.function().checkCodeVersion(definition.getSpec());
+        // A resume repeats the submission of a run that an earlier version may have accepted.
+        if (!definition.getSpec().getCodeVersion().equals(context.function().getCodeVersion())
+                && catalog.findRun(definition.getRunId()).isEmpty()) {
+            context.function().checkCodeVersion(definition.getSpec());
+        }
+        checkArgument(
+                definition.getSerializedSize() <= policy.getMaxDefinitionBytes(),
+                "The run has %s bytes, but the cluster accepts at most %s.",
+                definition.getSerializedSize(),
+                policy.getMaxDefinitionBytes());
         RunInfo run = catalog.createRun(
                 definition.getRunId(),
                 createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds()),
@@ -104,9 +119,6 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             if (unchanged && !request.hasRemainingMillis()) {
                 return;
             }
-            context.function()
-                    .checkCodeVersion(RunQueries.readDefinition(run, catalog.openStore(run.runId()))
-                            .getSpec());
             findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
             Optional<Duration> timeLimit = request.hasRemainingMillis()
                     ? Optional.of(Duration.ofMillis(request.getRemainingMillis()))
@@ -143,14 +155,22 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         onLeadershipLost();
     }
 
-    /** Also starts the runs whose creation succeeded although the call that requested it failed. */
+    /** Also starts the runs whose creation succeeded although the call that requested it failed, and deletes the expired ones. */
     private void reconcileDrivers() {
         try {
             synchronized (controlLock) {
-                catalog.listRuns().forEach(this::startDriver);
+                List<RunInfo> runs = catalog.listRuns();
+                runs.forEach(this::startDriver);
+                for (RunInfo run : runs.stream()
+                        .filter(policy::isExpired)
+                        .limit(MAX_EXPIRED_RUNS_PER_PASS)
+                        .toList()) {
+                    deleteRun(run.runId());
+                }
             }
-        } catch (IOException | RuntimeException e) {
-            LOGGER.warn("Cannot list the runs: {}", e.toString());
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            // Anything that escapes would end this periodic task.
+            LOGGER.warn("Cannot reconcile the runs: {}", e.toString());
         }
     }
 

@@ -39,6 +39,8 @@ record StatusReporter(
                 .setTerm(replicaStatus.term())
                 .setAppliedIndex(replicaStatus.appliedIndex())
                 .setFetchedPackCount(replicaStatus.fetchedPackCount())
+                .setDiskFreeBytes(replicaStatus.freeBytes())
+                .setDiskFull(replicaStatus.diskFull())
                 .addAllMasterAddresses(Lists.transform(options.replica().masterAddresses(), HostAndPort::toString))
                 .setActiveRunCount(supervisor.countActiveRuns());
         groups.values().forEach(status::addWorkerGroups);
@@ -52,6 +54,7 @@ record StatusReporter(
                         .filter(worker -> worker.codeVersion().equals(codeVersion))
                         .mapToInt(WorkerStatus::slotCount)
                         .sum())
+                .setMaxDefinitionBytes(options.runs().getMaxDefinitionBytes())
                 .setLaunchDelayMillis(options.scheduler().launchDelay().toMillis())
                 .build();
     }

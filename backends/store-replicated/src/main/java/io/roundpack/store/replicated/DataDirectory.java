@@ -142,7 +142,7 @@ final class DataDirectory implements Closeable {
     private void checkFreeSpace(long minFreeBytes) throws IOException {
         Optional<String> problem = findSpaceProblem(minFreeBytes);
         if (problem.isPresent()) {
-            throw new DiskFullException(problem.get());
+            throw new IOException(problem.get());
         }
     }
 

@@ -2,9 +2,17 @@ package io.roundpack.store.replicated;
 
 import java.io.IOException;
 
-/** A write needs disk space that only an operator, or the deletion of runs, can free. */
+/** No majority of the masters can store a pack, and at least one of them has a full disk. */
 public final class DiskFullException extends IOException {
-    DiskFullException(String message) {
+    private final boolean majorityFull;
+
+    DiskFullException(String message, boolean majorityFull) {
         super(message);
+        this.majorityFull = majorityFull;
+    }
+
+    /** Returns false if the return of an unreachable master may be enough. */
+    public boolean isMajorityFull() {
+        return majorityFull;
     }
 }

@@ -88,8 +88,10 @@ final class PackReplicator {
             }
         }
         if (2 * writableCount <= peers.size() + 1 && !problems.isEmpty()) {
-            throw new DiskFullException("The cluster can store nothing until runs are deleted or disk space is freed. "
-                    + String.join("; ", problems) + ".");
+            throw new DiskFullException(
+                    "The cluster can store nothing until runs are deleted or disk space is freed. "
+                            + String.join("; ", problems) + ".",
+                    2 * problems.size() > peers.size() + 1);
         }
     }
 

@@ -237,7 +237,7 @@ public final class Replica implements Closeable {
                     delay = step.runOnce();
                 } catch (IOException e) {
                     LOGGER.warn("Cannot {}: {}", action, e.toString());
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | OutOfMemoryError e) {
                     LOGGER.error("Cannot {}", action, e);
                 }
                 try {

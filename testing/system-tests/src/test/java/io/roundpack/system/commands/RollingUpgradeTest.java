@@ -75,6 +75,12 @@ class RollingUpgradeTest extends CommandTestBase {
                 .isEqualTo(2);
         assertThat(newOutput.readRounds())
                 .noneMatch(round -> round.get("failed_attempts").intValue() > 0);
+
+        int lastRound = fetchedOutput.readRounds().size() + 1;
+        harness.startOtherVersion("resume", fetchedOutput, "--max-rounds", lastRound)
+                .expectExit(0);
+        assertThat(HARD_INSTANCE.checkResult(fetchedOutput).get("rounds").intValue())
+                .isEqualTo(lastRound);
     }
 
     private List<Integer> listFollowersThenLeader() {

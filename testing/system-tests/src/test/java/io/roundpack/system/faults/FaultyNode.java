@@ -17,6 +17,7 @@ import io.roundpack.runtime.Logging;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.service.master.MasterNode;
+import io.roundpack.service.master.RunPolicy;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
 import io.roundpack.store.replicated.ReplicaOptions;
@@ -62,7 +63,8 @@ public final class FaultyNode {
                 new MasterNode.Options(
                         masters.get(index),
                         new ReplicaOptions(dataDirectory, masters, index, StartMode.CREATE),
-                        SchedulerOptions.DEFAULT.withLaunchDelay(launchDelay)),
+                        SchedulerOptions.DEFAULT.withLaunchDelay(launchDelay),
+                        RunPolicy.DEFAULT),
                 Credentials.readFiles(credentialsDirectory),
                 new SearchTaskFunction(TaskCode.getVersion(), bytes -> addHooks(PackingProblem.parse(bytes))),
                 new SimpleMeterRegistry(),

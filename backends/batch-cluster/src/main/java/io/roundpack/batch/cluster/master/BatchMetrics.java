@@ -32,16 +32,20 @@ public final class BatchMetrics implements MeterBinder {
     public void bindTo(MeterRegistry registry) {
         for (ClusterStatus.WorkerHealth health : ClusterStatus.WorkerHealth.values()) {
             Gauge.builder(PREFIX + "slots", () -> status.get().countSlots(health))
+                    .description("Task slots of the connected workers")
                     .tag("health", formatLabel(health))
                     .register(registry);
         }
         Gauge.builder(PREFIX + "active.attempts", () -> sumOverJobs(JobStatus::attemptCount))
+                .description("Attempts that are assigned to a worker")
                 .register(registry);
         Gauge.builder(PREFIX + "pending.tasks", () -> sumOverJobs(JobStatus::pendingTaskCount))
+                .description("Tasks that wait for a slot")
                 .register(registry);
         for (Attempt.Outcome outcome : Attempt.Outcome.values()) {
             buildCounter(
                             "attempts",
+                            "Attempts that have ended",
                             () -> status.get()
                                     .attemptCounts()
                                     .getOrDefault(outcome, 0L)
@@ -52,6 +56,7 @@ public final class BatchMetrics implements MeterBinder {
         for (JobResult.Status jobStatus : JobResult.Status.values()) {
             buildCounter(
                             "jobs",
+                            "Jobs that have ended",
                             () -> status.get()
                                     .jobCounts()
                                     .getOrDefault(jobStatus, 0L)
@@ -60,17 +65,23 @@ public final class BatchMetrics implements MeterBinder {
                     .register(registry);
         }
         LoadCounters counters = master.getLoadCounters();
-        buildCounter("received", counters.receivedBytes::doubleValue)
+        buildCounter("received", "Bytes received from workers", counters.receivedBytes::doubleValue)
                 .baseUnit("bytes")
                 .register(registry);
-        buildCounter("sent", counters.sentBytes::doubleValue).baseUnit("bytes").register(registry);
-        buildCounter("scheduler.busy", () -> counters.schedulerNanos.doubleValue() / 1e9)
+        buildCounter("sent", "Bytes sent to workers", counters.sentBytes::doubleValue)
+                .baseUnit("bytes")
+                .register(registry);
+        buildCounter(
+                        "scheduler.busy",
+                        "Time in which the scheduler thread was working",
+                        () -> counters.schedulerNanos.doubleValue() / 1e9)
                 .baseUnit("seconds")
                 .register(registry);
     }
 
-    private FunctionCounter.Builder<BatchMaster> buildCounter(String name, DoubleSupplier value) {
-        return FunctionCounter.builder(PREFIX + name, master, unused -> value.getAsDouble());
+    private FunctionCounter.Builder<BatchMaster> buildCounter(String name, String description, DoubleSupplier value) {
+        return FunctionCounter.builder(PREFIX + name, master, unused -> value.getAsDouble())
+                .description(description);
     }
 
     private int sumOverJobs(ToIntFunction<JobStatus> value) {

@@ -1,0 +1,39 @@
+package io.roundpack.service.master;
+
+import io.roundpack.store.replicated.RunCatalog;
+import io.roundpack.store.replicated.RunInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Which runs a master accepts, and how long it keeps them.
+ *
+ * @param retention the time after which a stopped run is deleted; empty to keep it
+ * @param heapBytes the master's maximum heap
+ * @param trialCommand the command line of a JVM that reads a RunSpec from stdin and does what a driver does up to its
+ *     first job; empty to start every run without a trial
+ */
+public record RunPolicy(Optional<Duration> retention, long heapBytes, List<String> trialCommand) {
+    public static final RunPolicy DEFAULT =
+            new RunPolicy(Optional.empty(), Runtime.getRuntime().maxMemory(), List.of());
+
+    /** A submission is copied about six times on its way from the socket to the disks. */
+    private static final int HEAP_BYTES_PER_DEFINITION_BYTE = 16;
+
+    boolean isExpired(RunInfo run) {
+        return !run.isOpen()
+                && retention
+                        .filter(time -> run.timeSinceClose().compareTo(time) >= 0)
+                        .isPresent();
+    }
+
+    long getMaxDefinitionBytes() {
+        return Math.min(RunCatalog.MAX_BLOB_BYTES, heapBytes / HEAP_BYTES_PER_DEFINITION_BYTE);
+    }
+
+    /** Leaves the other half to the replica, the scheduler and the other runs. */
+    long getRunHeapBytes() {
+        return heapBytes / 2;
+    }
+}

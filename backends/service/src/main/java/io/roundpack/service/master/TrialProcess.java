@@ -1,0 +1,85 @@
+package io.roundpack.service.master;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.roundpack.records.ledger.RunSpec;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a large run in a child JVM first, so that an input that cannot fit never fills the master's own heap. See
+ * journal/driver-memory.md.
+ */
+final class TrialProcess {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TrialProcess.class);
+    /** A spec that would fit even at this ratio of heap to its own size needs no trial. */
+    private static final int MAX_HEAP_BYTES_PER_SPEC_BYTE = 2000;
+    /** The exit statuses of ExitOnOutOfMemoryError, and of the kernel's SIGKILL. */
+    private static final Set<Integer> OUT_OF_MEMORY_STATUSES = Set.of(3, 137);
+
+    private static final long POLL_MILLIS = 50;
+
+    private final List<String> command;
+    private final long heapBytes;
+    /** One trial at a time bounds the memory beside the master's heap. */
+    private final Semaphore permit = new Semaphore(1, /* fair= */ true);
+
+    /** @param command as in {@link RunPolicy#trialCommand} */
+    TrialProcess(List<String> command, long heapBytes) {
+        this.command = command;
+        this.heapBytes = heapBytes;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Returns false also if the trial is abandoned because {@code isStopped}, or fails for another reason. */
+    boolean exhaustsHeap(RunSpec spec, BooleanSupplier isStopped) throws InterruptedException {
+        if (command.isEmpty() || (long) spec.getSerializedSize() * MAX_HEAP_BYTES_PER_SPEC_BYTE < heapBytes) {
+            return false;
+        }
+        permit.acquire();
+        try {
+            return runTrial(spec, isStopped);
+        } catch (IOException e) {
+            LOGGER.warn("Cannot start the trial process: {}", e.toString());
+            return false;
+        } finally {
+            permit.release();
+        }
+    }
+
+    private boolean runTrial(RunSpec spec, BooleanSupplier isStopped) throws IOException, InterruptedException {
+        List<String> arguments = new ArrayList<>(command);
+        arguments.addAll(1, List.of("-Xmx" + heapBytes, "-XX:+ExitOnOutOfMemoryError"));
+        Process process = new ProcessBuilder(arguments)
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start();
+        try {
+            try (OutputStream input = process.getOutputStream()) {
+                spec.writeTo(input);
+            } catch (IOException e) {
+                LOGGER.debug("The trial process ended before it had read the spec", e);
+            }
+            while (!process.waitFor(POLL_MILLIS, MILLISECONDS)) {
+                if (isStopped.getAsBoolean()) {
+                    return false;
+                }
+            }
+            LOGGER.atInfo().addKeyValue("exit_status", process.exitValue()).log("The trial process has ended");
+            return OUT_OF_MEMORY_STATUSES.contains(process.exitValue());
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}

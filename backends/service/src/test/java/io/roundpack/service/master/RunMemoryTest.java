@@ -1,0 +1,123 @@
+package io.roundpack.service.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.engine.StopReason;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class RunMemoryTest extends MasterFixture {
+    private static final int HEAP_BYTES = 64 << 20;
+    private static final int LARGE_SPEC_BYTES = 100_000;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing an allocation.
+    private static volatile byte[] allocation;
+
+    /** Needs a thousand bytes of heap for each byte of its spec. */
+    static final class Trial {
+        private Trial() {}
+
+        public static void main(String[] arguments) throws IOException {
+            System.out.println(new byte[1000 * RunSpec.parseFrom(System.in).getSerializedSize()].length);
+        }
+    }
+
+    @Test
+    void anInputThatExhaustsTheTrialProcessNeverReachesTheMaster() throws IOException {
+        restartMaster(createPolicy());
+        AtomicInteger loadCount = new AtomicInteger();
+        loadListener = definition -> loadCount.incrementAndGet();
+
+        submitRun(createLargeDefinition("large", LARGE_SPEC_BYTES), 1);
+
+        RunStatus status = waitForStop("large");
+        assertThat(status.getStop().getReason()).isEqualTo(StopReason.FAILED);
+        assertThat(status.getCause()).contains("needs more than 32 MiB");
+        assertThat(loadCount).hasValue(0);
+
+        submitRun(createLargeDefinition("fitting", LARGE_SPEC_BYTES / 6), 1);
+        assertThat(waitForStop("fitting").getStop().getReason()).isEqualTo(StopReason.MAX_ROUNDS);
+    }
+
+    @Test
+    void aRunThatExhaustsTheHeapFailsAloneAndCanBeResumed() throws IOException {
+        submitRun("small", UNLIMITED_ROUNDS);
+        AtomicInteger failureCount = new AtomicInteger();
+        loadListener = definition -> {
+            if (definition.equals("large")) {
+                allocation = new byte[HEAP_BYTES];
+                failureCount.incrementAndGet();
+                throw new OutOfMemoryError("Java heap space");
+            }
+        };
+
+        submitRun("large", 1);
+
+        assertThat(waitForStop("large").getCause()).contains("exhausted the leader's heap");
+        assertThat(failureCount).hasValue(1);
+        waitForMoreRounds("small");
+        loadListener = definition -> {};
+        client.resumeRun("large", null, createLimits(1));
+        assertThat(waitForStop("large").getStop().getReason()).isEqualTo(StopReason.MAX_ROUNDS);
+    }
+
+    @Test
+    void theLargestRunFailsEvenIfAnotherGetsTheError() throws IOException {
+        CompletableFuture<Boolean> heapFilled = new CompletableFuture<>();
+        AtomicBoolean thrown = new AtomicBoolean();
+        CompletableFuture<Boolean> restarted = new CompletableFuture<>();
+        loadListener = definition -> {
+            if (definition.equals("large")) {
+                allocation = new byte[HEAP_BYTES];
+                heapFilled.complete(true);
+                restarted.join();
+            } else if (thrown.getAndSet(true)) {
+                restarted.complete(true);
+            } else {
+                heapFilled.join();
+                throw new OutOfMemoryError("Java heap space");
+            }
+        };
+
+        submitRun("large", UNLIMITED_ROUNDS);
+        submitRun("small", 2);
+
+        assertThat(waitForStop("large").getStop().getReason()).isEqualTo(StopReason.FAILED);
+        assertThat(waitForStop("small").getStop().getReason()).isEqualTo(StopReason.MAX_ROUNDS);
+    }
+
+    @Test
+    void aDefinitionThatIsTooLargeToStoreIsRefusedAtOnce() throws IOException {
+        restartMaster(createPolicy());
+        ByteString attachment = ByteString.copyFrom(new byte[HEAP_BYTES / 16]);
+
+        assertThatThrownBy(() -> submitRun(createDefinition("run").setAttachment(attachment), 0))
+                .hasMessageContaining("accepts at most " + HEAP_BYTES / 16);
+        assertThat(client.listRuns()).isEmpty();
+    }
+
+    private static RunPolicy createPolicy() {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        return new RunPolicy(
+                Optional.empty(),
+                HEAP_BYTES,
+                List.of(java, "-XX:+UseG1GC", "-cp", System.getProperty("java.class.path"), Trial.class.getName()));
+    }
+
+    private static RunDefinition.Builder createLargeDefinition(String runId, int problemBytes) {
+        RunDefinition.Builder definition = createDefinition(runId);
+        definition.getSpecBuilder().setProblem(ByteString.copyFrom(new byte[problemBytes]));
+        return definition;
+    }
+}
