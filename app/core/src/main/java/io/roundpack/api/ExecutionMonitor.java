@@ -36,6 +36,10 @@ final class ExecutionMonitor {
         notifyAll();
     }
 
+    synchronized boolean isStopRequested() {
+        return cancelRequested || detachRequested;
+    }
+
     /**
      * Returns when {@code execution} stops, at {@code cutoff}, or after a request.
      *
@@ -50,7 +54,7 @@ final class ExecutionMonitor {
 
         // A command that starts after the deadline still collects the rounds that a cluster committed without it.
         waitUntil(
-                () -> cancelRequested || detachRequested,
+                this::isStopRequested,
                 cutoff.isExpired() ? Deadline.after(LATE_RESULT_TIMEOUT_SECONDS, SECONDS) : cutoff);
         if (cancelRequested) {
             execution.cancelSearch();
@@ -58,9 +62,8 @@ final class ExecutionMonitor {
         }
         waitUntil(() -> committed, Deadline.after(LATE_RESULT_TIMEOUT_SECONDS, SECONDS));
         if (stop == null) {
-            stop = detachRequested && !cancelRequested
-                    ? new Stop(StopReason.DETACHED)
-                    : execution.explainTimeout(cancelRequested ? StopReason.CANCELLED : StopReason.DEADLINE);
+            StopReason uncancelledReason = detachRequested ? StopReason.DETACHED : StopReason.DEADLINE;
+            stop = execution.explainTimeout(cancelRequested ? StopReason.CANCELLED : uncancelledReason);
         }
         return stop;
     }

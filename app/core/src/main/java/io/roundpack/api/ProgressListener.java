@@ -10,4 +10,7 @@ public interface ProgressListener {
      * listener delays the rounds but not the result.
      */
     void onRoundCommitted(RoundReport round);
+
+    /** Called from any thread when the run starts to wait for a cluster that is unreachable or full. */
+    default void onWarning(String message) {}
 }

@@ -2,6 +2,8 @@ package io.roundpack.api;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
@@ -23,8 +25,8 @@ import io.roundpack.planning.Planner;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.service.client.RunFollower;
-import io.roundpack.service.proto.LeaderStatus;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunStatus;
 import java.io.Closeable;
@@ -35,6 +37,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,20 +55,24 @@ import org.slf4j.LoggerFactory;
 public final class Run implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Run.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CLUSTER_RETRY_DELAY = Duration.ofMillis(200);
 
     private final Workload workload;
-    private final RunFile runFile;
     private final Backend backend;
     private final StartMode mode;
     private final RunDeadlines deadlines;
     private final OutputDirectory directory;
-    private final ResultFiles resultFiles;
     /** When the run would have started if it had never been interrupted. */
     private final long originNanos;
     /** Present exactly if a cluster owns the run. */
     private final @Nullable ClusterClient client;
 
     private final ExecutionMonitor monitor = new ExecutionMonitor();
+    /** Present while {@link #runFile} is provisional, because the cluster of a new run has not responded. */
+    private @Nullable NewRun unplannedRun;
+
+    private volatile RunFile runFile;
+    private ResultFiles resultFiles;
     private Future<?> executionShutdown = Futures.immediateVoidFuture();
 
     private Run(
@@ -102,28 +110,32 @@ public final class Run implements Closeable {
         JavaCommand.checkVectorModule();
         OutputDirectory.checkAvailable(outputDirectory);
         Backend backend = options.backend.orElseGet(Backend::createDefault);
+        NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options, deadlineMillis);
         return createWithClient(backend, client -> {
-            int workerCount = Runtime.getRuntime().availableProcessors();
-            Duration launchCost = backend.getLaunchCost();
-            Backend storedBackend = backend;
-            if (client != null && backend instanceof Backend.Cluster cluster) {
-                // Before the directory exists, so that a wrong address or wrong credentials leave nothing behind.
-                LeaderStatus leader =
-                        client.getLeaderStatus(RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
-                                .result());
-                checkClusterVersion(leader.getCodeVersion());
-                workerCount = leader.getWorkerCount() > 0 ? leader.getWorkerCount() : workerCount;
-                launchCost = Duration.ofMillis(leader.getLaunchDelayMillis());
-                storedBackend = new Backend.Cluster(client.getMasters(), cluster.credentialsDirectory());
+            RunFile runFile = null;
+            if (client != null) {
+                // Before the directory exists, so that wrong credentials or a refused run leave nothing behind.
+                Deadline timeout = RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
+                        .search();
+                try {
+                    runFile = newRun.planForCluster(
+                            (Backend.Cluster) backend,
+                            client,
+                            options.clusterRequired
+                                    ? timeout
+                                    : timeout.minimum(ClusterExecution.createProbeDeadline()));
+                } catch (ClusterUnreachableException e) {
+                    if (options.clusterRequired) {
+                        throw e;
+                    }
+                }
             }
-            RunFile runFile = RunFiles.createRunFile(
-                    RunFiles.createDefinition(workload, options, options.workerCount.orElse(workerCount), launchCost),
-                    storedBackend,
-                    deadlineMillis,
-                    options.maxRounds.orElse(Integer.MAX_VALUE),
-                    options.maxWorkerSeconds.orElse(0));
+            NewRun unplannedRun = client != null && runFile == null ? newRun : null;
+            runFile = runFile == null ? newRun.planWithoutLeader(backend) : runFile;
             OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
-            return new Run(workload, runFile, backend, StartMode.CREATE, startNanos, client, directory);
+            Run run = new Run(workload, runFile, backend, StartMode.CREATE, startNanos, client, directory);
+            run.unplannedRun = unplannedRun;
+            return run;
         });
     }
 
@@ -221,13 +233,14 @@ public final class Run implements Closeable {
         if (client == null) {
             throw new IllegalStateException("Only a run with a cluster backend can be submitted.");
         }
+        planForCluster(deadlines.search());
         client.submitRun(runFile.getDefinition(), deadlines.search(), RunFiles.getLimits(runFile));
     }
 
     /**
      * Searches until the result is optimal, a limit is reached or the run is cancelled, and writes the result files.
      * Call it once. If the search fails, the result is that of the last committed round, with {@link
-     * StopReason#FAILED}.
+     * StopReason#FAILED}. If a cluster delivers no round, it is the initial placement.
      *
      * @throws IOException if no round is committed or the files cannot be written
      */
@@ -238,7 +251,7 @@ public final class Run implements Closeable {
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
         boolean hasRound = directory.getStore().countCommits() > 0;
-        Execution execution = startExecution();
+        Execution execution = startExecution(listener);
         Stop stop;
         try {
             stop = monitor.runExecution(execution, deadlines.cutoff(), hasRound, () -> reportRounds(listener));
@@ -287,9 +300,38 @@ public final class Run implements Closeable {
         };
     }
 
-    private Execution startExecution() throws IOException {
+    /** Replaces a provisional plan. Nothing has been committed or submitted under it. */
+    private void planForCluster(Deadline timeout) throws IOException {
+        if (unplannedRun != null && client != null) {
+            runFile = unplannedRun.planForCluster((Backend.Cluster) backend, client, timeout);
+            directory.writeRunFile(runFile);
+            resultFiles = new ResultFiles(directory, runFile.getDefinition());
+            unplannedRun = null;
+        }
+    }
+
+    /** Returns whether the plan is made for the cluster, or false at {@code timeout} or after a stop request. */
+    private boolean awaitPlan(Deadline timeout, Consumer<String> outageListener) throws IOException {
+        while (unplannedRun != null && !timeout.isExpired() && !monitor.isStopRequested()) {
+            try {
+                planForCluster(Deadline.after(0, TimeUnit.SECONDS));
+            } catch (ClusterUnreachableException e) {
+                outageListener.accept(String.valueOf(e.getMessage()));
+                Uninterruptibles.sleepUninterruptibly(CLUSTER_RETRY_DELAY);
+            }
+        }
+        return unplannedRun == null;
+    }
+
+    private Execution startExecution(ProgressListener listener) throws IOException {
         if (client != null) {
-            return new ClusterExecution(client, directory.getStore(), runFile, deadlines.search(), mode);
+            ClusterWarnings warnings = new ClusterWarnings(listener);
+            Deadline fallbackTime = ClusterExecution.selectFallbackTime(deadlines.cutoff());
+            if (!awaitPlan(fallbackTime, warnings::reportOutage)) {
+                fallbackTime = Deadline.after(0, TimeUnit.SECONDS);
+            }
+            return new ClusterExecution(
+                    client, directory.getStore(), runFile, deadlines.search(), fallbackTime, mode, warnings);
         }
         if (backend instanceof Backend.Slurm slurm) {
             return EmbeddedExecution.startSlurmBackend(
@@ -323,8 +365,8 @@ public final class Run implements Closeable {
                 .map(cause -> new Stop(StopReason.FAILED, cause))
                 .orElse(searchStop);
         if (rounds.isEmpty()) {
-            throw new IOException(("Run " + getId() + " has no result, because no round is committed ("
-                            + stop.formatReason() + "). " + stop.cause())
+            throw new IOException(("Run " + getId() + " has no result, because " + directory.getPath()
+                            + " holds no committed round (" + stop.formatReason() + "). " + stop.cause())
                     .strip());
         }
         RoundReport round = rounds.get(rounds.size() - 1);
@@ -372,12 +414,5 @@ public final class Run implements Closeable {
 
     private static Workload parseWorkload(RunDefinition definition) {
         return InstanceJson.parseWorkload(definition.getAttachment().toByteArray());
-    }
-
-    private static void checkClusterVersion(String codeVersion) throws IOException {
-        if (!codeVersion.equals(TaskCode.getVersion())) {
-            throw new IOException("The cluster has code version " + codeVersion + ", but this build has "
-                    + TaskCode.getVersion() + ". Use the same build as the cluster. No data has changed.");
-        }
     }
 }

@@ -27,7 +27,7 @@ final class RunFiles {
     private RunFiles() {}
 
     static RunDefinition createDefinition(
-            Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
+            String runId, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
         ByteString problem = Planner.createProblemRecord(workload).toBuilder()
                 .setHeuristicsDisabled(options.heuristicsDisabled)
                 .build()
@@ -38,7 +38,7 @@ final class RunFiles {
                     OptionalInt.of(options.maxHosts.getAsInt() - workload.getSpareHostCount()));
         }
         return RunDefinition.newBuilder()
-                .setRunId(generateRunId())
+                .setRunId(runId)
                 .setSpec(new RunOptions(problem, options.seed, workerCount, planning).toSpec(TaskCode.getVersion()))
                 .setAttachment(ByteString.copyFrom(InstanceJson.formatWorkload(workload)))
                 .build();
@@ -63,7 +63,7 @@ final class RunFiles {
     }
 
     /** Returns the UTC time and a random suffix, so that ids sort by age. */
-    private static String generateRunId() {
+    static String generateRunId() {
         return DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-", Locale.ROOT).format(LocalDateTime.now(ZoneOffset.UTC))
                 + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
     }

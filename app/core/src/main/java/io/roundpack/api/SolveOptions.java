@@ -22,6 +22,7 @@ public final class SolveOptions {
     OptionalInt workerCount = OptionalInt.empty();
     long seed;
     boolean heuristicsDisabled;
+    boolean clusterRequired;
     UnaryOperator<PlanningOptions> planningOverride = UnaryOperator.identity();
 
     /** Sets the time from {@link Run#create} or {@link Run#open} by which the result is on disk. */
@@ -31,6 +32,16 @@ public final class SolveOptions {
             throw new BadInputException("deadline (" + deadline.toMillis() + " ms) must be positive.");
         }
         this.deadline = Optional.of(deadline);
+        return this;
+    }
+
+    /**
+     * Makes {@link Run#create} fail, and create no directory, if the cluster is unreachable. It suits {@link
+     * Run#submit}. By default {@link Run#solve} waits for the cluster, and returns the initial placement without it.
+     */
+    @CanIgnoreReturnValue
+    public SolveOptions setClusterRequired(boolean clusterRequired) {
+        this.clusterRequired = clusterRequired;
         return this;
     }
 

@@ -34,7 +34,7 @@ public final class OutputDirectory implements Closeable {
             } else {
                 var unused = StoredRounds.readLastRound(path);
             }
-            AtomicFiles.writeFile(path.resolve(RUN_FILE_NAME), ChecksummedFiles.encodeMessage(runFile));
+            writeRunFile(runFile);
             store = DirectoryRunStore.open(path.resolve(STORE_NAME));
             AtomicFiles.writeFile(
                     path.resolve(InstanceJson.FILE_NAME),
@@ -95,6 +95,11 @@ public final class OutputDirectory implements Closeable {
     /** Returns the log of the commands that worked on the run in {@code path}. */
     public static Path getLogFile(Path path) {
         return getLogDirectory(path).resolve("roundpack.log");
+    }
+
+    /** Replaces run.pb. The attachment must not change, nor the spec once a round is committed. */
+    public void writeRunFile(RunFile runFile) throws IOException {
+        AtomicFiles.writeFile(path.resolve(RUN_FILE_NAME), ChecksummedFiles.encodeMessage(runFile));
     }
 
     public Path getPath() {

@@ -1,6 +1,7 @@
 package io.roundpack.cli.run;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.api.ProgressListener;
 import io.roundpack.api.Run;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.Signals;
@@ -71,7 +72,18 @@ final class RunPresenter {
         Signals.handleSignal("TERM", run::detach);
         Signals.handleSignal("HUP", run::detach);
         printLine("Run " + run.getId());
-        return presentResult(run.solve(round -> printLine(formatRound(round))), directory);
+        RunResult result = run.solve(new ProgressListener() {
+            @Override
+            public void onRoundCommitted(RoundReport round) {
+                printLine(formatRound(round));
+            }
+
+            @Override
+            public void onWarning(String message) {
+                Console.printWarning(message);
+            }
+        });
+        return presentResult(result, directory);
     }
 
     /** Prints the summary and the warnings, and returns the exit status. */

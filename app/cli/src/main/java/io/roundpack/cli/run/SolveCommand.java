@@ -84,6 +84,7 @@ public final class SolveCommand implements Callable<Integer> {
         }
         SolveOptions options = new SolveOptions()
                 .setBackend(backend)
+                .setClusterRequired(detach)
                 .setSeed(seed)
                 .setHeuristicsDisabled(planning.heuristicsDisabled)
                 .setPlanningOverride(planning::applyTo);

@@ -21,7 +21,8 @@ final class StopText {
             case CANCELLED -> "The run was cancelled. This is the best result so far.";
             case TASKS_FAILED -> "Every task failed in several consecutive rounds: " + stop.cause();
             case FAILED -> "The search failed: " + stop.cause();
-            case CLUSTER_UNREACHABLE -> "The cluster is unreachable. This is the last result that it reported.";
+            case CLUSTER_UNREACHABLE ->
+                "The cluster is unreachable. This is the best result on this machine; the cluster may hold a better one.";
             case DETACHED -> "The run continues on the cluster. This is the best result so far.";
         };
     }

@@ -1,0 +1,48 @@
+package io.roundpack.api;
+
+import io.roundpack.service.proto.RunStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reports each outage and each period of full disks once, when it starts. Thread-safe. */
+final class ClusterWarnings {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterWarnings.class);
+
+    private final ProgressListener listener;
+    private volatile String outage = "";
+    private volatile String diskProblem = "";
+
+    ClusterWarnings(ProgressListener listener) {
+        this.listener = listener;
+    }
+
+    void reportOutage(String cause) {
+        reportChange(outage, cause);
+        outage = cause;
+    }
+
+    void reportStatus(RunStatus status) {
+        outage = "";
+        String problem = status.getDiskFull() ? status.getCause() : "";
+        reportChange(diskProblem, problem);
+        diskProblem = problem;
+    }
+
+    /** Returns the last error since the cluster last responded, or an empty string. */
+    String getOutage() {
+        return outage;
+    }
+
+    /** Returns why the cluster last said that it can store nothing, or an empty string. */
+    String getDiskProblem() {
+        return diskProblem;
+    }
+
+    private void reportChange(String previous, String current) {
+        if (previous.isEmpty() && !current.isEmpty()) {
+            String message = current + (current.endsWith(".") ? "" : ".") + " Retrying until the deadline.";
+            LOGGER.warn("{}", message);
+            listener.onWarning(message);
+        }
+    }
+}

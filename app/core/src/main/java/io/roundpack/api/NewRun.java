@@ -1,0 +1,62 @@
+package io.roundpack.api;
+
+import io.grpc.Deadline;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Workload;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterUnreachableException;
+import io.roundpack.service.proto.LeaderStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+
+/** A run whose worker count and launch cost still depend on its backend. */
+record NewRun(String runId, Workload workload, SolveOptions options, long deadlineUnixMillis) {
+    private static final double BYTES_PER_MIB = 1 << 20;
+
+    /** Plans for this machine's cores unless the options set a worker count. */
+    RunFile planWithoutLeader(Backend backend) {
+        return createRunFile(backend, 0, backend.getLaunchCost());
+    }
+
+    /**
+     * Plans for the cluster's workers.
+     *
+     * @throws ClusterUnreachableException if no leader responds by {@code timeout}
+     * @throws BadInputException if the cluster cannot store the run
+     */
+    RunFile planForCluster(Backend.Cluster cluster, ClusterClient client, Deadline timeout) throws IOException {
+        LeaderStatus leader = client.getLeaderStatus(timeout);
+        if (!leader.getCodeVersion().equals(TaskCode.getVersion())) {
+            throw new IOException("The cluster has code version " + leader.getCodeVersion() + ", but this build has "
+                    + TaskCode.getVersion() + ". Use the same build as the cluster. No data has changed.");
+        }
+        RunFile runFile = createRunFile(
+                new Backend.Cluster(client.getMasters(), cluster.credentialsDirectory()),
+                leader.getWorkerCount(),
+                Duration.ofMillis(leader.getLaunchDelayMillis()));
+        int byteCount = runFile.getDefinition().getSerializedSize();
+        if (byteCount > leader.getMaxDefinitionBytes()) {
+            throw new BadInputException(String.format(
+                    Locale.ROOT,
+                    "This input takes %.1f MiB on a cluster, and this cluster accepts at most %.1f MiB: a sixteenth of"
+                            + " its leader's heap, up to a fixed limit. Solve it without --cluster.",
+                    byteCount / BYTES_PER_MIB,
+                    leader.getMaxDefinitionBytes() / BYTES_PER_MIB));
+        }
+        return runFile;
+    }
+
+    private RunFile createRunFile(Backend backend, int knownWorkerCount, Duration launchCost) {
+        int workerCount = options.workerCount.orElse(
+                knownWorkerCount > 0 ? knownWorkerCount : Runtime.getRuntime().availableProcessors());
+        return RunFiles.createRunFile(
+                RunFiles.createDefinition(runId, workload, options, workerCount, launchCost),
+                backend,
+                deadlineUnixMillis,
+                options.maxRounds.orElse(Integer.MAX_VALUE),
+                options.maxWorkerSeconds.orElse(0));
+    }
+}
