@@ -16,6 +16,9 @@
         <include>*.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- The docs link to these. -->
+        <include>journal/**</include>
+        <include>*/*/src/main/proto/**</include>
       </includes>
     </fileSet>
   </fileSets>

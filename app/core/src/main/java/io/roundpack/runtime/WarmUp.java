@@ -1,9 +1,11 @@
 package io.roundpack.runtime;
 
+import com.google.common.base.Ticker;
 import io.roundpack.engine.CommittedRun;
-import io.roundpack.engine.InProcessBackend;
+import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
@@ -79,8 +81,8 @@ public final class WarmUp {
                 0,
                 1,
                 PlanningOptions.DEFAULT.withBudgetRange(budget, budget));
-        new InProcessBackend(TaskCode.createTaskFunction(), 1, InProcessBackend.Faults.NONE)
-                .createDriver(store)
+        SearchTaskFunction function = TaskCode.createTaskFunction();
+        new RunDriver("warm-up", store, new SerialBackend(function), function, Ticker.systemTicker())
                 .startRun(options, RunLimits.NONE.withMaxRound(1), round -> {});
         var unused = LedgerAudit.auditRun(store);
         return new CommittedRun(store);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.proto.TaskInput;
 import io.roundpack.store.BlobReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.PackingRules;
@@ -17,14 +18,11 @@ import java.util.List;
 
 /** The code of a cluster's workers, which run the tasks of searches and of full verifications. */
 public final class WorkerTaskFunction implements TaskFunction {
-    /** No protobuf message starts with a zero byte, so no search task's input does. */
-    private static final ByteString PROOF_TASK_PREFIX = ByteString.copyFrom(new byte[1]);
-
     private final SearchTaskFunction search = TaskCode.createTaskFunction();
 
     /** Returns the input of a batch task whose result is a {@link ProofResult}. */
     public static ByteString encodeProofTask(ProofTask task) {
-        return PROOF_TASK_PREFIX.concat(task.toByteString());
+        return TaskInput.newBuilder().setProofTask(task.toByteString()).build().toByteString();
     }
 
     @Override
@@ -34,10 +32,11 @@ public final class WorkerTaskFunction implements TaskFunction {
 
     @Override
     public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException {
-        if (!input.startsWith(PROOF_TASK_PREFIX)) {
+        TaskInput taskInput = TaskInput.parseFrom(input);
+        if (!taskInput.hasProofTask()) {
             return search.runTask(input, sharedInputs);
         }
-        ProofTask task = ProofTask.parseFrom(input.substring(PROOF_TASK_PREFIX.size()));
+        ProofTask task = ProofTask.parseFrom(taskInput.getProofTask());
         PackingRules rules = new RecordReader(sharedInputs).readRules(task.getSpec());
         ProofResult.Builder result = ProofResult.newBuilder();
         try {

@@ -328,8 +328,13 @@ final class RoundLoop {
                     environment.runId(),
                     lastTaskError);
         }
-        boolean allFailed = failure.isPresent() && result.results().stream().allMatch(Optional::isEmpty);
+        boolean lostWorker = result.attempts().stream().anyMatch(attempt -> attempt.outcome() == Attempt.Outcome.LOST);
+        boolean allFailed =
+                (failure.isPresent() || lostWorker) && result.results().stream().allMatch(Optional::isEmpty);
         failedRoundCount = allFailed ? failedRoundCount + 1 : 0;
+        if (failure.isEmpty() && failedRoundCount >= MAX_FAILED_ROUND_COUNT) {
+            lastTaskError = "The tasks lost their workers. A worker exits if a task exhausts its heap; see its log.";
+        }
     }
 
     private void commitRound(MergedRound round, RoundTimings timings) throws IOException {

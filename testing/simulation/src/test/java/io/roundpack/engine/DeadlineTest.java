@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.InProcessBackend;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

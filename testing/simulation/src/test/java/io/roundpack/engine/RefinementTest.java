@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.engine.testing.SyntheticProblem;
 import io.roundpack.engine.testing.SyntheticTree;
 import io.roundpack.search.HeuristicTask;

@@ -3,12 +3,14 @@ package io.roundpack.batch.slurm;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.CombineTree;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.Task;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.batch.slurm.JobDirectory.Claim;
 import io.roundpack.batch.slurm.proto.AttemptOutput;
+import io.roundpack.store.BlobId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,16 +21,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The attempts of one job and the policy for retries and speculation. No I/O; times count from the submission. */
+/** The attempts of one job under the {@link AttemptPolicy}. No I/O; times count from the submission. */
 final class AttemptTracker {
-    private static final int MAX_FAILURE_COUNT = 3;
-
-    /** Also counts lost attempts, since a task that crashes its JVM looks like one. */
-    private static final int MAX_ATTEMPT_COUNT = 8;
-
-    // Slurm takes minutes to notice a hung node. A duplicate costs a new array, so it is for clear stragglers only.
-    private static final int STRAGGLER_FACTOR = 3;
-    private static final Duration STRAGGLER_MARGIN = Duration.ofSeconds(10);
+    /** Each element is a new JVM on any node, so its speed is unknown. This is that of a slow machine. */
+    private static final double PREDICTED_SLOWDOWN = 2;
+    /** A duplicate costs a new array, so it is for clear stragglers: Slurm takes minutes to notice a hung node. */
+    private static final double MIN_SPECULATION_GAIN_NANOS = 20e9;
 
     private final List<Task> tasks;
     private final List<List<AttemptState>> attemptsByTask = new ArrayList<>();
@@ -87,7 +85,9 @@ final class AttemptTracker {
             List<AttemptState> attempts = attemptsByTask.get(taskIndex);
             List<AttemptState> unfinished =
                     attempts.stream().filter(attempt -> attempt.outcome == null).toList();
-            if (mayAttempt(taskIndex) && unfinished.stream().allMatch(attempt -> isStraggler(attempt, now))) {
+            if (mayAttempt(taskIndex)
+                    && unfinished.size() < AttemptPolicy.MAX_ACTIVE_ATTEMPTS_PER_TASK
+                    && unfinished.stream().allMatch(attempt -> isStraggler(attempt, now))) {
                 AttemptId id = new AttemptId(taskIndex, attempts.size());
                 attempts.add(new AttemptState(id, !unfinished.isEmpty()));
                 created.add(id);
@@ -97,21 +97,24 @@ final class AttemptTracker {
     }
 
     private boolean mayAttempt(int taskIndex) {
-        List<AttemptState> attempts = attemptsByTask.get(taskIndex);
         return !outputs.containsKey(taskIndex)
-                && attempts.size() < MAX_ATTEMPT_COUNT
-                && attempts.stream()
-                                .filter(attempt -> attempt.outcome == Outcome.FAILED)
-                                .count()
-                        < MAX_FAILURE_COUNT;
+                && AttemptPolicy.allowsRetry(
+                        countAttempts(taskIndex, Outcome.FAILED), countAttempts(taskIndex, Outcome.LOST));
+    }
+
+    private int countAttempts(int taskIndex, Outcome outcome) {
+        return (int) attemptsByTask.get(taskIndex).stream()
+                .filter(attempt -> attempt.outcome == outcome)
+                .count();
     }
 
     private boolean isStraggler(AttemptState attempt, Duration now) {
-        Duration limit = tasks.get(attempt.id.taskIndex())
-                .expectedDuration()
-                .multipliedBy(STRAGGLER_FACTOR)
-                .plus(STRAGGLER_MARGIN);
-        return attempt.element != null && now.minus(attempt.start).compareTo(limit) > 0;
+        double runNanos = PREDICTED_SLOWDOWN
+                * (double) tasks.get(attempt.id.taskIndex()).expectedDuration().toNanos();
+        double remainingNanos = AttemptPolicy.predictRemainingNanos(
+                runNanos, (double) now.minus(attempt.start).toNanos());
+        return attempt.element != null
+                && remainingNanos > AttemptPolicy.MIN_SPECULATION_SPEEDUP * runNanos + MIN_SPECULATION_GAIN_NANOS;
     }
 
     /** Records that an element claimed an attempt, and returns whether that is new. */
@@ -139,13 +142,20 @@ final class AttemptTracker {
         }
         TaskOutput taskOutput = new TaskOutput(output.getResult(), output.getSummary());
         TaskOutput earlierOutput = outputs.putIfAbsent(attempt.id.taskIndex(), taskOutput);
-        if (earlierOutput == null || earlierOutput.equals(taskOutput)) {
-            attempt.recordOutcome(earlierOutput == null ? Outcome.SUCCEEDED : Outcome.DUPLICATE, "", now);
-        } else {
-            hasMismatch = true;
-            attempt.recordOutcome(
-                    Outcome.FAILED, "The output of attempt " + claim + " differs from an earlier attempt's.", now);
+        if (earlierOutput == null) {
+            attempt.recordOutcome(Outcome.SUCCEEDED, "", now);
+            return;
         }
+        Optional<String> mismatch = AttemptPolicy.findMismatch(
+                CombineTree.Node.ofTask(attempt.id.taskIndex()),
+                computeChecksum(taskOutput),
+                computeChecksum(earlierOutput));
+        hasMismatch |= mismatch.isPresent();
+        attempt.recordOutcome(mismatch.isPresent() ? Outcome.FAILED : Outcome.DUPLICATE, mismatch.orElse(""), now);
+    }
+
+    private static ByteString computeChecksum(TaskOutput output) {
+        return AttemptPolicy.computeChecksum(output.result(), BlobId.hashContent(output.summary()));
     }
 
     /** Marks running attempts as lost. {@code elements} must have been queried after their claims were recorded. */

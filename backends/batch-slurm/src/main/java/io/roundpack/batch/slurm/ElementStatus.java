@@ -1,11 +1,12 @@
 package io.roundpack.batch.slurm;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** An array element as squeue reports it. */
-record ElementStatus(String state, String reason, int restartCount) {
+record ElementStatus(String state, String reason, String partitions, int restartCount) {
     /** Slurm forgets a finished job after MinJobAge. */
-    static final ElementStatus UNLISTED = new ElementStatus("UNLISTED", "finished or requeued", 0);
+    static final ElementStatus UNLISTED = new ElementStatus("UNLISTED", "finished or requeued", "", 0);
 
     /** The final, held and suspended states in squeue's manual. A state that a later Slurm adds counts as active. */
     private static final Set<String> INACTIVE_STATES = Set.of(
@@ -29,6 +30,27 @@ record ElementStatus(String state, String reason, int restartCount) {
             "SUSPENDED",
             "TIMEOUT",
             UNLISTED.state);
+
+    private static final Pattern TIME_LIMIT_REASON =
+            Pattern.compile("PartitionTimeLimit|\\w+MaxWallDurationPerJobLimit");
+
+    /** The reasons that last as long as the cluster's configuration, whatever other jobs do. */
+    private static final Pattern PERMANENT_REASON = Pattern.compile(TIME_LIMIT_REASON
+            + "|AccountNotAllowed|QOSNotAllowed|DependencyNeverSatisfied|(Assoc|QOS)Max\\w+Per(Job|Node)\\w*");
+
+    /** Until Slurm's next scheduling pass, PartitionConfig stands for any limit, or for a partition that is down. */
+    boolean mayExceedMaxTime() {
+        return state.equals("PENDING")
+                && (reason.equals("PartitionConfig")
+                        || TIME_LIMIT_REASON.matcher(reason).matches());
+    }
+
+    /** With several partitions, the reason may hold for only one of them. */
+    boolean canNeverStart() {
+        return state.equals("PENDING")
+                && !partitions.contains(",")
+                && PERMANENT_REASON.matcher(reason).matches();
+    }
 
     /**
      * Returns whether the element runs or waits for its first start. A requeued one waits for cred_expire, 120 s by

@@ -11,6 +11,7 @@ import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
+import io.roundpack.store.ChecksummedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -56,17 +57,17 @@ record JobDirectory(Path path) implements BlobReader {
             AtomicFiles.createDirectories(path.resolve(subdirectory));
         }
         for (Blob blob : sharedInputs) {
-            writeFile(resolveFile(BLOBS, blob.id()), blob);
+            writeFile(resolveFile(BLOBS, blob.id()), blob.content());
         }
     }
 
     @Override
     public ByteString readBlob(BlobId id) throws IOException {
-        return readFile(resolveFile(BLOBS, id));
+        return ChecksummedFiles.readContent(resolveFile(BLOBS, id));
     }
 
     void enqueueAttempt(AttemptId attempt, AttemptInput input) throws IOException {
-        writeFile(resolveFile(QUEUED, attempt), Blob.of(input.toByteString()));
+        writeFile(resolveFile(QUEUED, attempt), input.toByteString());
     }
 
     /** Returns the unclaimed attempts in task order. */
@@ -93,11 +94,11 @@ record JobDirectory(Path path) implements BlobReader {
     }
 
     AttemptInput readInput(Claim claim) throws IOException {
-        return AttemptInput.parseFrom(readFile(resolveFile(CLAIMED, claim)));
+        return ChecksummedFiles.readMessage(resolveFile(CLAIMED, claim), AttemptInput.parser());
     }
 
     void writeOutput(Claim claim, AttemptOutput output) throws IOException {
-        writeFile(resolveFile(FINISHED, claim), Blob.of(output.toByteString()));
+        writeFile(resolveFile(FINISHED, claim), output.toByteString());
     }
 
     List<Claim> listFinishedClaims() throws IOException {
@@ -109,7 +110,7 @@ record JobDirectory(Path path) implements BlobReader {
     /** Returns the attempt's output, or a failure that names the file if it is damaged. */
     AttemptOutput readOutput(Claim claim) {
         try {
-            return AttemptOutput.parseFrom(readFile(resolveFile(FINISHED, claim)));
+            return ChecksummedFiles.readMessage(resolveFile(FINISHED, claim), AttemptOutput.parser());
         } catch (IOException e) {
             return AttemptOutput.newBuilder().setError(e.toString()).build();
         }
@@ -148,19 +149,9 @@ record JobDirectory(Path path) implements BlobReader {
         return new Claim(parseAttempt(name), new ElementId(name.group(3), Integer.parseInt(name.group(4))));
     }
 
-    private void writeFile(Path file, Blob blob) throws IOException {
+    private void writeFile(Path file, ByteString content) throws IOException {
         Path temporaryFile = Files.createTempFile(path, null, AtomicFiles.TEMPORARY_SUFFIX);
-        Files.write(temporaryFile, blob.id().bytes().concat(blob.content()).toByteArray());
+        Files.write(temporaryFile, ChecksummedFiles.encodeContent(content).toByteArray());
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    private static ByteString readFile(Path file) throws IOException {
-        ByteString bytes = ByteString.copyFrom(Files.readAllBytes(file));
-        if (bytes.size() < BlobId.BYTE_COUNT) {
-            throw new IOException(file + " is truncated.");
-        }
-        BlobId checksum = new BlobId(bytes.substring(0, BlobId.BYTE_COUNT));
-        return Blob.verifyContent(checksum, bytes.substring(BlobId.BYTE_COUNT), file)
-                .content();
     }
 }

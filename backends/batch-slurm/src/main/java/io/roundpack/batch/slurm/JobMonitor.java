@@ -1,6 +1,7 @@
 package io.roundpack.batch.slurm;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.slurm.JobDirectory.Claim;
@@ -8,6 +9,7 @@ import io.roundpack.batch.slurm.proto.AttemptInput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -131,6 +133,19 @@ final class JobMonitor {
     }
 
     private void replaceElements() throws IOException, InterruptedException {
+        List<ElementStatus> active =
+                elements.values().stream().filter(ElementStatus::isActive).toList();
+        if (client.requestsTimeLimit() && active.stream().anyMatch(ElementStatus::mayExceedMaxTime)) {
+            LOGGER.warn(
+                    "Slurm job {} may exceed a time limit, so it is resubmitted with the default",
+                    directory.getJobName());
+            client.omitTimeLimit();
+            client.cancelElements(directory, /* includeStarted= */ false);
+            elements = Maps.filterValues(elements, status -> !status.mayExceedMaxTime());
+        } else if (!active.isEmpty() && active.stream().allMatch(ElementStatus::canNeverStart)) {
+            throw new IOException("Slurm will never start job " + directory.getJobName() + ", which is " + active.get(0)
+                    + " in partition " + active.get(0).partitions() + ". Change the sbatch options.");
+        }
         if (unusedArrayCount < MAX_UNUSED_ARRAY_COUNT) {
             submitMissingElements();
         } else if (countActiveElements() == 0) {

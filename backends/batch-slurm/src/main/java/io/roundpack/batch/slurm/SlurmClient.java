@@ -1,5 +1,7 @@
 package io.roundpack.batch.slurm;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
@@ -24,15 +26,24 @@ final class SlurmClient {
     static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Pattern ARRAY_LIMIT = Pattern.compile("(?:MaxArraySize\\s*=\\s*|max_array_tasks=)(\\d+)");
-    private static final Pattern ELEMENT_LINE = Pattern.compile("(\\d+)\\|(\\d+)\\|(\\d+)\\|(\\w+)\\|(.*)\\|");
+    private static final Pattern ELEMENT_LINE =
+            Pattern.compile("(\\d+)\\|(\\d+)\\|(\\d+)\\|(\\w+)\\|([^|]*)\\|(.*)\\|");
 
-    /** These variables would hide our jobs from squeue or scancel, or make a command block. */
-    private static final Pattern IGNORED_VARIABLE = Pattern.compile("SQUEUE_.*|SCANCEL_.*|SBATCH_WAIT");
+    /**
+     * These variables would hide our jobs from squeue or scancel, or make a command block. Slurm sets the restart count
+     * only in a requeued job, so an element would inherit the driver's and claim attempts under an id that squeue lacks.
+     */
+    private static final Pattern IGNORED_VARIABLE =
+            Pattern.compile("SQUEUE_.*|SCANCEL_.*|SBATCH_WAIT|SLURM_RESTART_COUNT");
+
+    /** sbatch's message if the cluster enforces a partition's or a QOS's limit at submission. */
+    private static final String TIME_LIMIT_REJECTION = "time limit";
 
     private final SlurmConfig config;
     private final Path script;
     private volatile int maxArraySize;
     private volatile boolean hasSubmitted;
+    private volatile boolean requestsTimeLimit = true;
 
     SlurmClient(SlurmConfig config) {
         this.config = config;
@@ -42,8 +53,14 @@ final class SlurmClient {
 
     /** Reads the cluster's limits and writes the batch script. Precedes the first submission. */
     void prepareSubmission(Duration remainingTime) throws IOException, InterruptedException {
+        StringBuilder configurations = new StringBuilder();
+        // Unlike the other programs, scontrol takes only one cluster, by its name.
+        for (String name : Splitter.on(',').split(config.findClusters())) {
+            configurations.append(runOnClusters(
+                    name.equals("all") ? "" : name, List.of("scontrol", "show", "config"), remainingTime));
+        }
         int arrayLimit = ARRAY_LIMIT
-                .matcher(runCommand(List.of("scontrol", "show", "config"), remainingTime))
+                .matcher(configurations)
                 .results()
                 .mapToInt(limit -> Integer.parseInt(limit.group(1)))
                 .reduce(config.workerCount(), Math::min);
@@ -67,14 +84,35 @@ final class SlurmClient {
 
     void submitArray(JobDirectory job, int elementCount, Duration remainingTime)
             throws IOException, InterruptedException {
-        runCommand(createSbatchCommand(job, elementCount, remainingTime), remainingTime);
+        try {
+            runCommand(createSbatchCommand(job, elementCount, remainingTime, requestsTimeLimit), remainingTime);
+        } catch (IOException e) {
+            if (!requestsTimeLimit || !String.valueOf(e.getMessage()).contains(TIME_LIMIT_REJECTION)) {
+                throw e;
+            }
+            runCommand(createSbatchCommand(job, elementCount, remainingTime, false), remainingTime);
+            requestsTimeLimit = false;
+        }
         hasSubmitted = true;
     }
 
+    /** Returns whether an array asks for its job's time limit. A site's own --time option takes precedence. */
+    boolean requestsTimeLimit() {
+        return requestsTimeLimit;
+    }
+
+    /** Leaves the time limit of later arrays to Slurm, whose default is always permitted. */
+    void omitTimeLimit() {
+        requestsTimeLimit = false;
+    }
+
     /** The last use of an option wins, so a site's options can replace only the defaults before them. */
-    private List<String> createSbatchCommand(JobDirectory job, int elementCount, Duration timeLimit) {
-        List<String> command = new ArrayList<>(List.of(
-                "sbatch", "--ntasks=1", "--cpus-per-task=1", "--requeue", "--time=" + (timeLimit.toMinutes() + 1)));
+    private List<String> createSbatchCommand(
+            JobDirectory job, int elementCount, Duration timeLimit, boolean includesTimeLimit) {
+        List<String> command = new ArrayList<>(List.of("sbatch", "--ntasks=1", "--cpus-per-task=1", "--requeue"));
+        if (includesTimeLimit) {
+            command.add("--time=" + (timeLimit.toMinutes() + 1));
+        }
         command.addAll(config.sbatchOptions());
         command.addAll(List.of(
                 "--array=0-" + (elementCount - 1),
@@ -96,21 +134,35 @@ final class SlurmClient {
                 "--noheader",
                 "--states=all",
                 "--name=" + job.getJobName(),
-                "--Format=ArrayJobID:|,ArrayTaskID:|,RestartCnt:|,State:|,Reason:|");
+                "--Format=ArrayJobID:|,ArrayTaskID:|,RestartCnt:|,State:|,Partition:|,Reason:|");
         Map<ElementId, ElementStatus> elements = new LinkedHashMap<>();
-        ELEMENT_LINE.matcher(runCommand(command, remainingTime)).results().forEach(line -> {
-            ElementId id = new ElementId(line.group(1) + "_" + line.group(2), Integer.parseInt(line.group(3)));
-            elements.put(id, new ElementStatus(line.group(4), line.group(5), id.restartCount()));
-        });
+        ELEMENT_LINE
+                .matcher(runOnClusters(config.findClusters(), command, remainingTime))
+                .results()
+                .forEach(line -> {
+                    ElementId id = new ElementId(line.group(1) + "_" + line.group(2), Integer.parseInt(line.group(3)));
+                    elements.put(id, new ElementStatus(line.group(4), line.group(6), line.group(5), id.restartCount()));
+                });
         return elements;
     }
 
     /** Cancels the job's pending elements and, if {@code includeStarted}, all others. */
     void cancelElements(JobDirectory job, boolean includeStarted) throws IOException, InterruptedException {
         String name = "--name=" + job.getJobName();
-        runCommand(
+        runOnClusters(
+                config.findClusters(),
                 includeStarted ? List.of("scancel", name) : List.of("scancel", name, "--state=PENDING"),
                 COMMAND_TIMEOUT);
+    }
+
+    /** Runs {@code command} for {@code clusters}, or for the default cluster if that is empty. */
+    private String runOnClusters(String clusters, List<String> command, Duration remainingTime)
+            throws IOException, InterruptedException {
+        List<String> words = new ArrayList<>(command);
+        if (!clusters.isEmpty()) {
+            words.add(1, "--clusters=" + clusters);
+        }
+        return runCommand(words, remainingTime);
     }
 
     private String runCommand(List<String> command, Duration remainingTime) throws IOException, InterruptedException {
@@ -119,7 +171,7 @@ final class SlurmClient {
                 .environment(config.environment())
                 .readOutput(true)
                 .timeout(timeoutMillis, TimeUnit.MILLISECONDS);
-        System.getenv().keySet().stream()
+        Sets.union(System.getenv().keySet(), config.environment().keySet()).stream()
                 .filter(IGNORED_VARIABLE.asMatchPredicate())
                 .forEach(name -> executor.environment(name, null));
         try {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * How one owner's jobs are submitted.
@@ -26,11 +27,27 @@ public record SlurmConfig(
         Duration queryInterval) {
     public static final Duration DEFAULT_QUERY_INTERVAL = Duration.ofSeconds(5);
 
+    /** Every spelling that sbatch accepts, in options that are joined by line breaks. */
+    private static final Pattern CLUSTERS_OPTION =
+            Pattern.compile("^(?:--clusters?[=\\n]|-M\\n?)(.*)$", Pattern.MULTILINE);
+
     public SlurmConfig {
         checkArgument(workerCount > 0, "workerCount (%s) must be positive.", workerCount);
         directory = directory.toAbsolutePath();
         elementCommand = List.copyOf(elementCommand);
         sbatchOptions = List.copyOf(sbatchOptions);
         environment = Map.copyOf(environment);
+    }
+
+    /** Returns the comma-separated clusters to which sbatch submits, or an empty string for the default one. */
+    String findClusters() {
+        String variable = "SBATCH_CLUSTERS";
+        return CLUSTERS_OPTION
+                .matcher(String.join("\n", sbatchOptions))
+                .results()
+                .map(option -> option.group(1))
+                .reduce(
+                        environment.getOrDefault(variable, System.getenv().getOrDefault(variable, "")),
+                        (first, last) -> last);
     }
 }

@@ -6,14 +6,18 @@ import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** An element whose task input is "echo:TEXT", "read:BLOB_ID", "fail:MESSAGE" or "block:DIRECTORY". */
+/**
+ * An element whose task input is "echo:TEXT", "read:BLOB_ID", "sleep:MILLIS", "fail:MESSAGE" or "block:DIRECTORY". With
+ * "fail-once:FILE" or "crash-once:FILE", the attempt that creates the file throws or halts its JVM.
+ */
 public final class EchoElement implements TaskFunction {
-    static final String VERSION = "echo-1";
+    public static final String VERSION = "echo-1";
 
     /** A blocking task adds a file to its directory and finishes when this file appears there. */
     static final String RELEASE_FILE = "release";
@@ -28,7 +32,7 @@ public final class EchoElement implements TaskFunction {
     }
 
     @Override
-    public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException {
+    public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException, InterruptedException {
         List<String> parts = Splitter.on(':').limit(2).splitToList(input.toStringUtf8());
         String argument = parts.get(1);
         ByteString result = switch (parts.get(0)) {
@@ -38,6 +42,19 @@ public final class EchoElement implements TaskFunction {
                 Files.createTempFile(Path.of(argument), "started", null);
                 PrivateSlurmCluster.waitUntil(() -> Files.exists(Path.of(argument, RELEASE_FILE)));
                 yield ByteString.copyFromUtf8("released");
+            }
+            case "sleep" -> {
+                Thread.sleep(Long.parseLong(argument));
+                yield ByteString.EMPTY;
+            }
+            case "fail-once", "crash-once" -> {
+                if (new File(argument).createNewFile()) {
+                    if (parts.get(0).equals("crash-once")) {
+                        Runtime.getRuntime().halt(1);
+                    }
+                    throw new IOException("The first attempt fails.");
+                }
+                yield ByteString.copyFromUtf8("retried");
             }
             default -> throw new IOException(argument);
         };

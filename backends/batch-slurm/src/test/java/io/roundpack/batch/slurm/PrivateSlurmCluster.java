@@ -48,6 +48,7 @@ public final class PrivateSlurmCluster implements AutoCloseable {
             MaxArraySize=%5$d
             NodeName=compute NodeAddr=127.0.0.1 CPUs=8
             PartitionName=batch Nodes=compute Default=YES
+            PartitionName=short Nodes=compute MaxTime=1
             """;
 
     private final Path directory;
@@ -99,7 +100,8 @@ public final class PrivateSlurmCluster implements AutoCloseable {
         waitUntil(() -> Files.exists(Path.of(munge + ".socket")));
         startDaemon("slurmctld", "-D");
         startDaemon("slurmd", "-D", "-N", "compute");
-        waitUntil(() -> runCommand("sinfo", "--noheader", "--format=%T").equals("idle"));
+        waitUntil(() -> runCommand("sinfo", "--noheader", "--partition=batch", "--format=%T")
+                .equals("idle"));
     }
 
     private void startDaemon(String... command) throws IOException {
@@ -114,6 +116,15 @@ public final class PrivateSlurmCluster implements AutoCloseable {
     /** Returns the variables that point Slurm's programs at this cluster. */
     public Map<String, String> getEnvironment() {
         return Map.of("SLURM_CONF", directory.resolve("slurm.conf").toString());
+    }
+
+    /** Changes a line of slurm.conf, and waits until the controller uses it. */
+    public void setOption(String name, String value) throws Exception {
+        Path file = directory.resolve("slurm.conf");
+        Files.writeString(
+                file, Files.readString(file).replaceAll("(?m)^" + name + "=.*\n", "") + name + "=" + value + "\n");
+        runCommand("scontrol", "reconfigure");
+        waitUntil(() -> runCommand("scontrol", "show", "config").matches("(?s).*" + name + " *= " + value + "\n.*"));
     }
 
     /** Runs a program and returns its standard output and error. */

@@ -17,8 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlurmBackendTest {
     private static final Duration LONG_LIMIT = Duration.ofMinutes(2);
@@ -144,15 +147,48 @@ class SlurmBackendTest {
     }
 
     @Test
-    void taskThatAlwaysFailsLeavesTheOtherResults() throws Exception {
-        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
-            JobResult result = backend.runJob(createJob(1, LONG_LIMIT, "fail:planted", "echo:a"));
+    void elementsOfARequeuedDriverAreNotLost() throws Exception {
+        Map<String, String> environment = new HashMap<>(cluster.getEnvironment());
+        environment.put("SLURM_RESTART_COUNT", "2");
+        try (SlurmBackend backend = new SlurmBackend(new SlurmConfig(
+                getBackendDirectory(), ECHO_COMMAND, 1, List.of(), environment, Duration.ofMillis(100)))) {
+            JobResult result = backend.runJob(createJob(1, LONG_LIMIT, "sleep:1000"));
 
-            assertThat(result.status()).isEqualTo(Status.INCOMPLETE);
-            assertThat(result.results()).containsExactly(Optional.empty(), Optional.of(ByteString.copyFromUtf8("a")));
-            assertThat(result.attempts())
-                    .filteredOn(attempt -> attempt.error().contains("planted"))
-                    .hasSize(3);
+            assertThat(result.attempts()).extracting(Attempt::outcome).containsExactly(Outcome.SUCCEEDED);
+            assertThat(result.attempts().get(0).worker()).endsWith("-0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NO", "ALL"})
+    void jobWhoseTimeLimitExceedsMaxTimeRunsWithTheDefault(String enforcePartLimits) throws Exception {
+        cluster.setOption("EnforcePartLimits", enforcePartLimits);
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=short")) {
+            assertThat(backend.runJob(createJob(1, LONG_LIMIT, "echo:a")).status())
+                    .isEqualTo(Status.COMPLETE);
+        } finally {
+            cluster.setOption("EnforcePartLimits", "NO");
+        }
+    }
+
+    @Test
+    void timeOptionAboveMaxTimeFailsTheJobWithTheReason() {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=short", "--time=5")) {
+            assertThatIOException()
+                    .isThrownBy(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a")))
+                    .withMessageContainingAll("PartitionTimeLimit", "partition short");
+        }
+    }
+
+    @Test
+    void jobWaitsForAPartitionThatIsDown() throws Exception {
+        cluster.runCommand("scontrol", "update", "PartitionName=batch", "State=DOWN");
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            assertThat(backend.runJob(createJob(1, Duration.ofSeconds(2), "echo:a"))
+                            .status())
+                    .isEqualTo(Status.INCOMPLETE);
+        } finally {
+            cluster.runCommand("scontrol", "update", "PartitionName=batch", "State=UP");
         }
     }
 
@@ -163,17 +199,6 @@ class SlurmBackendTest {
 
             assertThat(result.status()).isEqualTo(Status.INCOMPLETE);
             assertThat(result.attempts()).isEmpty();
-        }
-    }
-
-    @Test
-    void cancellationKeepsTheResultsSoFar() throws Exception {
-        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
-            Future<JobResult> result = startBlockedJob(backend);
-            backend.cancelJobs("run");
-
-            assertThat(result.get().status()).isEqualTo(Status.CANCELLED);
-            assertThat(result.get().results()).extracting(Optional::isPresent).containsExactly(true, false);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import io.roundpack.system.harness.Distribution;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import java.io.IOException;
@@ -20,9 +20,7 @@ class CrontabExampleTest extends CommandTestBase {
 
     @Test
     void solvesIntoADatedDirectoryWithAnEmptyEnvironmentAndPrintsNothing() throws IOException {
-        Path distribution = Path.of("../../app/cli/target/distribution").toAbsolutePath();
-        assumeTrue(Files.exists(distribution), "The package phase builds the distribution.");
-        Path installation = Iterables.getOnlyElement(MoreFiles.listFiles(distribution));
+        Path installation = Distribution.findInstallation();
         Path home = Files.createDirectory(harness.resolvePath("user home"));
         Files.createSymbolicLink(home.resolve("roundpack"), installation);
         Files.writeString(home.resolve("vms.csv"), "name,cpu,memory\nweb,40,8GiB\ndb,30,256GiB\ncache,4,64GiB\n");

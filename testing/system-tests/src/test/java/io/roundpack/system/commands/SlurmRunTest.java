@@ -11,6 +11,7 @@ import io.roundpack.system.harness.ProcessHarness;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestInstance;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -58,6 +59,7 @@ class SlurmRunTest {
         // A user's own filters must not hide the run's jobs from it.
         List<String> launcher = new ArrayList<>(List.of("env", "SQUEUE_PARTITION=other", "SCANCEL_PARTITION=other"));
         cluster.getEnvironment().forEach((name, value) -> launcher.add(name + "=" + value));
+        launcher.add("PATH=" + harness.resolvePath("bin") + File.pathSeparator + System.getenv("PATH"));
         launcher.addAll(JavaCommand.createCommand(Main.class, List.of()));
         return harness.startProcess(launcher, arguments);
     }
@@ -103,6 +105,42 @@ class SlurmRunTest {
         assertThat(output.directory().resolve("slurm")).isDirectoryNotContaining(Files::isDirectory);
         INSTANCE.checkResult(output);
         harness.runCommand("verify", output);
+        cluster.waitUntilQueueIsEmpty();
+    }
+
+    /** Real multi-cluster operation needs an accounting database, so wrappers record the option and remove it. */
+    @Test
+    void everySlurmCommandAddressesTheClusterOfSbatch() throws IOException {
+        Path log = harness.resolvePath("commands.log");
+        Path wrappers = Files.createDirectory(harness.resolvePath("bin"));
+        for (String name : List.of("sbatch", "squeue", "scancel", "scontrol")) {
+            Path wrapper = Files.writeString(wrappers.resolve(name), """
+                    #!/bin/bash
+                    words=() cluster=default
+                    for word; do
+                        if [[ $word == --clusters=* ]]; then cluster=${word#*=}; else words+=("$word"); fi
+                    done
+                    echo "%1$s $cluster" >>'%2$s'
+                    PATH=${PATH#*:} exec %1$s "${words[@]}"
+                    """.formatted(name, log));
+            assertThat(wrapper.toFile().setExecutable(true)).isTrue();
+        }
+
+        RoundpackProcess solve = startOnSubmitHost(
+                "solve",
+                input,
+                "--output",
+                output,
+                "--backend=slurm",
+                "--sbatch-option=--clusters=remote",
+                "--sbatch-option=--begin=now+1hour");
+        PrivateSlurmCluster.waitUntil(
+                () -> Files.exists(log) && Files.readString(log).contains("squeue"));
+        solve.sendSignal("TERM");
+        solve.expectExit(0);
+
+        assertThat(Files.readAllLines(log))
+                .containsOnly("scontrol remote", "sbatch remote", "squeue remote", "scancel remote");
         cluster.waitUntilQueueIsEmpty();
     }
 

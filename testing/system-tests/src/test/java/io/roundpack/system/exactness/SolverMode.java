@@ -1,12 +1,12 @@
 package io.roundpack.system.exactness;
 
-import io.roundpack.engine.InProcessBackend;
-import io.roundpack.engine.InProcessBackend.Faults;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.RunOutcome;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.InProcessBackend;
+import io.roundpack.engine.testing.InProcessBackend.Faults;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.PackingRecords;

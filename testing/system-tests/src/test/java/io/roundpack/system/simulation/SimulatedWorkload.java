@@ -1,12 +1,12 @@
 package io.roundpack.system.simulation;
 
 import com.google.protobuf.ByteString;
-import io.roundpack.engine.InProcessBackend;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.engine.testing.SyntheticProblem;
 import io.roundpack.engine.testing.SyntheticTree;
 import io.roundpack.model.Instance;

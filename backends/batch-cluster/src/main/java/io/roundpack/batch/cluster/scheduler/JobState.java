@@ -6,13 +6,13 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.JobResult.Status;
 import io.roundpack.batch.cluster.protocol.AttemptReport;
 import io.roundpack.batch.cluster.protocol.Summary;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * required. {@link #updateQueue} restores this after each change to a node.
  */
 final class JobState {
-    private static final int MAX_FAILURE_COUNT = 4;
-    /** Bounds the damage from a task that crashes its worker process. Unrelated losses practically never reach it. */
-    private static final int MAX_LOSS_COUNT = 24;
-
     private static final long MAX_COMBINATION_RESERVE_NANOS =
             Duration.ofSeconds(1).toNanos();
 
@@ -112,13 +108,14 @@ final class JobState {
     private void handleOutput(AttemptState attempt, AttemptReport report) {
         TaskState task = attempt.task;
         AttemptReport.Output output = report.getOutput();
-        if (task.output != null
-                && !task.hasAbandonedDescendant
-                && !task.output.getChecksum().equals(output.getChecksum())) {
-            String error = "The output checksum of %s is %s, but an earlier attempt returned %s."
-                    .formatted(task.node, formatChecksum(output), formatChecksum(task.output));
+        Optional<String> mismatch = task.output == null || task.hasAbandonedDescendant
+                ? Optional.empty()
+                : AttemptPolicy.findMismatch(task.node, output.getChecksum(), task.output.getChecksum());
+        if (mismatch.isPresent()) {
             attempts.endAttempt(
-                    attempt, Outcome.FAILED, report.toBuilder().setError(error).build());
+                    attempt,
+                    Outcome.FAILED,
+                    report.toBuilder().setError(mismatch.get()).build());
             abortJob(Status.CHECKSUM_MISMATCH);
             return;
         }
@@ -137,10 +134,6 @@ final class JobState {
             task.summaryHolders.add(attempt.worker);
         }
         finishNode(task, output.getSummary());
-    }
-
-    private static String formatChecksum(AttemptReport.Output output) {
-        return HexFormat.of().formatHex(output.getChecksum().toByteArray());
     }
 
     void handleLostAttempt(AttemptState attempt) {
@@ -188,7 +181,7 @@ final class JobState {
     }
 
     private void retryTask(TaskState task) {
-        if (!task.isFinished() && (task.failureCount >= MAX_FAILURE_COUNT || task.lossCount >= MAX_LOSS_COUNT)) {
+        if (!task.isFinished() && !AttemptPolicy.allowsRetry(task.failureCount, task.lossCount)) {
             abandonNode(task);
         }
         updateQueue(task);

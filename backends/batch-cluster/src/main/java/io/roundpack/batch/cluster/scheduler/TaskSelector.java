@@ -1,5 +1,6 @@
 package io.roundpack.batch.cluster.scheduler;
 
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.cluster.protocol.AttemptReport;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
 import java.util.ArrayList;
@@ -11,20 +12,14 @@ import java.util.function.Predicate;
 
 /** Predicts run times, and decides which task of one job a worker runs next. See journal/stragglers.md. */
 final class TaskSelector {
-    /** A duplicate must be predicted to win by this factor, plus {@link #MIN_SPECULATION_GAIN_NANOS}. */
-    private static final double MIN_SPECULATION_SPEEDUP = 1.2;
-
     /**
-     * Replaces that factor for the last few tasks of a job. Slots are idle then, and a duplicate that is predicted to
+     * Replaces the usual speedup for the last few tasks of a job. Slots are idle then, and a duplicate that is predicted to
      * lose still covers a worker that dies or is slower than estimated.
      */
     private static final double MIN_BACKUP_SPEEDUP = 0.25;
 
     private static final double MIN_SPECULATION_GAIN_NANOS = 1e8;
-    /** An overdue attempt is predicted to need this multiple of its delay so far. */
-    private static final double OVERDUE_FACTOR = 2;
 
-    private static final int MAX_ACTIVE_ATTEMPTS_PER_TASK = 3;
     /** Bounds the cost of backups, and of wrong predictions while other tasks wait for slots. */
     private static final double MAX_SPECULATIVE_FRACTION = 0.1;
     /** Fixed costs dominate a shorter attempt, so it says little about the worker's speed. */
@@ -109,10 +104,10 @@ final class TaskSelector {
     }
 
     private boolean isWorthDuplicating(TaskState task, double slowdown, long nowNanos) {
-        if (task.activeAttempts.isEmpty() || task.activeAttempts.size() >= MAX_ACTIVE_ATTEMPTS_PER_TASK) {
+        if (task.activeAttempts.isEmpty() || task.activeAttempts.size() >= AttemptPolicy.MAX_ACTIVE_ATTEMPTS_PER_TASK) {
             return false;
         }
-        double minSpeedup = needsBackup(task) ? MIN_BACKUP_SPEEDUP : MIN_SPECULATION_SPEEDUP;
+        double minSpeedup = needsBackup(task) ? MIN_BACKUP_SPEEDUP : AttemptPolicy.MIN_SPECULATION_SPEEDUP;
         double duplicateNanos = minSpeedup * predictRunNanos(task, slowdown) + MIN_SPECULATION_GAIN_NANOS;
         // A running combination is not runnable while one of its inputs is being recomputed.
         return predictRemainingNanos(task, nowNanos) > Math.max(duplicateNanos, predictQueueDrainNanos())
@@ -133,9 +128,9 @@ final class TaskSelector {
         double minNanos = Double.POSITIVE_INFINITY;
         for (AttemptState attempt : task.activeAttempts) {
             if (attempt.worker.health != WorkerHealth.UNRESPONSIVE) {
-                double remainingNanos =
-                        predictRunNanos(task, attempt.predictedSlowdown) - (double) (nowNanos - attempt.startNanos);
-                minNanos = Math.min(minNanos, Math.max(remainingNanos, -OVERDUE_FACTOR * remainingNanos));
+                double remainingNanos = AttemptPolicy.predictRemainingNanos(
+                        predictRunNanos(task, attempt.predictedSlowdown), (double) (nowNanos - attempt.startNanos));
+                minNanos = Math.min(minNanos, remainingNanos);
             }
         }
         return minNanos;
@@ -165,7 +160,8 @@ final class TaskSelector {
             attempt.worker.addSpeedSample(runNanos, referenceNanos);
         } else if (runNanos > predictedNanos) {
             attempt.worker.addSpeedSample(
-                    runNanos + (long) (OVERDUE_FACTOR * ((double) runNanos - predictedNanos)), referenceNanos);
+                    runNanos + (long) (AttemptPolicy.OVERDUE_FACTOR * ((double) runNanos - predictedNanos)),
+                    referenceNanos);
         }
     }
 }

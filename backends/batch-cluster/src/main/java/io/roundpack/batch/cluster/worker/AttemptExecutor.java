@@ -1,6 +1,7 @@
 package io.roundpack.batch.cluster.worker;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.batch.cluster.protocol.AttemptReport;
@@ -60,8 +61,7 @@ public record AttemptExecutor(TaskFunction function, Consumer<Blob> summaryCache
         return AttemptReport.Output.newBuilder()
                 .setResult(output.result())
                 .setSummary(summary)
-                .setChecksum(BlobId.hashContent(summaryBlob.id().bytes().concat(output.result()))
-                        .bytes())
+                .setChecksum(AttemptPolicy.computeChecksum(output.result(), summaryBlob.id()))
                 .setReferenceNanos(output.referenceDuration().toNanos())
                 .build();
     }

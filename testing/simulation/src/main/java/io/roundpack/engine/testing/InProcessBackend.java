@@ -1,4 +1,4 @@
-package io.roundpack.engine;
+package io.roundpack.engine.testing;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +12,8 @@ import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.Task;
 import io.roundpack.batch.TaskOutput;
+import io.roundpack.engine.RunDriver;
+import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
 import io.roundpack.store.RunStore;
