@@ -34,3 +34,15 @@ require_build_tools() {
     fi
     require_command mvn maven
 }
+
+# Usage, in the repository root: remove_stale_generated_sources
+# The protobuf plugin keeps the classes of deleted messages, which then fail to compile.
+remove_stale_generated_sources() {
+    local checksum stamp=target/proto-checksum
+    checksum=$(find ./*/*/src/main/proto -type f -exec cksum {} + | LC_ALL=C sort | cksum)
+    if [[ ! -f $stamp || $(<"$stamp") != "$checksum" ]]; then
+        rm -rf ./*/*/target/{generated-sources,protobuf-maven-plugin}
+        mkdir -p target
+        echo "$checksum" >"$stamp"
+    fi
+}

@@ -2,11 +2,16 @@ package io.roundpack.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.batch.Attempt;
 import io.roundpack.batch.BatchBackend;
+import io.roundpack.batch.JobResult;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.testing.InProcessBackend;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,5 +76,26 @@ class DeadlineTest {
         assertThat(outcome.stopReason()).isEqualTo(StopReason.TASKS_FAILED);
         assertThat(outcome.lastTaskError()).contains("Injected");
         assertThat(outcome.lastRound().stateDigest()).isEqualTo(healthy.stateDigest());
+    }
+
+    @Test
+    void tasksThatAlwaysCrashTheirWorkersStopTheRun() throws Exception {
+        TestRun run = TestRun.createEndless(4, PlanningOptions.DEFAULT);
+        Duration time = Duration.ofSeconds(1);
+        Attempt lost =
+                new Attempt(0, "worker", Duration.ZERO, time, Duration.ZERO, time, false, Attempt.Outcome.LOST, "");
+        RunDriver driver = run.createDriver(
+                4,
+                (backend, job) -> new JobResult(
+                        JobResult.Status.INCOMPLETE,
+                        Collections.nCopies(job.tasks().size(), Optional.empty()),
+                        Map.of(),
+                        List.of(lost),
+                        time));
+
+        RunOutcome outcome = driver.startRun(run.options, RunLimits.NONE.withMaxRound(100), report -> {});
+
+        assertThat(outcome.stopReason()).isEqualTo(StopReason.TASKS_FAILED);
+        assertThat(outcome.lastTaskError()).contains("lost their workers", "heap");
     }
 }

@@ -1,7 +1,9 @@
 package io.roundpack.model.input;
 
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Vm;
 import java.util.Iterator;
+import java.util.List;
 
 /** The largest accepted input. docs/input.md states the same limits. */
 public final class SizeLimits {
@@ -20,6 +22,9 @@ public final class SizeLimits {
 
     /** The limit on VMs times resources, which keeps the problem definition within one RPC message. */
     public static final int MAX_DEMAND_COUNT = 1_000_000;
+
+    /** The limit on the sum of all anti-affinity groups' sizes, to which every process's memory is proportional. */
+    public static final int MAX_GROUP_MEMBERSHIP_COUNT = 4_000_000;
 
     /** The limit on a VM, host or group name, in characters. */
     public static final int MAX_NAME_LENGTH = 1_000;
@@ -51,6 +56,16 @@ public final class SizeLimits {
                         lineNumber,
                         "the line length (" + length + ") exceeds the limit of " + MAX_LINE_LENGTH + " characters.");
             }
+        }
+    }
+
+    static void checkGroupMemberships(List<Vm> vms) {
+        long count =
+                vms.stream().mapToLong(vm -> vm.antiAffinityGroups().size()).sum();
+        if (count > MAX_GROUP_MEMBERSHIP_COUNT) {
+            throw new BadInputException("the sizes of the anti-affinity groups sum to " + count
+                    + ", which exceeds the limit of " + MAX_GROUP_MEMBERSHIP_COUNT
+                    + ". Give VMs that must all be apart one group instead of a group per pair.");
         }
     }
 

@@ -79,6 +79,7 @@ final class TableWorkloadParser {
                                 rule.pinned()));
             }
         }
+        vmsByCluster.values().forEach(SizeLimits::checkGroupMemberships);
         InputSource source = new InputSource(
                 file.computeSha256(),
                 options,
