@@ -113,6 +113,8 @@ def check_run(directory):
         print(check_volume_bound(instance, certificate))
     elif certificate["argument"] == "conflict_group":
         print(check_conflict_bound(instance, certificate))
+    elif certificate["argument"] == "pool":
+        print(f"Not checked: the pattern pool behind the bound {certificate['bound']}. `roundpack verify --full` does.")
     else:
         print(check_price_bound(instance, certificate, rows))
     if result["lower_bound"] > certificate["bound"]:

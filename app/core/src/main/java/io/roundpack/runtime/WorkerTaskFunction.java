@@ -40,7 +40,8 @@ public final class WorkerTaskFunction implements TaskFunction {
         PackingRules rules = new RecordReader(sharedInputs).readRules(task.getSpec());
         ProofResult.Builder result = ProofResult.newBuilder();
         try {
-            ProofCounts counts = new ProofChecker(rules, sharedInputs, search::replayTask).checkTask(task);
+            ProofCounts counts =
+                    new ProofChecker(rules, sharedInputs, search::replayTask, SolverCountTree::new).checkTask(task);
             result.setProved(true)
                     .setCertificateCount(counts.certificateCount())
                     .setNodeCount(counts.nodeCount());

@@ -6,6 +6,7 @@ import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.proto.ProofTask;
@@ -47,7 +48,7 @@ final class ProofTasks {
 
     Iterator<ProofTask> iterateTasks() {
         return Iterators.filter(
-                run.iterateProofTasks(),
+                run.iterateProofTasks(SolverCountTree::new),
                 task -> !task.hasClosingTask()
                         || !skippedParentRounds.contains(
                                 task.getClosingTask().getParent().getRound()));

@@ -6,6 +6,7 @@ import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.DirectoryRunStore;
@@ -138,7 +139,11 @@ public final class VerifyCommand implements Callable<Integer> {
                 return ClusterProof.proveBounds(run, tasks, client);
             }
         }
-        return new ProofChecker(run.rules(), run.records().blobs(), TaskCode.createTaskFunction()::replayTask)
+        return new ProofChecker(
+                        run.rules(),
+                        run.records().blobs(),
+                        TaskCode.createTaskFunction()::replayTask,
+                        SolverCountTree::new)
                 .checkTasks(tasks, Runtime.getRuntime().availableProcessors());
     }
 

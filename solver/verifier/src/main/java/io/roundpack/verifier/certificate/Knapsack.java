@@ -4,20 +4,19 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.MultiplierVector;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
+import io.roundpack.verifier.VerificationException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The claim of a price certificate: no feasible pattern has a dual value above {@link #threshold}. Arrays are indexed by
  * position in the certificate's order, and are never modified.
  */
-public final class Knapsack {
+public final class Knapsack implements Claim {
     final long threshold;
     final long[] capacities;
     final int[] types;
@@ -35,8 +34,6 @@ public final class Knapsack {
 
     final List<MultiplierVector> multipliers;
 
-    final @Nullable CountBranching countBranching;
-
     /** Requires an {@code argument} that {@link PriceArguments} accepts, and a threshold below its total price. */
     Knapsack(TypeTable table, PriceArgument argument, long threshold) {
         this.threshold = threshold;
@@ -45,7 +42,6 @@ public final class Knapsack {
                 ? table.getCapacities()
                 : Longs.toArray(argument.getUsableCapacitiesList());
         multipliers = argument.getMultipliersList();
-        countBranching = argument.hasCountBranching() ? argument.getCountBranching() : null;
         prices = Arrays.stream(types).mapToLong(argument::getPrices).toArray();
         demands = Arrays.stream(types).mapToObj(table::getDemands).toArray(long[][]::new);
         copyLimits =
@@ -96,26 +92,28 @@ public final class Knapsack {
         return conflicts;
     }
 
-    int getPositionCount() {
+    @Override
+    public int getRootChildCount() {
         return types.length;
     }
 
-    /** Returns the child count of the root of the certificate's bound tree. */
-    public int getRootChildCount() {
-        return isCountTree() ? 1 : types.length;
-    }
-
-    public boolean isCountTree() {
-        return countBranching != null;
+    int getPositionCount() {
+        return types.length;
     }
 
     /**
      * Searches one of {@code shardCount} disjoint parts of the feasible patterns. The claim holds if every shard returns.
      *
      * @return the number of nodes searched
-     * @throws io.roundpack.verifier.VerificationException if a feasible pattern has a dual value above the threshold
+     * @throws VerificationException if a feasible pattern has a dual value above the threshold
      */
     public long searchShard(int shardIndex, int shardCount) {
-        return new KnapsackSearch(this).searchShard(shardIndex, shardCount);
+        return new KnapsackSearch(this, this::rejectPattern).searchShard(shardIndex, shardCount);
+    }
+
+    private void rejectPattern(int[] patternTypes, long dualValue) {
+        throw new VerificationException(
+                "the prices are refuted: the feasible pattern of types %s has dual value %d, above the threshold (%d)",
+                Arrays.toString(patternTypes), dualValue, threshold);
     }
 }

@@ -1,6 +1,6 @@
 package io.roundpack.verifier.certificate;
 
-import io.roundpack.verifier.VerificationException;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,7 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
-/** Enumerates the feasible patterns that no rule prunes, depth-first, and fails at the first one above the threshold. */
+/** Enumerates the feasible patterns that no rule prunes, depth-first, and reports those above the threshold. */
 final class KnapsackSearch {
     private static final int NONE = -1;
     /** Subtree sizes are heavy-tailed, so each shard needs many of them for the shards to take similar time. */
@@ -19,13 +19,20 @@ final class KnapsackSearch {
     private static final int CELLS_PER_NODE = 64;
 
     private final Knapsack knapsack;
+    private final PatternSink sink;
     private final LinearTests tests;
     private final ChildFilter filter;
     private final Frame root;
     private @Nullable SuffixTable suffixTable;
     private long nodeCount;
 
-    /** The node at one depth of the current path. Its pattern is feasible and has a dual value of at most the threshold. */
+    @FunctionalInterface
+    interface PatternSink {
+        /** Receives a pattern above the threshold. With one shard, it receives each exactly once. */
+        void addPattern(int[] types, long dualValue);
+    }
+
+    /** The node at one depth of the current path. Its pattern is feasible. */
     private final class Frame {
         final Frame parent;
         final int depth;
@@ -68,7 +75,8 @@ final class KnapsackSearch {
         }
     }
 
-    KnapsackSearch(Knapsack knapsack) {
+    KnapsackSearch(Knapsack knapsack, PatternSink sink) {
+        this.sink = sink;
         this.knapsack = knapsack;
         tests = new LinearTests(knapsack);
         filter = new ChildFilter(tests, knapsack.getPositionCount());
@@ -82,6 +90,7 @@ final class KnapsackSearch {
      * Every shard repeats the same breadth-first expansion of the top of the tree, and searches every
      * {@code shardCount}-th of the resulting subtrees. So shards need no coordination.
      */
+    @CanIgnoreReturnValue
     long searchShard(int shardIndex, int shardCount) {
         Queue<int[]> paths = new ArrayDeque<>();
         paths.add(new int[0]);
@@ -175,7 +184,9 @@ final class KnapsackSearch {
             deductPenalties(frame);
         }
         if (frame.dualValue > knapsack.threshold) {
-            throw createRefutation(frame);
+            int[] types = frame.copyPath();
+            Arrays.setAll(types, index -> knapsack.types[types[index]]);
+            sink.addPattern(types, frame.dualValue);
         }
         excludeConflicts(frame);
         tests.computeChildSlacks(parent.slacks, parent.dualValue, position, frame.slacks, frame.dualValue);
@@ -216,14 +227,5 @@ final class KnapsackSearch {
             }
         }
         return NONE;
-    }
-
-    private VerificationException createRefutation(Frame frame) {
-        int[] types = Arrays.stream(frame.copyPath())
-                .map(position -> knapsack.types[position])
-                .toArray();
-        return new VerificationException(
-                "the prices are refuted: the feasible pattern of types %s has dual value %d, above the threshold (%d)",
-                Arrays.toString(types), frame.dualValue, knapsack.threshold);
     }
 }

@@ -27,6 +27,7 @@ final class LinearTests {
 
     private final int[][] costs;
     private final int[][] requirements;
+    private final long targetDualValue;
     /** Scales a dual value to the finest scale that any lane uses. */
     private final int dualValueShift;
     /** The further shift to each lane's own scale. */
@@ -45,7 +46,8 @@ final class LinearTests {
         initialSlacks = new int[SPECIES.loopBound(laneCount + SPECIES.length() - 1)];
         costs = new int[knapsack.getPositionCount()][initialSlacks.length];
         requirements = new int[costs.length][initialSlacks.length];
-        dualValueShift = countBits(knapsack.threshold + 1) - VALUE_BITS;
+        targetDualValue = knapsack.threshold + 1;
+        dualValueShift = countBits(targetDualValue) - VALUE_BITS;
         laneShifts = new int[initialSlacks.length];
         // This shift turns every dual value into 0, as the capacity lanes require.
         Arrays.fill(laneShifts, VALUE_BITS);
@@ -82,7 +84,7 @@ final class LinearTests {
                 Arrays.stream(multipliers).map(value -> scaleDown(value, shift)).toArray();
         initialSlacks[lane] = (int) Arrays.stream(scaledMultipliers).sum();
         laneShifts[lane] = Math.min(shift - dualValueShift, VALUE_BITS);
-        long targetDualValue = scaleDown(knapsack.threshold + 1, shift);
+        long scaledTarget = scaleDown(targetDualValue, shift);
         long followingProfit = 0;
         for (int position = costs.length - 1; position >= 0; position--) {
             for (int dimension = 0; dimension < multipliers.length; dimension++) {
@@ -92,14 +94,12 @@ final class LinearTests {
                         knapsack.capacities[dimension]);
             }
             // One entry with dual value T + 1 already reaches the target, so higher prices can be capped. Negation
-            // rounds
-            // up.
+            // rounds up.
             long price = -scaleDown(-Math.min(knapsack.prices[position], knapsack.threshold + 1), shift);
             long reducedProfit = price - costs[position][lane];
             followingProfit += (knapsack.copyLimits[position] - 1) * Math.max(0, reducedProfit);
 
-            requirements[position][lane] =
-                    Math.toIntExact(Math.max(0, targetDualValue - reducedProfit - followingProfit));
+            requirements[position][lane] = Math.toIntExact(Math.max(0, scaledTarget - reducedProfit - followingProfit));
             followingProfit += Math.max(0, reducedProfit);
         }
     }
@@ -134,10 +134,11 @@ final class LinearTests {
         return false;
     }
 
-    /** Both dual values must be at most the threshold. A negative one counts as 0, so that no slack is negative. */
+    /** Dual values are clamped to [0, T + 1], so that no slack is negative or overflows. T + 1 already meets the target. */
     void computeChildSlacks(int[] slacks, long dualValue, int position, int[] childSlacks, long childDualValue) {
-        int scaledDualValue = (int) scaleDown(Math.max(0, dualValue), dualValueShift);
-        int scaledChildDualValue = (int) scaleDown(Math.max(0, childDualValue), dualValueShift);
+        int scaledDualValue = (int) scaleDown(Longs.constrainToRange(dualValue, 0, targetDualValue), dualValueShift);
+        int scaledChildDualValue =
+                (int) scaleDown(Longs.constrainToRange(childDualValue, 0, targetDualValue), dualValueShift);
         int[] cost = costs[position];
         for (int lane = 0; lane < slacks.length; lane += SPECIES.length()) {
             IntVector shifts = patternVector(laneShifts, lane);

@@ -3,6 +3,8 @@ package io.roundpack.verifier.certificate;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -13,6 +15,7 @@ import io.roundpack.model.Placement;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PlacementRecord;
+import io.roundpack.records.packing.PoolDefinition;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.verifier.VerificationException;
 import java.math.BigInteger;
@@ -23,6 +26,9 @@ import java.util.stream.IntStream;
 public final class PackingRules {
     private final Instance instance;
     private final TypeTable rootTypes;
+    /** Consecutive certificates share a pool, which stays here for as long as a {@link PoolChecker} holds it. */
+    private final Cache<PoolDefinition, PoolSource> pools =
+            CacheBuilder.newBuilder().weakValues().build();
 
     public PackingRules(Instance instance) {
         this.instance = instance;
@@ -78,9 +84,9 @@ public final class PackingRules {
     /**
      * Checks all of a certificate that needs no search.
      *
-     * @return the knapsack that must have no pattern above its threshold; empty if the bound is already proved
+     * @return the claim that a search must prove; empty if the bound is already proved
      */
-    public Optional<Knapsack> checkArithmetic(NodeCertificate claim) {
+    public Optional<Claim> checkArithmetic(NodeCertificate claim) {
         BoundCertificate certificate = parsePayload(claim.getCertificate(), BoundCertificate.parser(), "certificate");
         int bound = certificate.getBound();
         checkCondition(claim.getBound() <= bound, "bound %d rests on a certificate for %d", claim.getBound(), bound);
@@ -98,7 +104,21 @@ public final class PackingRules {
                 checkConflictGroup(certificate.getConflictGroup().getGroup(), bound);
                 yield Optional.empty();
             }
-            case PRICES -> Optional.of(PriceArguments.deriveClaim(types, certificate.getPrices(), bound));
+            case PRICES -> {
+                Knapsack knapsack = PriceArguments.deriveClaim(types, certificate.getPrices(), bound);
+                yield Optional.of(
+                        certificate.getPrices().hasCountBranching()
+                                ? new CountClaim(instance, certificate, knapsack)
+                                : knapsack);
+            }
+            case POOL -> {
+                PoolSource source = pools.asMap()
+                        .computeIfAbsent(
+                                certificate.getPool().getDefinition(),
+                                definition -> new PoolSource(rootTypes, definition));
+                yield Optional.of(
+                        new PoolClaim(source, bound, certificate.getPool().getFiltersList(), claim.getNodeList()));
+            }
             case ARGUMENT_NOT_SET -> throw new VerificationException("the certificate for %d has no argument", bound);
         };
     }

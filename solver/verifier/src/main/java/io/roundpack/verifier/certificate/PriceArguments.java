@@ -4,6 +4,7 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.common.collect.Comparators;
 import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.records.packing.CountRow;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
@@ -26,6 +27,12 @@ final class PriceArguments {
                 ? node
                 : node.projectTypes(argument.getProjectedDimensionsList());
         checkCondition(bound >= 2, "the bound of a price certificate (%d) must be at least 2", bound);
+        return new Knapsack(table, argument, (checkArgument(table, argument) - 1) / (bound - 1));
+    }
+
+    /** Validates a price argument about {@code table}, and returns its total price net of penalties. */
+    @CanIgnoreReturnValue
+    static long checkArgument(TypeTable table, PriceArgument argument) {
         checkCondition(
                 argument.getPricesCount() == table.getTypeCount()
                         && argument.getPricesList().stream().allMatch(price -> price >= 0),
@@ -58,7 +65,7 @@ final class PriceArguments {
             checkCountBranching(argument);
         }
         checkUsableCapacities(table, argument);
-        return new Knapsack(table, argument, (totalPrice - totalPenalty - 1) / (bound - 1));
+        return totalPrice - totalPenalty;
     }
 
     /** Validates a cut, and returns what it deducts from the total price of the node. */

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,25 +37,31 @@ public final class RootPrices {
         } else if (certificate.hasConflictGroup()) {
             fields.put("argument", "conflict_group");
             fields.put("group", certificate.getConflictGroup().getGroup());
+        } else if (certificate.hasPool()) {
+            fields.put("argument", "pool");
+            fields.put("min_dual_value", certificate.getPool().getDefinition().getMinDualValue());
+            putPrices(instance, certificate.getPool().getDefinition().getPrices(), fields);
         } else {
             fields.put("argument", "prices");
-            int[] typeByItem = findPricedTypes(instance, certificate.getPrices().getProjectedDimensionsList());
-            fields.put(
-                    "item_prices",
-                    Arrays.stream(typeByItem)
-                            .mapToLong(certificate.getPrices()::getPrices)
-                            .toArray());
-            fields.put(
-                    "cuts",
-                    certificate.getPrices().getCutsList().stream()
-                            .map(cut -> formatCut(cut, typeByItem))
-                            .toList());
+            putPrices(instance, certificate.getPrices(), fields);
         }
         try {
             return JSON.std.asBytes(fields);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static void putPrices(Instance instance, PriceArgument prices, Map<String, Object> fields) {
+        int[] typeByItem = findPricedTypes(instance, prices.getProjectedDimensionsList());
+        fields.put(
+                "item_prices",
+                Arrays.stream(typeByItem).mapToLong(prices::getPrices).toArray());
+        fields.put(
+                "cuts",
+                prices.getCutsList().stream()
+                        .map(cut -> formatCut(cut, typeByItem))
+                        .toList());
     }
 
     /** Returns for each item the type whose price it has. A claim about a projection implies that about the items. */

@@ -104,15 +104,27 @@ final class TypeTable {
         return typeByItem;
     }
 
+    static int getFirstType(StepRecord step) {
+        return (int) (step.getBranching() >> Integer.SIZE);
+    }
+
+    static int getSecondType(StepRecord step) {
+        return (int) step.getBranching();
+    }
+
+    static boolean isTogether(StepRecord step) {
+        return step.getChildIndex() == TOGETHER_CHILD_INDEX;
+    }
+
     private void applyDecision(StepRecord step) {
-        int first = (int) (step.getBranching() >> Integer.SIZE);
-        int second = (int) step.getBranching();
+        int first = getFirstType(step);
+        int second = getSecondType(step);
         checkCondition(
                 isFeasiblePair(first, second),
                 "a path branches on the infeasible pair of types (%d, %d)",
                 first,
                 second);
-        if (step.getChildIndex() != TOGETHER_CHILD_INDEX) {
+        if (!isTogether(step)) {
             addConflict(first, second);
             return;
         }

@@ -1,16 +1,15 @@
 package io.roundpack.verifier.ledger;
 
 import com.google.common.collect.Iterators;
-import com.google.common.primitives.Longs;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.store.BlobId;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.certificate.CountTreeProducer;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.proto.ClosingTask;
 import io.roundpack.verifier.proto.ProofTask;
-import io.roundpack.verifier.proto.StoredBoundShard;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -29,40 +28,25 @@ public record AuditedRun(
         List<BlobId> manifestIds,
         List<StoredBound> storedBounds,
         long closedSubtreeCount) {
-    /** About half a second of search. */
-    private static final long NODES_PER_SHARD = 10_000_000;
-
-    private static final int MAX_SHARD_COUNT = 2048;
-
     /**
      * A bound whose certificate is in the ledger.
      *
-     * @param needsSearch whether the bound rests on a knapsack, as opposed to arithmetic that the audit has checked
+     * @param needsSearch whether the bound rests on a search, as opposed to arithmetic that the audit has checked
      * @param estimatedNodeCount the solver's effort; an untrusted hint for dividing the work
      */
-    public record StoredBound(NodeCertificate certificate, boolean needsSearch, long estimatedNodeCount) {
-        private Iterator<ProofTask> iterateShards() {
-            int shardCount = (int) Longs.constrainToRange(estimatedNodeCount / NODES_PER_SHARD, 1, MAX_SHARD_COUNT);
-            StoredBoundShard.Builder shard =
-                    StoredBoundShard.newBuilder().setCertificate(certificate).setShardCount(shardCount);
-            return IntStream.range(0, shardCount)
-                    .mapToObj(index -> ProofTask.newBuilder()
-                            .setShard(shard.setShardIndex(index))
-                            .build())
-                    .iterator();
-        }
-    }
+    public record StoredBound(NodeCertificate certificate, boolean needsSearch, long estimatedNodeCount) {}
 
     public List<StoredBound> listPriceBounds() {
         return storedBounds.stream().filter(StoredBound::needsSearch).toList();
     }
 
     /** Returns tasks that together decide all open claims. It reads one ledger at a time. */
-    public Iterator<ProofTask> iterateProofTasks() {
+    public Iterator<ProofTask> iterateProofTasks(CountTreeProducer.Factory countTrees) {
         Iterator<Integer> rounds = IntStream.range(1, manifests.size()).iterator();
         return Iterators.concat(
                 Iterators.concat(Iterators.transform(rounds, this::iterateClosingTasks)),
-                Iterators.concat(Iterators.transform(listPriceBounds().iterator(), StoredBound::iterateShards)));
+                Iterators.concat(Iterators.transform(
+                        listPriceBounds().iterator(), bound -> ProofShards.iterateShards(rules, bound, countTrees))));
     }
 
     private Iterator<ProofTask> iterateClosingTasks(int round) {

@@ -18,7 +18,7 @@ import io.roundpack.store.BlobId;
 import io.roundpack.store.Commit;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.certificate.Knapsack;
+import io.roundpack.verifier.certificate.Claim;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
 import java.io.IOException;
@@ -67,13 +67,12 @@ public final class LedgerAudit {
         return new LedgerAudit(run).auditRounds(Integer.MAX_VALUE);
     }
 
-    /** Checks that a complete search of {@code tree} proves its bound, and returns the knapsack to search, if any. */
+    /** Checks that a complete search of {@code tree} proves its bound, and returns the claim to prove, if any. */
     @CanIgnoreReturnValue
-    public static Optional<Knapsack> checkTree(PackingRules rules, BoundTreeRecord tree) {
-        Optional<Knapsack> knapsack = rules.checkArithmetic(BoundTrees.toCertificate(tree));
-        knapsack.ifPresent(
-                claim -> checkValue("root_child_count", tree.getRootChildCount(), claim.getRootChildCount()));
-        return knapsack;
+    public static Optional<Claim> checkTree(PackingRules rules, BoundTreeRecord tree) {
+        Optional<Claim> claim = rules.checkArithmetic(BoundTrees.toCertificate(tree));
+        claim.ifPresent(value -> checkValue("root_child_count", tree.getRootChildCount(), value.getRootChildCount()));
+        return claim;
     }
 
     /**

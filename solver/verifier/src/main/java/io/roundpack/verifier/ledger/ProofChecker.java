@@ -2,14 +2,22 @@ package io.roundpack.verifier.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.store.BlobReader;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.certificate.Claim;
+import io.roundpack.verifier.certificate.CountClaim;
+import io.roundpack.verifier.certificate.CountTreeProducer;
+import io.roundpack.verifier.certificate.Knapsack;
 import io.roundpack.verifier.certificate.PackingRules;
+import io.roundpack.verifier.certificate.PoolChecker;
+import io.roundpack.verifier.certificate.PoolClaim;
 import io.roundpack.verifier.proto.ProofTask;
 import io.roundpack.verifier.proto.StoredBoundShard;
+import io.roundpack.verifier.proto.TreePath;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -26,6 +34,7 @@ public final class ProofChecker {
     private final PackingRules rules;
     private final BlobReader blobs;
     private final CertificateProducer producer;
+    private final CountTreeProducer.Factory countTrees;
 
     /** The untrusted source of certificate streams. It must be thread-safe, and call {@code sink} sequentially. */
     @FunctionalInterface
@@ -43,10 +52,12 @@ public final class ProofChecker {
         }
     }
 
-    public ProofChecker(PackingRules rules, BlobReader blobs, CertificateProducer producer) {
+    public ProofChecker(
+            PackingRules rules, BlobReader blobs, CertificateProducer producer, CountTreeProducer.Factory countTrees) {
         this.rules = rules;
         this.blobs = blobs;
         this.producer = producer;
+        this.countTrees = countTrees;
     }
 
     /** Checks {@code tasks} concurrently. The first failure cancels the others. */
@@ -93,8 +104,7 @@ public final class ProofChecker {
      */
     public ProofCounts checkTask(ProofTask task) {
         if (task.hasShard()) {
-            StoredBoundShard shard = task.getShard();
-            return checkShard(shard.getCertificate(), shard.getShardIndex(), shard.getShardCount());
+            return checkShard(task.getShard(), new PoolChecker());
         }
         Manifest parent = task.getClosingTask().getParent();
         TaskRecord record = task.getClosingTask().getRecord();
@@ -105,24 +115,42 @@ public final class ProofChecker {
         }
     }
 
-    private ProofCounts checkShard(NodeCertificate certificate, int shardIndex, int shardCount) {
+    private ProofCounts checkShard(StoredBoundShard shard, PoolChecker pools) {
+        NodeCertificate certificate = shard.getCertificate();
         List<Step> path = Step.decodeMainTreePath(certificate.getNodeList());
         try {
             long nodeCount = rules.checkArithmetic(certificate)
-                    .map(knapsack -> knapsack.searchShard(shardIndex, shardCount))
+                    .map(claim -> proveClaim(claim, shard, pools))
                     .orElse(0L);
-            return new ProofCounts(shardIndex == 0 ? 1 : 0, nodeCount);
+            return new ProofCounts(shard.getShardIndex() == 0 ? 1 : 0, nodeCount);
         } catch (VerificationException e) {
             throw new VerificationException(e, "bound " + certificate.getBound() + " of node " + Step.formatPath(path));
         }
+    }
+
+    private long proveClaim(Claim claim, StoredBoundShard shard, PoolChecker pools) {
+        if (claim instanceof PoolClaim poolClaim) {
+            pools.proveClaim(poolClaim);
+            return 0;
+        }
+        if (claim instanceof CountClaim countClaim) {
+            return countClaim.provePaths(countTrees, Lists.transform(shard.getPathsList(), TreePath::getStepsList));
+        }
+        return ((Knapsack) claim).searchShard(shard.getShardIndex(), shard.getShardCount());
     }
 
     /** Proves each certificate as it arrives and keeps only its bound, so a stream of any size fits in memory. */
     private ProofCounts checkStream(Manifest parent, TaskRecord task) throws IOException {
         NodeBounds provenBounds = new NodeBounds();
         AtomicReference<ProofCounts> counts = new AtomicReference<>(ProofCounts.ZERO);
+        PoolChecker pools = new PoolChecker();
         producer.replayTask(parent, task, blobs, certificate -> {
-            counts.accumulateAndGet(checkShard(certificate, 0, 1), ProofCounts::addCounts);
+            StoredBoundShard wholeProof = StoredBoundShard.newBuilder()
+                    .setCertificate(certificate)
+                    .setShardCount(1)
+                    .addPaths(TreePath.getDefaultInstance())
+                    .build();
+            counts.accumulateAndGet(checkShard(wholeProof, pools), ProofCounts::addCounts);
             provenBounds.addBound(Step.decodeMainTreePath(certificate.getNodeList()), certificate.getBound());
         });
         SubtreeCursor closed = new SubtreeCursor(task.getClosed(), TreeShape.BINARY);

@@ -38,10 +38,10 @@ final class RoundCoverage {
     Map<Integer, Long> checkRound(List<BlobReference> oldFrontier, RoundLedger ledger, List<BlobReference> newFrontier)
             throws IOException {
         if (round == 0) {
-            getChange(MAIN_TREE_ID).consumed.addRoot();
+            getChange(MAIN_TREE_ID).consumed.addPath(List.of());
         }
         ledger.getOpenedTreesList()
-                .forEach(tree -> getChange(tree.getTreeId()).consumed.addRoot());
+                .forEach(tree -> getChange(tree.getTreeId()).consumed.addPath(List.of()));
         for (BlobReference segment : subtractSegments(oldFrontier, newFrontier)) {
             for (TreeSubtrees open : records.readSegment(segment)) {
                 getChange(open.getTreeId()).consumed.addSubtrees(open.getSubtrees());

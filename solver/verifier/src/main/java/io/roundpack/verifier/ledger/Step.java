@@ -2,6 +2,7 @@ package io.roundpack.verifier.ledger;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Streams;
 import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.verifier.VerificationException;
 import java.util.List;
@@ -20,9 +21,17 @@ record Step(long branching, int childIndex) {
     }
 
     static List<Step> decodeMainTreePath(List<StepRecord> steps) {
-        return steps.stream()
-                .map(step -> decodeStep(
-                        step.getBranching(), step.getChildCount(), step.getChildIndex(), MAIN_TREE_CHILD_COUNT))
+        return decodePath(steps, TreeShape.BINARY);
+    }
+
+    static List<Step> decodePath(List<StepRecord> steps, TreeShape shape) {
+        return Streams.mapWithIndex(
+                        steps.stream(),
+                        (step, depth) -> decodeStep(
+                                step.getBranching(),
+                                step.getChildCount(),
+                                step.getChildIndex(),
+                                shape.getChildCount((int) depth)))
                 .toList();
     }
 

@@ -57,8 +57,15 @@ final class SubtreeSet {
         this.shape = shape;
     }
 
-    void addRoot() {
-        addSiblings(sentinel, ROOT_STEP, 1);
+    /** Adds the subtree at {@code path}, with the checks of {@link #addSubtrees}. */
+    void addPath(List<Step> path) {
+        Node parent = sentinel;
+        Step step = ROOT_STEP;
+        for (Step nextStep : path) {
+            parent = splitChild(parent, step.childIndex(), nextStep.branching());
+            step = nextStep;
+        }
+        addSiblings(parent, step, 1);
     }
 
     /** Adds subtrees, and fails if one repeats a member or branches differently at a common ancestor. */

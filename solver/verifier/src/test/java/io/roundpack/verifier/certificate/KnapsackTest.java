@@ -1,19 +1,18 @@
 package io.roundpack.verifier.certificate;
 
+import static io.roundpack.verifier.certificate.SmallInstances.createArgument;
+import static io.roundpack.verifier.certificate.SmallInstances.findBestDualValue;
+import static io.roundpack.verifier.certificate.SmallInstances.generateInstance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.primitives.Longs;
 import io.roundpack.model.Instance;
 import io.roundpack.records.packing.MultiplierVector;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
 import io.roundpack.verifier.VerificationException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.Assume;
@@ -23,7 +22,6 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
 class KnapsackTest {
-    private static final long[] CAPACITIES = {7, 24, 1000, (1L << 31) + 1, Long.MAX_VALUE};
     private static final long[] MAX_PRICES = {3, 40, 1L << 24, 1L << 57};
 
     @Property(tries = 4_000, seed = "1", shrinking = ShrinkingMode.OFF, maxDiscardRatio = 50)
@@ -101,72 +99,5 @@ class KnapsackTest {
         return IntStream.range(0, shardCount)
                 .mapToLong(index -> knapsack.searchShard(index, shardCount))
                 .sum();
-    }
-
-    private static PriceArgument.Builder createArgument(long[] prices, Random random) {
-        List<Integer> order = new ArrayList<>(IntStream.range(0, prices.length)
-                .filter(type -> prices[type] > 0)
-                .boxed()
-                .toList());
-        Collections.shuffle(order, random);
-        return PriceArgument.newBuilder().addAllPrices(Longs.asList(prices)).addAllOrder(order);
-    }
-
-    /** Demands are within one unit of a simple fraction of the capacity, so that rounding errors change the answer. */
-    private static Instance generateInstance(Random random) {
-        long[] capacities = random.ints(1 + random.nextInt(3), 0, CAPACITIES.length)
-                .mapToLong(index -> CAPACITIES[index])
-                .toArray();
-        long[][] demands = new long[1 + random.nextInt(11)][];
-        int[][] conflictGroups = new int[demands.length][];
-        for (int item = 0; item < demands.length; item++) {
-            demands[item] = item > 0 && random.nextInt(3) == 0
-                    ? demands[item - 1]
-                    : Arrays.stream(capacities)
-                            .map(capacity -> Math.max(0, capacity / 7 * random.nextInt(5) + random.nextInt(3) - 1))
-                            .toArray();
-            conflictGroups[item] = random.ints(random.nextInt(4) / 3, 0, 2).toArray();
-        }
-        return new Instance(capacities, demands, conflictGroups);
-    }
-
-    private static long findBestDualValue(Instance instance, PriceArgument argument) {
-        List<Integer> patterns = new ArrayList<>();
-        listFeasiblePatterns(instance, 0, instance.copyCapacities(), 0, patterns);
-        int[] typeByItem = TypeTable.groupItems(instance);
-        return patterns.stream()
-                .mapToLong(pattern -> computeDualValue(
-                        argument,
-                        IntStream.range(0, typeByItem.length)
-                                .filter(item -> (pattern & (1 << item)) != 0)
-                                .map(item -> typeByItem[item])
-                                .toArray()))
-                .max()
-                .orElseThrow();
-    }
-
-    private static long computeDualValue(PriceArgument argument, int[] types) {
-        long dualValue = Arrays.stream(types).mapToLong(argument::getPrices).sum();
-        for (SubsetRowCut cut : argument.getCutsList()) {
-            dualValue -= cut.getPenalty()
-                    * (Arrays.stream(types).filter(cut.getTypesList()::contains).count() / 2);
-        }
-        return dualValue;
-    }
-
-    /** Adds {@code pattern}, a bitmask of items, and its feasible extensions with later items. */
-    private static void listFeasiblePatterns(
-            Instance instance, int pattern, long[] residuals, int usedGroups, List<Integer> patterns) {
-        patterns.add(pattern);
-        for (int item = LinearTests.countBits(pattern); item < instance.getItemCount(); item++) {
-            long[] nextResiduals = instance.copyDemands(item);
-            Arrays.setAll(nextResiduals, dimension -> residuals[dimension] - nextResiduals[dimension]);
-            int groups = Arrays.stream(instance.copyConflictGroups(item))
-                    .map(group -> 1 << group)
-                    .sum();
-            if (Longs.min(nextResiduals) >= 0 && (groups & usedGroups) == 0) {
-                listFeasiblePatterns(instance, pattern | (1 << item), nextResiduals, groups | usedGroups, patterns);
-            }
-        }
     }
 }

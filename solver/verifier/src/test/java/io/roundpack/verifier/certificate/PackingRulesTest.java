@@ -88,7 +88,7 @@ class PackingRulesTest {
                 .hasMessageContaining("refuted");
     }
 
-    private static void proveCertificate(PackingRules rules, String path, String certificateText) throws IOException {
+    static void proveCertificate(PackingRules rules, String path, String certificateText) throws IOException {
         BoundCertificate certificate = TextFormat.parse(certificateText, BoundCertificate.class);
         NodeCertificate.Builder claim = NodeCertificate.newBuilder()
                 .setBound(certificate.getBound())
@@ -100,6 +100,12 @@ class PackingRulesTest {
                                 (Long.parseLong(decision.group(2)) << Integer.SIZE) + Long.parseLong(decision.group(3)))
                         .setChildCount(2)
                         .setChildIndex(decision.group(1).equals("together") ? 0 : 1));
-        rules.checkArithmetic(claim.build()).ifPresent(knapsack -> knapsack.searchShard(0, 1));
+        rules.checkArithmetic(claim.build()).ifPresent(openClaim -> {
+            if (openClaim instanceof PoolClaim poolClaim) {
+                new PoolChecker().proveClaim(poolClaim);
+            } else {
+                ((Knapsack) openClaim).searchShard(0, 1);
+            }
+        });
     }
 }

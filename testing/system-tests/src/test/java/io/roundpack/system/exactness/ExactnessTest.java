@@ -7,6 +7,7 @@ import io.roundpack.engine.RunOutcome;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.PackingRecords;
+import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.search.SearchState;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.AuditedRun;
@@ -78,7 +79,8 @@ class ExactnessTest {
         assertThat(run.manifests())
                 .extracting(manifest -> manifest.getLowerBound())
                 .isSorted();
-        ProofChecker checker = new ProofChecker(run.rules(), store, mode.createTaskFunction()::replayTask);
-        run.iterateProofTasks().forEachRemaining(checker::checkTask);
+        ProofChecker checker =
+                new ProofChecker(run.rules(), store, mode.createTaskFunction()::replayTask, SolverCountTree::new);
+        run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
@@ -80,7 +81,8 @@ class ForgedLedgerTest {
         return new ProofChecker(
                         run.rules(),
                         run.records().blobs(),
-                        SolverMode.DEFERRED_PRICING.createTaskFunction()::replayTask)
-                .checkTasks(run.iterateProofTasks(), 2);
+                        SolverMode.DEFERRED_PRICING.createTaskFunction()::replayTask,
+                        SolverCountTree::new)
+                .checkTasks(run.iterateProofTasks(SolverCountTree::new), 2);
     }
 }

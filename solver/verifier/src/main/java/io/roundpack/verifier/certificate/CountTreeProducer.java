@@ -1,0 +1,23 @@
+package io.roundpack.verifier.certificate;
+
+import io.roundpack.model.Instance;
+import io.roundpack.records.ledger.StepRecord;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.CountProofStep;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The untrusted source of the proof streams of one count tree. Only one thread uses it. */
+public interface CountTreeProducer {
+    /** Must be thread-safe. */
+    @FunctionalInterface
+    interface Factory {
+        CountTreeProducer openTree(Instance instance, BoundCertificate certificate);
+    }
+
+    /** Returns about {@code pathCount} paths that cover the root. */
+    List<List<StepRecord>> splitRoot(int pathCount);
+
+    /** Writes the steps from the root node along {@code path}, and those of the subtree at its end. */
+    void writeProof(List<StepRecord> path, Consumer<CountProofStep> sink);
+}
