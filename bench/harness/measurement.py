@@ -55,6 +55,8 @@ def measure_instance(instance: Instance, options: RunOptions) -> Measurement:
         return label in measurement.command_seconds
 
     solve_arguments = ["solve", instance.path, "--output", run_directory, "--deadline", f"{options.deadline_seconds}s"]
+    if host := instance.reference.get("host"):
+        solve_arguments += ["--host", host]
     launch_time = time.time()
     if not run_command(
         "solve", solve_arguments + options.solve_arguments, options.deadline_seconds + SOLVE_GRACE_SECONDS

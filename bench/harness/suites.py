@@ -30,6 +30,10 @@ class Suite:
     reference_headings: dict[str, str]
 
 
+def detect_suite(directory: Path) -> str:
+    return next((name for name in ("nightly", "index") if (directory / f"{name}.csv").exists()), "directory")
+
+
 def read_suite(name: str, directory: Path) -> Suite:
     if name == "nightly":
         headings = {
@@ -44,6 +48,8 @@ def read_suite(name: str, directory: Path) -> Suite:
     if name == "public":
         headings = {"published_lower": "lower", "published_upper": "upper", "optimum": "optimum"}
         return Suite(name, read_reference_table(directory / "public" / "reference.csv"), headings)
+    if name == "index":
+        return Suite(name, read_reference_table(directory / "index.csv"), {})
     paths = sorted(directory.rglob("*.vbp"))
     return Suite(name, [Instance(str(path.relative_to(directory).with_suffix("")), path) for path in paths], {})
 
@@ -51,6 +57,6 @@ def read_suite(name: str, directory: Path) -> Suite:
 def read_reference_table(table_path: Path) -> list[Instance]:
     with table_path.open(newline="", encoding="utf-8") as table:
         return [
-            Instance(row["file"].removesuffix(".vbp"), table_path.parent / row["file"], row)
+            Instance(str(Path(row["file"]).with_suffix("")), table_path.parent / row["file"], row)
             for row in csv.DictReader(table)
         ]

@@ -47,6 +47,32 @@ class BenchmarkCommandTest {
         }
     }
 
+    @Test
+    void runsOneShardOfTheHostingNightsWithTheHostOfTheIndex() throws IOException {
+        try (ProcessHarness harness = new ProcessHarness(directory)) {
+            harness.startProcess(locateScript("generate"), "nights", "--suite=hosting", "--vms=30")
+                    .expectExit(0);
+
+            harness.startProcess(
+                            locateScript("run"),
+                            "nights",
+                            "--shard=7/27",
+                            "--workers=1",
+                            "--solve-options=--max-rounds=1",
+                            "--output=runs",
+                            "--launcher=" + writeLauncher())
+                    .expectExit(0);
+
+            assertThat(Files.readAllLines(directory.resolve("nights/index.csv")))
+                    .hasSize(28);
+            assertThat(Files.readAllLines(directory.resolve("runs/results.csv")))
+                    .hasSize(2)
+                    .last()
+                    .asString()
+                    .startsWith("cloud-groups-n30-s1,");
+        }
+    }
+
     private static List<String> locateScript(String name) {
         return List.of(Path.of("../../bench", name).toAbsolutePath().toString());
     }

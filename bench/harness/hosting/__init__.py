@@ -1,0 +1,1 @@
+"""Synthetic nights of a hosting company. nights.ini holds the parameters of each."""
