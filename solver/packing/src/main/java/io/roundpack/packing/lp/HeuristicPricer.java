@@ -26,6 +26,9 @@ public final class HeuristicPricer {
     /** Tiny types complete a pattern in thousands of nearly equal ways. Patterns of up to 3 entries are exempt. */
     private static final int MAX_COLLECTED_PER_MOVE = 48;
 
+    /** Per move, unless it collects patterns. Among nearly equal types, every candidate passes the filter. */
+    private static final int MAX_PARTNER_WORK = 1500;
+
     private static final int MOVE_WORK = 450;
     private static final int WORD_WORK = 30;
     private static final int CANDIDATE_WORK = 4;
@@ -159,6 +162,7 @@ public final class HeuristicPricer {
     /** Adds the one or two types of the highest total price found, if that exceeds {@code minGain}. */
     private boolean addBestPair(double minGain) {
         double[] prices = ranked.prices;
+        long partnerWork = collector == null ? MAX_PARTNER_WORK : Long.MAX_VALUE;
         long packedResidual = pattern.packResidual();
         int bestFirst = pattern.findFirstFit(0, minGain);
         int bestSecond = NONE;
@@ -170,16 +174,22 @@ public final class HeuristicPricer {
         double scannedGain = Math.min(bestGain, collectedGain);
         int surplusRankCount = ranked.countRanksAbove(scannedGain / 2) - MAX_CANDIDATE_COUNT;
         int firstRank = surplusRankCount > MAX_CANDIDATE_COUNT ? random.nextInt(surplusRankCount) & -64 : 0;
-        for (int scanned = 0; scanned < MAX_CANDIDATE_COUNT && 2 * prices[firstRank] > scannedGain; firstRank += 64) {
-            long candidates = ranked.index.findCandidates(packedResidual, firstRank);
+        for (int scanned = 0;
+                scanned < MAX_CANDIDATE_COUNT && partnerWork > 0 && 2 * prices[firstRank] > scannedGain;
+                firstRank += 64) {
+            long candidates = pattern.findCandidates(packedResidual, firstRank);
             int windowCount = countWindows(firstRank, scannedGain);
             scanned += Long.bitCount(candidates);
             pattern.work += WORD_WORK + (CANDIDATE_WORK + (long) WINDOW_WORK * windowCount) * Long.bitCount(candidates);
-            while ((candidates = ranked.skipUnpairable(candidates, firstRank, packedResidual, scannedGain, windowCount))
-                    != 0) {
+            while (partnerWork > 0
+                    && (candidates = ranked.skipUnpairable(
+                                    candidates, firstRank, packedResidual, scannedGain, windowCount))
+                            != 0) {
                 int first = firstRank + Long.numberOfTrailingZeros(candidates);
                 candidates &= candidates - 1;
+                long previousWork = pattern.work;
                 int second = findPartner(first, scannedGain);
+                partnerWork -= pattern.work - previousWork;
                 if (second != NONE && prices[first] + prices[second] > bestGain) {
                     bestGain = prices[first] + prices[second];
                     bestFirst = first;

@@ -17,6 +17,7 @@ final class MutablePattern {
     private final int[] entries;
     private final int[] freeCounts;
     private final boolean[] hasConflicts;
+    private final GroupMasks groupMasks;
     private final long[] residual;
     private int size;
     private double dualValue;
@@ -41,6 +42,7 @@ final class MutablePattern {
                 demands[rank * residual.length + dimension] = node.getDemand(ranked.types[rank], dimension);
             }
         }
+        groupMasks = new GroupMasks(node, ranked.types);
         entries = new int[node.countItems()];
     }
 
@@ -74,13 +76,19 @@ final class MutablePattern {
         return Pattern.of(types);
     }
 
+    /** Like {@link FitIndex#findCandidates}, without the members of the large conflict groups of the entries. */
+    long findCandidates(long packedResidual, int firstRank) {
+        long candidates = ranked.index.findCandidates(packedResidual, firstRank);
+        return groupMasks.isEmpty() ? candidates : groupMasks.removeConflicts(candidates, firstRank, entries, size);
+    }
+
     /** Returns the first rank from {@code fromRank} on that can be added and has a price above {@code minPrice}. */
     int findFirstFit(int fromRank, double minPrice) {
         long packedResidual = packResidual();
         long rankMask = -1L << fromRank;
         for (int firstRank = fromRank & -64; ranked.prices[firstRank] > minPrice; firstRank += 64, rankMask = -1L) {
             work += WORD_WORK;
-            long candidates = ranked.index.findCandidates(packedResidual, firstRank) & rankMask;
+            long candidates = findCandidates(packedResidual, firstRank) & rankMask;
             for (; candidates != 0; candidates &= candidates - 1) {
                 int rank = firstRank + Long.numberOfTrailingZeros(candidates);
                 if (ranked.prices[rank] <= minPrice) {
