@@ -25,8 +25,8 @@ def read_json(path):
     return json.loads(path.read_text(encoding="utf-8"), parse_float=Fraction)
 
 
-def read_placement(path):
-    """Returns (name, host) rows, without the apostrophes that keep spreadsheets from evaluating them."""
+def read_rows(path):
+    """Returns the rows below the header, without the apostrophes that keep spreadsheets from evaluating them."""
     with path.open(encoding="utf-8", newline="") as file:
         return [[re.sub(r"(?<![^;\t\r\n])'", "", cell) for cell in row] for row in csv.reader(file)][1:]
 
@@ -100,14 +100,18 @@ def check_price_bound(instance, certificate, rows):
     )
 
 
-def check_run(directory):
-    instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
-    rows, certificate = read_placement(directory / "placement.csv"), read_json(directory / "root-prices.json")
-    host_count = check_placement(instance, rows)
+def check_result(result, host_count):
     gap = host_count - result["lower_bound"]
     for field, expected in {"hosts": host_count, "gap": gap, "status": "feasible" if gap else "optimal"}.items():
         check_condition(result[field] == expected, f"result.json: {field} is {result[field]}, expected {expected}")
     check_condition(gap >= 0, f"result.json: lower_bound ({result['lower_bound']}) exceeds hosts ({host_count})")
+
+
+def check_run(directory):
+    instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
+    rows, certificate = read_rows(directory / "placement.csv"), read_json(directory / "root-prices.json")
+    host_count = check_placement(instance, rows)
+    check_result(result, host_count)
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
     if certificate["argument"] == "volume":
         print(check_volume_bound(instance, certificate))
@@ -121,10 +125,40 @@ def check_run(directory):
         print(f"Not checked: the branching that raises the bound to {result['lower_bound']}.")
 
 
+def check_fleet(directory):
+    """Checks the run of each cluster, that they share no host, and that the fleet's files join theirs."""
+    clusters = {entry["name"]: directory / entry["directory"]
+                for entry in read_json(directory / "clusters.json")["clusters"]}
+    input_hashes = set()
+    for name, run_directory in clusters.items():
+        source = read_json(run_directory / "instance.json")["source"]
+        check_condition(source["cluster"] == name, f"{run_directory} is not the run of cluster {name!r}")
+        check_condition(source["cluster_count"] == len(clusters), "clusters.json must list every cluster once")
+        input_hashes.add(source["sha256"])
+        print(f"Cluster {name!r}:")
+        check_run(run_directory)
+    check_condition(len(input_hashes) == 1, "the clusters' runs have different inputs")
+    for file_name in ("placement.csv", "migrations.csv", "hosts.csv"):
+        expected = {name: read_rows(path / file_name) for name, path in clusters.items()
+                    if (path / file_name).exists()}
+        actual = {name: [] for name in expected}
+        for row in read_rows(directory / file_name) if expected or (directory / file_name).exists() else []:
+            actual.setdefault(row[-1], []).append(row[:-1])
+        check_condition(actual == expected, f"{file_name} differs from the clusters' own files")
+    cluster_by_host = {}
+    for _, host, name in read_rows(directory / "placement.csv"):
+        check_condition(cluster_by_host.setdefault(host, name) == name, f"host {host!r} is in two clusters")
+    bound = sum(read_json(path / "result.json")["lower_bound"] for path in clusters.values())
+    result = read_json(directory / "result.json")
+    check_condition(result["lower_bound"] == bound, f"result.json: lower_bound is not the clusters' sum ({bound})")
+    check_result(result, len(cluster_by_host))
+    print(f"The {len(clusters)} clusters share no host. In all: {len(cluster_by_host)} hosts, bound {bound}.")
+
+
 if __name__ == "__main__":
     if len(sys.argv) != 2:
         sys.exit(__doc__)
     try:
-        check_run(Path(sys.argv[1]))
+        (check_fleet if Path(sys.argv[1], "clusters.json").exists() else check_run)(Path(sys.argv[1]))
     except (OSError, ValueError, LookupError, TypeError) as error:
         sys.exit(f"error: {error}")

@@ -2,9 +2,6 @@ package io.roundpack.api;
 
 import com.google.common.base.Ticker;
 import io.roundpack.batch.BatchBackend;
-import io.roundpack.batch.cluster.local.LocalCluster;
-import io.roundpack.batch.cluster.local.LocalClusterOptions;
-import io.roundpack.batch.cluster.local.MachineCapacity;
 import io.roundpack.batch.slurm.SlurmBackend;
 import io.roundpack.batch.slurm.SlurmConfig;
 import io.roundpack.engine.RunDriver;
@@ -16,7 +13,6 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
-import io.roundpack.runtime.LocalWorkerMain;
 import io.roundpack.runtime.SlurmElementMain;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.WorkerHeap;
@@ -25,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the driver in this process, directly on the output directory's store. */
 final class EmbeddedExecution implements Execution {
@@ -50,18 +47,21 @@ final class EmbeddedExecution implements Execution {
                 Ticker.systemTicker());
     }
 
+    /** The run starts and stops its own workers unless it has {@code sharedWorkers}. */
     static Execution startLocalWorkers(
-            Backend.Local local, OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount)
+            Backend.Local local,
+            OutputDirectory directory,
+            RunFile runFile,
+            RunDeadlines deadlines,
+            int vmCount,
+            @Nullable LocalWorkers sharedWorkers)
             throws IOException {
-        LocalClusterOptions options = new LocalClusterOptions(
-                heapBytes ->
-                        JavaCommand.createCommand(LocalWorkerMain.class, JavaCommand.createWorkerOptions(heapBytes)),
-                runFile.getDefinition().getSpec().getSlotCount(),
-                WorkerHeap.computeBytesPerSlot(vmCount),
-                MachineCapacity.getTotalHeapBytes(),
-                OutputDirectory.getLogDirectory(directory.getPath()).resolve("workers.log"));
-        LocalCluster cluster = LocalCluster.start(options, local.scheduler());
-        return new EmbeddedExecution(directory, runFile, deadlines, cluster, cluster::close);
+        LocalWorkers workers = sharedWorkers == null ? new LocalWorkers(directory.getPath()) : sharedWorkers;
+        workers.reserveHeap(vmCount);
+        BatchBackend backend =
+                workers.startCluster(local, runFile.getDefinition().getSpec().getSlotCount());
+        return new EmbeddedExecution(
+                directory, runFile, deadlines, backend, sharedWorkers == null ? workers::close : () -> {});
     }
 
     static Execution startSlurmBackend(

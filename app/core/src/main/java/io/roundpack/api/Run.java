@@ -71,6 +71,7 @@ public final class Run implements Closeable {
     /** Present while {@link #runFile} is provisional, because the cluster of a new run has not responded. */
     private @Nullable NewRun unplannedRun;
 
+    private @Nullable LocalWorkers sharedWorkers;
     private volatile RunFile runFile;
     private ResultFiles resultFiles;
     private Future<?> executionShutdown = Futures.immediateVoidFuture();
@@ -228,6 +229,12 @@ public final class Run implements Closeable {
         return runFile.getDefinition().getRunId();
     }
 
+    /** Makes a local backend use {@code workers}, which the caller closes. */
+    void shareWorkers(LocalWorkers workers) {
+        workers.reserveHeap(workload.getVms().size());
+        sharedWorkers = workers;
+    }
+
     /** Starts a new run on its cluster and returns at once. {@link #fetch} or {@link #open} collects the result. */
     public void submit() throws IOException {
         if (client == null) {
@@ -342,7 +349,8 @@ public final class Run implements Closeable {
                 directory,
                 runFile,
                 deadlines,
-                workload.getVms().size());
+                workload.getVms().size(),
+                sharedWorkers);
     }
 
     private void reportRounds(ProgressListener listener) {

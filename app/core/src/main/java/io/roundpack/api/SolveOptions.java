@@ -9,7 +9,7 @@ import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 
 /** The options of {@link Run#create}. {@link Run#open} uses only the deadline, the limits on rounds and worker-seconds, and the backend. */
-public final class SolveOptions {
+public final class SolveOptions implements Cloneable {
     public static final Duration DEFAULT_DEADLINE = Duration.ofMinutes(30);
     public static final int MAX_WORKER_COUNT = 10_000;
 
@@ -24,6 +24,15 @@ public final class SolveOptions {
     boolean heuristicsDisabled;
     boolean clusterRequired;
     UnaryOperator<PlanningOptions> planningOverride = UnaryOperator.identity();
+
+    /** Returns a shallow copy, which is independent because every field's value is immutable. */
+    SolveOptions copyOptions() {
+        try {
+            return (SolveOptions) clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
 
     /** Sets the time from {@link Run#create} or {@link Run#open} by which the result is on disk. */
     @CanIgnoreReturnValue

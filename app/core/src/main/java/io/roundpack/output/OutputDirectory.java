@@ -1,6 +1,7 @@
 package io.roundpack.output;
 
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.store.AtomicFiles;
@@ -77,6 +78,10 @@ public final class OutputDirectory implements Closeable {
 
     public static RunFile readRunFile(Path path) throws IOException {
         Path file = path.resolve(RUN_FILE_NAME);
+        if (FleetIndex.holdsFleet(path)) {
+            throw new BadInputException(path + " holds a run for each of several clusters, in "
+                    + path.resolve(FleetIndex.RUNS_DIRECTORY_NAME) + ". Name one of those, or use FleetRun.");
+        }
         if (Files.notExists(file) || Files.isRegularFile(path)) {
             throw new BadInputException(path + " holds no run: " + file + " does not exist.");
         }
@@ -120,7 +125,7 @@ public final class OutputDirectory implements Closeable {
     }
 
     private static void checkNoRunFiles(Path path) {
-        if (holdsRun(path)) {
+        if (holdsRun(path) || FleetIndex.holdsFleet(path)) {
             throw new BadInputException("The output directory " + path
                     + " already holds a run, which is never overwritten. Resume it, or choose another directory.");
         }

@@ -7,6 +7,7 @@ import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -16,8 +17,13 @@ import java.util.stream.IntStream;
 public final class PlanSummary {
     private PlanSummary() {}
 
-    /** Returns the resource table and the unused columns, from which a planner can see how the file was read. */
-    public static List<String> describeWorkload(Workload workload) {
+    /**
+     * Returns the resource table and the unused columns, from which a planner can see how the file was read.
+     *
+     * @param workloads the clusters of one input
+     */
+    public static List<String> describeWorkloads(List<Workload> workloads) {
+        Workload workload = workloads.get(0);
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("Resource", "Unit", "Total demand", "Host capacity", "Usable capacity"));
         for (int dimension = 0; dimension < workload.getResources().size(); dimension++) {
@@ -25,7 +31,7 @@ public final class PlanSummary {
             rows.add(List.of(
                     resource.name(),
                     resource.unit().isEmpty() ? "none" : resource.unit(),
-                    Resource.formatNumber(Resource.roundTotal(workload.computeTotalDemand(dimension))),
+                    Resource.formatNumber(Resource.roundTotal(sumDemands(workloads, dimension))),
                     Resource.formatNumber(resource.hostCapacity()),
                     Resource.formatNumber(resource.computeUsableQuantity())));
         }
@@ -38,6 +44,12 @@ public final class PlanSummary {
             lines.add("Unused columns: " + String.join(", ", quoteNames(unusedColumns)));
         }
         return lines;
+    }
+
+    private static BigDecimal sumDemands(List<Workload> workloads, int dimension) {
+        return workloads.stream()
+                .map(workload -> workload.computeTotalDemand(dimension))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 
     /** Returns the spare hosts, the migrations and the hosts to power off; no lines if the run has none of them. */

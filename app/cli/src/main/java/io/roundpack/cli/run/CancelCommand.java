@@ -15,13 +15,15 @@ import picocli.CommandLine.Mixin;
         footer = "  roundpack cancel 20270108-020000-5f3a9c1e --cluster m1:7400,m2:7400,m3:7400")
 public final class CancelCommand implements Callable<Integer> {
     @Mixin
-    private RunArgument run;
+    private RunArgument target;
 
     @Override
     public Integer call() throws IOException {
-        try (ClusterClient client = run.getCluster().openClient()) {
-            Stop stop = Stop.fromStatus(client.cancelRun(run.getRunId()));
-            Console.printLine("Run " + run.getRunId() + " has stopped: " + stop.formatReason());
+        for (RunArgument run : target.listRuns()) {
+            try (ClusterClient client = run.getCluster().openClient()) {
+                Stop stop = Stop.fromStatus(client.cancelRun(run.getRunId()));
+                Console.printLine("Run " + run.getRunId() + " has stopped: " + stop.formatReason());
+            }
         }
         return ExitCode.OK;
     }

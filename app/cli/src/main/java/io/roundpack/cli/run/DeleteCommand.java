@@ -69,10 +69,11 @@ public final class DeleteCommand implements Callable<Integer> {
     private Map<Backend.Cluster, Set<String>> findNamedRuns() throws IOException {
         Map<Backend.Cluster, Set<String>> runIdsByCluster = new LinkedHashMap<>();
         for (Path name : names) {
-            RunArgument run = new RunArgument(name, clusterOptions);
-            runIdsByCluster
-                    .computeIfAbsent(run.getCluster(), cluster -> new LinkedHashSet<>())
-                    .add(run.getRunId());
+            for (RunArgument run : new RunArgument(name, clusterOptions).listRuns()) {
+                runIdsByCluster
+                        .computeIfAbsent(run.getCluster(), cluster -> new LinkedHashSet<>())
+                        .add(run.getRunId());
+            }
         }
         for (Map.Entry<Backend.Cluster, Set<String>> entry : runIdsByCluster.entrySet()) {
             try (ClusterClient client = entry.getKey().openClient()) {

@@ -1,5 +1,6 @@
 package io.roundpack.cli.run;
 
+import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.model.BadInputException;
 import java.io.IOException;
@@ -33,6 +34,15 @@ public final class FetchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (run.findFleetDirectory().isPresent()) {
+            if (outputDirectory != null) {
+                throw new BadInputException(
+                        "--output does not apply to a directory with several clusters, which is updated in place.");
+            }
+            Path directory = run.findFleetDirectory().orElseThrow();
+            return new FleetPresenter(presenter, directory)
+                    .presentResult(FleetRun.fetch(run.listRuns().get(0).getCluster(), directory));
+        }
         Path directory = Optional.ofNullable(outputDirectory)
                 .or(run::findDirectory)
                 .orElseThrow(() -> new BadInputException("--output is required with a run id."));

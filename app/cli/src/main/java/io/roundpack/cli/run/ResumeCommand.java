@@ -1,8 +1,10 @@
 package io.roundpack.cli.run;
 
 import io.roundpack.api.Backend;
+import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,8 +32,14 @@ public final class ResumeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Backend storedBackend = Backend.readSettings(OutputDirectory.readRunFile(outputDirectory));
+        Path firstRun = FleetIndex.findRunDirectories(outputDirectory).get(0);
+        Backend storedBackend = Backend.readSettings(OutputDirectory.readRunFile(firstRun));
         SolveOptions options = new SolveOptions().setBackend(backendOptions.selectBackend(storedBackend));
+        if (FleetIndex.holdsFleet(outputDirectory)) {
+            try (FleetRun fleet = FleetRun.open(outputDirectory, limits.applyTo(options))) {
+                return new FleetPresenter(presenter, outputDirectory).solveFleet(fleet);
+            }
+        }
         try (Run run = Run.open(outputDirectory, limits.applyTo(options))) {
             return presenter.solveRun(run, outputDirectory);
         }

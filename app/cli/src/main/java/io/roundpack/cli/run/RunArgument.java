@@ -4,9 +4,11 @@ import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -29,6 +31,18 @@ final class RunArgument {
 
     Optional<Path> findDirectory() {
         return Run.isRunId(name.toString()) && !OutputDirectory.holdsRun(name) ? Optional.empty() : Optional.of(name);
+    }
+
+    /** Returns the named directory if it holds the runs of several clusters. */
+    Optional<Path> findFleetDirectory() {
+        return Optional.of(name).filter(FleetIndex::holdsFleet);
+    }
+
+    /** Returns this run, or else the run of each cluster in the named directory. */
+    List<RunArgument> listRuns() throws IOException {
+        return FleetIndex.findRunDirectories(name).stream()
+                .map(path -> new RunArgument(path, clusterOptions))
+                .toList();
     }
 
     String getRunId() throws IOException {

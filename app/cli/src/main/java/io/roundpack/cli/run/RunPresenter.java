@@ -61,29 +61,38 @@ final class RunPresenter {
 
     /** Solves {@code run} and returns the exit status. */
     int solveRun(Run run, Path directory) throws IOException, InterruptedException {
+        attachProcess(directory, run::cancel, run::detach);
+        printLine("Run " + run.getId());
+        return presentResult(run.solve(createListener("")), directory);
+    }
+
+    /** Sends this process's log to {@code directory}, and its signals to the given actions. */
+    void attachProcess(Path directory, Runnable cancelAction, Runnable detachAction) throws IOException {
         Path logFile = OutputDirectory.getLogFile(directory);
         AtomicFiles.createFile(logFile, ByteString.EMPTY);
         Logging.redirectLog(new FileOutputStream(logFile.toFile(), /* append= */ true));
         // Only Ctrl-C stops a cluster's run. A shutdown of this machine or a closed terminal must not.
         Signals.handleSignal("INT", () -> {
-            run.cancel();
+            cancelAction.run();
             printLine("Stopping, and writing the best result so far.");
         });
-        Signals.handleSignal("TERM", run::detach);
-        Signals.handleSignal("HUP", run::detach);
-        printLine("Run " + run.getId());
-        RunResult result = run.solve(new ProgressListener() {
+        Signals.handleSignal("TERM", detachAction);
+        Signals.handleSignal("HUP", detachAction);
+    }
+
+    /** Returns a listener whose lines start with {@code prefix}. */
+    ProgressListener createListener(String prefix) {
+        return new ProgressListener() {
             @Override
             public void onRoundCommitted(RoundReport round) {
-                printLine(formatRound(round));
+                printLine(prefix + formatRound(round));
             }
 
             @Override
             public void onWarning(String message) {
-                Console.printWarning(message);
+                Console.printWarning(prefix + message);
             }
-        });
-        return presentResult(result, directory);
+        };
     }
 
     /** Prints the summary and the warnings, and returns the exit status. */
@@ -114,21 +123,7 @@ final class RunPresenter {
         printLine((StopText.isFinal(result.stop().reason()) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
         PlanSummary.describePlan(result.plan()).forEach(this::printLine);
-        PlanSummary.listWarnings(result.plan()).forEach(Console::printWarning);
-
-        if (result.stop().reason() == StopReason.FAILED) {
-            Console.printError(explanation + " See " + OutputDirectory.getLogFile(directory) + ".");
-            return ExitCode.SOFTWARE;
-        }
-        if (StopText.isAbnormal(result.stop().reason())) {
-            Console.printWarning(explanation);
-        } else if (!result.stop().cause().isEmpty()) {
-            Console.printWarning(
-                    "A task failed on every attempt: " + result.stop().cause());
-        }
-        if (result.getGap() > maxGap) {
-            Console.printError("The gap (" + result.getGap() + ") exceeds --max-gap (" + maxGap + "). The placement in "
-                    + directory + " is feasible.");
+        if (reportProblems(result, directory, "") || reportExcessGap(result.getGap(), directory)) {
             return ExitCode.SOFTWARE;
         }
         return switch (result.getAnswer().orElse(RunResult.Answer.YES)) {
@@ -136,6 +131,32 @@ final class RunPresenter {
             case NO -> EXIT_HOSTS_DO_NOT_SUFFICE;
             case UNKNOWN -> EXIT_ANSWER_UNKNOWN;
         };
+    }
+
+    /** Prints the warnings and errors of {@code result} after {@code prefix}, and returns whether it is a failure. */
+    boolean reportProblems(RunResult result, Path directory, String prefix) {
+        PlanSummary.listWarnings(result.plan()).forEach(warning -> Console.printWarning(prefix + warning));
+        String explanation = prefix + StopText.explainStop(result.stop());
+        if (result.stop().reason() == StopReason.FAILED) {
+            Console.printError(explanation + " See " + OutputDirectory.getLogFile(directory) + ".");
+            return true;
+        }
+        if (StopText.isAbnormal(result.stop().reason())) {
+            Console.printWarning(explanation);
+        } else if (!result.stop().cause().isEmpty()) {
+            Console.printWarning(
+                    prefix + "A task failed on every attempt: " + result.stop().cause());
+        }
+        return false;
+    }
+
+    /** Prints an error and returns true if {@code gap} exceeds --max-gap. */
+    boolean reportExcessGap(int gap, Path directory) {
+        if (gap > maxGap) {
+            Console.printError("The gap (" + gap + ") exceeds --max-gap (" + maxGap + "). The placement in " + directory
+                    + " is feasible.");
+        }
+        return gap > maxGap;
     }
 
     private static String explainAnswer(RunResult.Answer answer, int maxHosts) {

@@ -1,6 +1,7 @@
 package io.roundpack.cli.run;
 
 import io.roundpack.api.Backend;
+import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.cli.Console;
@@ -11,6 +12,7 @@ import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.planning.PlanSummary;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -94,17 +96,41 @@ public final class SolveCommand implements Callable<Integer> {
         if (workerCount != null) {
             options.setWorkerCount(workerCount);
         }
-        Workload workload = WorkloadReader.readWorkload(inputFile, inputOptions.toInputOptions());
+        List<Workload> workloads = WorkloadReader.readWorkloads(inputFile, inputOptions.toInputOptions());
+        return workloads.size() == 1 ? solveWorkload(workloads.get(0), options) : solveFleet(workloads, options);
+    }
+
+    private int solveWorkload(Workload workload, SolveOptions options) throws IOException, InterruptedException {
         try (Run run = Run.create(workload, outputDirectory, limits.applyTo(options))) {
             if (detach) {
                 run.submit();
                 Console.printLine(run.getId());
                 return ExitCode.OK;
             }
-            presenter.printLine(workload.getVms().size() + " VMs in " + inputFile);
-            PlanSummary.describeWorkload(workload).forEach(presenter::printLine);
-            presenter.printLine("");
+            printInput(List.of(workload));
             return presenter.solveRun(run, outputDirectory);
         }
+    }
+
+    private int solveFleet(List<Workload> workloads, SolveOptions options) throws IOException, InterruptedException {
+        try (FleetRun fleet = FleetRun.create(workloads, outputDirectory, limits.applyTo(options))) {
+            if (detach) {
+                fleet.submit();
+                fleet.listRunIds().forEach(Console::printLine);
+                return ExitCode.OK;
+            }
+            printInput(workloads);
+            return new FleetPresenter(presenter, outputDirectory).solveFleet(fleet);
+        }
+    }
+
+    private void printInput(List<Workload> workloads) {
+        int vmCount = workloads.stream()
+                .mapToInt(workload -> workload.getVms().size())
+                .sum();
+        presenter.printLine(vmCount + " VMs " + (workloads.size() > 1 ? "of " + workloads.size() + " clusters " : "")
+                + "in " + inputFile);
+        PlanSummary.describeWorkloads(workloads).forEach(presenter::printLine);
+        presenter.printLine("");
     }
 }

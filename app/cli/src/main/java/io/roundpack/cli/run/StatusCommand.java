@@ -3,6 +3,8 @@ package io.roundpack.cli.run;
 import com.google.common.base.Strings;
 import io.roundpack.cli.Console;
 import io.roundpack.engine.StopReason;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
@@ -11,6 +13,9 @@ import io.roundpack.service.client.ClusterClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -39,9 +44,41 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Map<String, Object> fields = run.findDirectory().isPresent()
-                ? describeDirectory(run.findDirectory().orElseThrow())
-                : describeClusterRun();
+        if (run.findFleetDirectory().isPresent()) {
+            printFleet(run.findFleetDirectory().orElseThrow());
+        } else {
+            printFields(
+                    run.findDirectory().isPresent()
+                            ? describeDirectory(run.findDirectory().orElseThrow())
+                            : describeClusterRun());
+        }
+        return ExitCode.OK;
+    }
+
+    private void printFleet(Path directory) throws IOException {
+        List<String> names = FleetIndex.readIndex(directory).clusterNames();
+        List<RunState> states = new ArrayList<>();
+        List<Map<String, Object>> clusters = new ArrayList<>();
+        for (RunArgument clusterRun : run.listRuns()) {
+            RunState state = readState(clusterRun);
+            Map<String, Object> cluster = new LinkedHashMap<>();
+            String name = names.get(states.size());
+            cluster.put("name", json ? name : BadInputException.quoteText(name));
+            cluster.putAll(state.summary().toFields());
+            states.add(state);
+            clusters.add(cluster);
+        }
+        Map<String, Object> fields = FleetStatus.combineStates(directory, states);
+        if (json) {
+            fields.put("clusters", clusters);
+        }
+        printFields(fields);
+        if (!json) {
+            Console.printTable(List.of("name", "state", "hosts", "lower_bound", "gap", "rounds", "run_id"), clusters);
+        }
+    }
+
+    private void printFields(Map<String, Object> fields) throws IOException {
         if (json) {
             Console.printText(Json.formatDocument(fields));
         } else {
@@ -49,12 +86,11 @@ public final class StatusCommand implements Callable<Integer> {
             fields.forEach((name, value) ->
                     Console.printLine(Strings.padEnd(name.replace('_', ' ') + ":", LABEL_WIDTH, ' ') + value));
         }
-        return ExitCode.OK;
     }
 
     private Map<String, Object> describeClusterRun() throws IOException {
         Map<String, Object> fields =
-                readClusterSummary(ClusterClient.DEFAULT_TIMEOUT).toFields();
+                readClusterSummary(run, ClusterClient.DEFAULT_TIMEOUT).toFields();
         String runId = run.getRunId();
         fields.put(
                 "next_command",
@@ -69,6 +105,17 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private Map<String, Object> describeDirectory(Path directory) throws IOException {
+        RunState state = readState(run);
+        Map<String, Object> fields = state.summary().toFields();
+        fields.put(
+                "log_path",
+                OutputDirectory.getLogFile(directory).toAbsolutePath().toString());
+        fields.put("next_command", StopText.formatCommand(state.nextCommand(), directory));
+        return fields;
+    }
+
+    private static RunState readState(RunArgument run) throws IOException {
+        Path directory = run.findDirectory().orElseThrow();
         DirectoryStatus status = DirectoryStatus.readStatus(directory);
         RunSummary local = RunSummary.fromDirectory(status, directory);
         RunSummary summary = local;
@@ -76,7 +123,7 @@ public final class StatusCommand implements Callable<Integer> {
                 local.stop().filter(stop -> stop.reason() == StopReason.OPTIMAL).isPresent();
         if (status.runFile().hasCluster() && !status.locked() && !optimal) {
             try {
-                summary = readClusterSummary(CLUSTER_TIMEOUT);
+                summary = readClusterSummary(run, CLUSTER_TIMEOUT);
             } catch (IOException e) {
                 Console.printWarning(
                         "This is the state of the output directory, not of the cluster. " + e.getMessage());
@@ -84,23 +131,18 @@ public final class StatusCommand implements Callable<Integer> {
         }
         boolean needsFetch = !summary.active()
                 && !(summary.stop().equals(local.stop()) && summary.lastRound().equals(local.lastRound()));
-        Map<String, Object> fields = summary.toFields();
-        fields.put(
-                "log_path",
-                OutputDirectory.getLogFile(directory).toAbsolutePath().toString());
         if (status.locked() || needsFetch) {
-            fields.put("next_command", Console.formatCommand(needsFetch ? "fetch" : "status", directory));
-        } else if (summary.lastRound().isEmpty() && status.lastRound().isPresent()) {
-            // The audit rejected the ledger, so the run cannot be resumed.
-            fields.put("next_command", Console.formatCommand("verify", directory));
-        } else {
-            StopReason reason = summary.stop().map(Stop::reason).orElse(StopReason.DETACHED);
-            fields.put("next_command", StopText.suggestCommand(reason, summary.remainingMillis() <= 0, directory));
+            return new RunState(summary, List.of(needsFetch ? "fetch" : "status"));
         }
-        return fields;
+        if (summary.lastRound().isEmpty() && status.lastRound().isPresent()) {
+            // The audit rejected the ledger, so the run cannot be resumed.
+            return new RunState(summary, List.of("verify"));
+        }
+        StopReason reason = summary.stop().map(Stop::reason).orElse(StopReason.DETACHED);
+        return new RunState(summary, StopText.selectCommand(reason, summary.remainingMillis() <= 0));
     }
 
-    private RunSummary readClusterSummary(Duration timeout) throws IOException {
+    private static RunSummary readClusterSummary(RunArgument run, Duration timeout) throws IOException {
         try (ClusterClient client = run.getCluster().openClient(timeout)) {
             return RunSummary.fromCluster(client.getRunStatus(run.getRunId()));
         }

@@ -4,6 +4,8 @@ import io.roundpack.cli.Console;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What the commands say about each stop reason. */
 final class StopText {
@@ -41,11 +43,22 @@ final class StopText {
     }
 
     static String suggestCommand(StopReason reason, boolean deadlinePassed, Path directory) {
+        return formatCommand(selectCommand(reason, deadlinePassed), directory);
+    }
+
+    /** Returns the subcommand that follows a stop, and its options. */
+    static List<String> selectCommand(StopReason reason, boolean deadlinePassed) {
         if (isFinal(reason)) {
-            return Console.formatCommand("verify", directory);
+            return List.of("verify");
         }
         return deadlinePassed || reason == StopReason.DEADLINE || reason == StopReason.DEADLINE_WITHOUT_SEARCH
-                ? Console.formatCommand("resume", directory, "--deadline", "30m")
-                : Console.formatCommand("resume", directory);
+                ? List.of("resume", "--deadline", "30m")
+                : List.of("resume");
+    }
+
+    static String formatCommand(List<String> command, Path directory) {
+        List<Object> words = new ArrayList<>(command);
+        words.add(1, directory);
+        return Console.formatCommand(words.toArray());
     }
 }

@@ -5,6 +5,7 @@ import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
+import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.runtime.TaskCode;
@@ -16,10 +17,13 @@ import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.ledger.ProofChecker;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.output.AuditedOutput;
+import io.roundpack.verifier.output.FleetAudit;
 import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +64,15 @@ public final class VerifyCommand implements Callable<Integer> {
                     "--cluster requires --full, since only re-proving the bounds runs as a batch job.");
         }
         // Rejects a directory that holds no run as bad input.
-        OutputDirectory.readRunFile(directory);
+        for (Path runDirectory : FleetIndex.findRunDirectories(directory)) {
+            OutputDirectory.readRunFile(runDirectory);
+        }
         try {
-            verifyRun();
+            if (FleetIndex.holdsFleet(directory)) {
+                verifyFleet(FleetIndex.readIndex(directory));
+            } else {
+                verifyRun(directory);
+            }
             return ExitCode.OK;
         } catch (VerificationException e) {
             Console.printError("Verification of " + directory + " failed: " + e.getMessage());
@@ -70,10 +80,31 @@ public final class VerifyCommand implements Callable<Integer> {
         }
     }
 
-    private void verifyRun() throws IOException, InterruptedException {
+    private void verifyFleet(FleetIndex index) throws IOException, InterruptedException {
+        List<Plan> plans = new ArrayList<>();
+        int lowerBound = 0;
+        for (Path runDirectory : index.listRunDirectories(directory)) {
+            String name = "Cluster "
+                    + BadInputException.quoteText(index.clusterNames().get(plans.size()));
+            Console.printLine(name + ", in " + runDirectory);
+            try {
+                AuditedOutput output = verifyRun(runDirectory);
+                plans.add(output.plan());
+                lowerBound += output.manifest().getLowerBound();
+            } catch (VerificationException e) {
+                throw new VerificationException(e, name);
+            }
+        }
+        FleetAudit.auditFleet(directory, index, plans);
+        printFormatted(
+                "Verified the total of %d clusters, which share no host: %d hosts, lower bound %d.",
+                plans.size(), plans.stream().mapToInt(Plan::getHostCount).sum(), lowerBound);
+    }
+
+    private AuditedOutput verifyRun(Path runDirectory) throws IOException, InterruptedException {
         AuditedRun run =
-                LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)));
-        AuditedOutput output = AuditedOutput.auditFiles(directory, run);
+                LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(runDirectory.resolve(OutputDirectory.STORE_NAME)));
+        AuditedOutput output = AuditedOutput.auditFiles(runDirectory, run);
         printAudit(run, output);
         output.plan().getWorkload().getSource().describeRounding().ifPresent(Console::printLine);
         if (inputFile != null) {
@@ -100,12 +131,13 @@ public final class VerifyCommand implements Callable<Integer> {
                 needsSearch && !full
                         ? "holds if the recorded searches were correct"
                         : "is proved independently of the solver");
+        return output;
     }
 
     private static void printAudit(AuditedRun run, AuditedOutput output) {
         Plan plan = output.plan();
         printFormatted(
-                "Checked the placement: %,d VMs on %,d hosts meet every usable capacity, affinity and anti-affinity rule.",
+                "Checked the placement: %,d VMs on %,d hosts meet every usable capacity, group, pin and host state.",
                 plan.getWorkload().getVms().size(), plan.getHostCount());
         printFormatted(
                 "Checked the ledger of rounds 0 to %d: hashes, manifest chain, incumbents, coverage of each tree's root, bound arithmetic.",

@@ -35,6 +35,11 @@ public record FleetIndex(List<String> clusterNames) {
         return Files.exists(directory.resolve(FILE_NAME));
     }
 
+    /** Returns the directories of the runs in {@code directory}: itself, unless it holds a fleet. */
+    public static List<Path> findRunDirectories(Path directory) throws IOException {
+        return holdsFleet(directory) ? readIndex(directory).listRunDirectories(directory) : List.of(directory);
+    }
+
     public static FleetIndex readIndex(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         try {

@@ -16,6 +16,7 @@ final class Table {
     private final char delimiter;
     private final List<Row> rows = new ArrayList<>();
     private final BitSet usedColumns = new BitSet();
+    private final BitSet filteredColumns = new BitSet();
     private int excludedRowCount;
 
     /** Reads the rows below the header of {@code match}. Those of another width go to {@code errors}. */
@@ -83,6 +84,7 @@ final class Table {
     /** Removes the rows whose text under the header {@code name} fails {@code condition}. */
     void retainRows(String name, Predicate<String> condition) {
         int index = getColumnIndex(name);
+        filteredColumns.set(index);
         int rowCount = rows.size();
         rows.removeIf(row -> !condition.test(row.getCell(index, name).text()));
         excludedRowCount += rowCount - rows.size();
@@ -112,8 +114,12 @@ final class Table {
         return indexes.get(0);
     }
 
+    /** Returns the headers of the columns that were neither read nor used by a filter. */
     List<String> listUnusedHeaders() {
-        return streamUnusedIndexes().mapToObj(header.fields()::get).toList();
+        return streamUnusedIndexes()
+                .filter(index -> !filteredColumns.get(index))
+                .mapToObj(header.fields()::get)
+                .toList();
     }
 
     /** Returns the cells of each unused column whose header passes {@code condition}, labelled with that header. */

@@ -1,0 +1,111 @@
+package io.roundpack.cli.run;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.api.FleetResult;
+import io.roundpack.api.FleetRun;
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Plan;
+import io.roundpack.model.files.FleetFiles;
+import io.roundpack.model.files.FleetIndex;
+import io.roundpack.model.files.PlanCsv;
+import io.roundpack.output.RunResult;
+import io.roundpack.planning.PlanSummary;
+import io.roundpack.report.ReportHtml;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import picocli.CommandLine.ExitCode;
+
+/** Presents the runs of an input with several clusters, under the output options of {@code presenter}. */
+record FleetPresenter(RunPresenter presenter, Path directory) {
+    private record Column(String header, ToIntFunction<RunResult> value) {}
+
+    private static final List<Column> COLUMNS = List.of(
+            new Column("VMs", result -> result.plan().getWorkload().getVms().size()),
+            new Column("Hosts", RunResult::getHostCount),
+            new Column("Lower bound", RunResult::getLowerBound),
+            new Column("Gap", RunResult::getGap));
+    private static final List<Column> CHANGE_COLUMNS = List.of(
+            new Column("Moves", result -> result.plan().listMigrations().size()),
+            createHostColumn("Power off", HostAction.Kind.POWER_OFF),
+            createHostColumn("Power on", HostAction.Kind.POWER_ON),
+            createHostColumn("Add", HostAction.Kind.ADD));
+
+    private static Column createHostColumn(String header, HostAction.Kind kind) {
+        return new Column(header, result -> result.plan().listHosts(kind).size());
+    }
+
+    /** Solves {@code fleet} and returns the exit status. */
+    int solveFleet(FleetRun fleet) throws IOException, InterruptedException {
+        presenter.attachProcess(directory, fleet::cancel, fleet::detach);
+        return presentResult(fleet.solve(cluster -> presenter.createListener(quoteText(cluster) + ": ")));
+    }
+
+    /** Prints the summary and the warnings, and returns the exit status. */
+    int presentResult(FleetResult fleet) {
+        List<RunResult> results = fleet.clusterResults();
+        boolean hasCurrentHosts = results.get(0).plan().getWorkload().hasCurrentHosts();
+        presenter.printLine("");
+        formatTable(results, hasCurrentHosts).forEach(presenter::printLine);
+        presenter.printLine("");
+        presenter.printLine("Placement:    " + directory.resolve(PlanCsv.PLACEMENT_FILE_NAME));
+        if (hasCurrentHosts) {
+            presenter.printLine("Plan:         " + directory.resolve(PlanCsv.MIGRATIONS_FILE_NAME) + ", "
+                    + directory.resolve(PlanCsv.HOSTS_FILE_NAME));
+        }
+        presenter.printLine("Result:       " + directory.resolve(FleetFiles.RESULT_FILE_NAME));
+        presenter.printLine("Reports:      "
+                + directory.resolve(FleetIndex.RUNS_DIRECTORY_NAME).resolve("*").resolve(ReportHtml.FILE_NAME));
+        StopReason reason = results.stream()
+                .map(result -> result.stop().reason())
+                .filter(candidate -> !StopText.isFinal(candidate))
+                .findFirst()
+                .orElse(StopReason.OPTIMAL);
+        presenter.printLine((StopText.isFinal(reason) ? "To verify:    " : "To resume:    ")
+                + StopText.suggestCommand(reason, /* deadlinePassed= */ false, directory));
+        boolean hasFailure = false;
+        for (RunResult result : results) {
+            hasFailure |= presenter.reportProblems(result, directory, "Cluster " + quoteCluster(result.plan()) + ": ");
+        }
+        return hasFailure || presenter.reportExcessGap(fleet.getGap(), directory) ? ExitCode.SOFTWARE : ExitCode.OK;
+    }
+
+    private static List<String> formatTable(List<RunResult> results, boolean hasCurrentHosts) {
+        List<Column> columns = new ArrayList<>(COLUMNS);
+        if (hasCurrentHosts) {
+            columns.addAll(CHANGE_COLUMNS);
+        }
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(createRow("Cluster", columns.stream().map(Column::header).toList(), "Stopped"));
+        for (RunResult result : results) {
+            rows.add(createRow(
+                    quoteCluster(result.plan()),
+                    sumColumns(columns, List.of(result)),
+                    result.stop().formatReason()));
+        }
+        rows.add(createRow("Total", sumColumns(columns, results), ""));
+        return PlanSummary.alignColumns(rows);
+    }
+
+    private static List<String> sumColumns(List<Column> columns, List<RunResult> results) {
+        return columns.stream()
+                .map(column ->
+                        Integer.toString(results.stream().mapToInt(column.value).sum()))
+                .toList();
+    }
+
+    private static List<String> createRow(String first, List<String> middle, String last) {
+        List<String> row = new ArrayList<>(middle);
+        row.add(0, first);
+        row.add(last);
+        return row;
+    }
+
+    private static String quoteCluster(Plan plan) {
+        return quoteText(String.valueOf(plan.getWorkload().getSource().cluster()));
+    }
+}

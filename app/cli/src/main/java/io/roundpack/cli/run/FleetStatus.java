@@ -1,0 +1,54 @@
+package io.roundpack.cli.run;
+
+import io.roundpack.model.files.FleetFiles;
+import io.roundpack.output.OutputDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Combines the states of the runs of an input with several clusters. */
+final class FleetStatus {
+    /** The fleet has the first of these states that any of its runs has. */
+    private static final List<String> STATES = List.of("running", "failed", "interrupted", "cancelled", "finished");
+
+    /** The fleet's next command is the first of these that any of its runs needs. */
+    private static final List<String> COMMANDS = List.of("status", "fetch", "resume", "verify");
+
+    private FleetStatus() {}
+
+    /** Returns the fields of a single run's status, without those that identify a run or a round. */
+    static Map<String, Object> combineStates(Path directory, List<RunState> runs) {
+        List<Map<String, Object>> runFields =
+                runs.stream().map(run -> run.summary().toFields()).toList();
+        Map<String, Object> fields = new LinkedHashMap<>(runFields.stream()
+                .min(Comparator.<Map<String, Object>>comparingInt(run -> STATES.indexOf(run.get("state")))
+                        .thenComparing(run -> "optimal".equals(run.get("stop_reason"))))
+                .orElseThrow());
+        fields.keySet().retainAll(List.of("state", "stop_reason", "cause", "remaining_seconds"));
+        if (runFields.stream().allMatch(run -> run.containsKey("hosts"))) {
+            fields.put("status", sumField(runFields, "gap") == 0 ? "optimal" : "feasible");
+            List.of("hosts", "lower_bound", "gap").forEach(name -> fields.put(name, sumField(runFields, name)));
+        }
+        fields.put(
+                "log_path",
+                OutputDirectory.getLogFile(directory).toAbsolutePath().toString());
+        List<String> command = runs.stream()
+                .map(RunState::nextCommand)
+                .min(Comparator.comparingInt(words -> COMMANDS.indexOf(words.get(0))))
+                .orElseThrow();
+        // The command that solved the clusters may have ended before it wrote the totals.
+        boolean lacksTotals =
+                command.get(0).equals("verify") && Files.notExists(directory.resolve(FleetFiles.RESULT_FILE_NAME));
+        fields.put("next_command", StopText.formatCommand(lacksTotals ? List.of("resume") : command, directory));
+        return fields;
+    }
+
+    private static int sumField(List<Map<String, Object>> runFields, String name) {
+        return runFields.stream()
+                .mapToInt(run -> (Integer) run.getOrDefault(name, 0))
+                .sum();
+    }
+}

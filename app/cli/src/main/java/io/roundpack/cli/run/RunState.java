@@ -1,0 +1,10 @@
+package io.roundpack.cli.run;
+
+import java.util.List;
+
+/**
+ * The status of a run in an output directory.
+ *
+ * @param nextCommand the subcommand to suggest and its options, without the directory
+ */
+record RunState(RunSummary summary, List<String> nextCommand) {}

@@ -1,0 +1,171 @@
+package io.roundpack.system.commands;
+
+import static io.roundpack.system.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.system.harness.RoundpackProcess;
+import io.roundpack.system.harness.RunOutput;
+import io.roundpack.system.harness.TestCluster;
+import io.roundpack.system.harness.TestInstance;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Pins, host states and several clusters, through the commands. */
+class FleetTest extends CommandTestBase {
+    private static final Path EXAMPLES = Path.of("../../examples").toAbsolutePath();
+    private static final List<String> STANDALONE_CHECKER = List.of(
+            "python3",
+            Path.of("../../solver/verifier/standalone/check_run.py")
+                    .toAbsolutePath()
+                    .toString());
+
+    private List<String> readRows(String fileName) throws IOException {
+        return Files.readAllLines(output.directory().resolve(fileName));
+    }
+
+    /** Writes two clusters with equal VMs. One has a name that is neither a file name nor safe in a spreadsheet. */
+    private Path writeTwinClusters() throws IOException {
+        Path file = TestInstance.createEasyInstance().writeCsv(harness.resolvePath("twins.csv"));
+        List<String> lines = Files.readAllLines(file);
+        List<String> rows = new ArrayList<>(List.of(lines.get(0) + ",cluster"));
+        for (String cluster : List.of("east", "=../west")) {
+            lines.subList(1, lines.size()).forEach(line -> rows.add(line + "," + cluster));
+        }
+        return Files.write(file, rows);
+    }
+
+    private void assertEditIsRejected(
+            String fileName,
+            String pattern,
+            String replacement,
+            String expectedMessage,
+            String expectedStandaloneMessage)
+            throws IOException {
+        Path file = output.directory().resolve(fileName);
+        String original = Files.readString(file);
+        Files.writeString(file, original.replaceFirst(pattern, replacement));
+
+        assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
+                .contains(expectedMessage);
+        assertThat(harness.startProcess(STANDALONE_CHECKER, output)
+                        .expectExit(1)
+                        .readStderr())
+                .contains(expectedStandaloneMessage);
+        Files.writeString(file, original);
+    }
+
+    @Test
+    void exampleKeepsPinsAndClustersAndBothCheckersRejectAPlanThatDoesNot() throws IOException {
+        Path input = EXAMPLES.resolve("vms.csv");
+        RoundpackProcess solve = harness.runCommand(
+                "solve",
+                input,
+                "--hosts",
+                EXAMPLES.resolve("hosts.csv"),
+                "--host=cpu=64,memory=512GiB",
+                "-o",
+                output,
+                "--workers=1");
+
+        assertThat(solve.readStdout()).containsPattern("\"prod\" +4 +2 +2 +0").containsPattern("Total +6 +3 +3 +0");
+        assertThat(solve.readStderr()).doesNotContain("warning:");
+        assertThat(readRows("placement.csv")).contains("name,host,cluster", "licence,esx-1,prod", "db-2,esx-3,prod");
+        assertThat(readRows("hosts.csv")).contains("esx-3,power_on,prod", "esx-2,maintenance,prod");
+        assertThat(output.readResult().get("migrations").intValue()).isEqualTo(3);
+        assertThat(harness.runCommand("verify", output, "--full", "--input", input)
+                        .readStdout())
+                .contains("2 clusters, which share no host: 3 hosts, lower bound 3");
+        harness.startProcess(STANDALONE_CHECKER, output).expectExit(0);
+
+        String production = "clusters/1-prod/placement.csv";
+        assertEditIsRejected(production, "licence,esx-1", "licence,esx-3", "is pinned", "pinned VM");
+        assertEditIsRejected(production, "db-2,esx-3", "db-2,esx-2", "is in maintenance", "is in maintenance");
+        assertEditIsRejected(
+                "placement.csv",
+                "web-1,esx-.",
+                "web-1,esx-1",
+                "placement.csv is missing or differs",
+                "placement.csv differs");
+        assertEditIsRejected(
+                "result.json", "(lower_bound\\D*)3", "$12", "result.json is missing or differs", "lower_bound");
+        assertEditIsRejected("clusters.json", "(?s), \\{.*?}", "", "is not one of 1 clusters", "every cluster");
+    }
+
+    @Test
+    void resumeContinuesEveryClusterAndEachHasItsOwnBound() throws IOException {
+        Path input = writeTwinClusters();
+        harness.runCommand("solve", input, TestInstance.HOST_OPTION, "-o", output, "--workers=2", "--max-rounds=0");
+        assertThat(output.readResult().get("stop_reason").textValue()).isEqualTo("max_rounds");
+        assertThat(readStatus(output).get("next_command").textValue()).endsWith("resume " + output);
+        harness.startCommand("solve", input, TestInstance.HOST_OPTION, "-o", output)
+                .expectExit(2);
+
+        harness.runCommand("resume", output, "--max-gap=0");
+
+        JsonNode result = output.readResult();
+        int hostCount = result.at("/clusters/0/hosts").intValue();
+        assertThat(result.get("clusters"))
+                .extracting(cluster -> cluster.get("lower_bound").intValue())
+                .containsExactly(hostCount, hostCount);
+        assertThat(result.get("hosts").intValue()).isEqualTo(2 * hostCount);
+        assertThat(result.at("/clusters/1/directory").textValue()).isEqualTo("clusters/2-_west");
+        assertThat(readRows("placement.csv")).contains(TestInstance.NAME_PREFIX + "0,'=../west-0,'=../west");
+        assertThat(readStatus(output).get("status").textValue()).isEqualTo("optimal");
+        harness.runCommand("verify", output, "--full");
+        harness.startProcess(STANDALONE_CHECKER, output).expectExit(0);
+    }
+
+    @Test
+    void detachedClustersAreFinishedByTheServiceAndFetchedTogether() throws IOException {
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            cluster.startMasters();
+            cluster.startWorker(2);
+            cluster.waitUntilHealthy(1);
+            List<String> runIds = harness.runCommand(
+                            "solve",
+                            writeTwinClusters(),
+                            TestInstance.HOST_OPTION,
+                            "-o",
+                            output,
+                            cluster.getClusterOption(),
+                            "--detach")
+                    .readStdout()
+                    .lines()
+                    .toList();
+            for (String runId : runIds) {
+                waitUntil(
+                        "the end of the run",
+                        () -> cluster.getClient().getRunStatus(runId).hasStop());
+            }
+            assertThat(readStatus(output).get("next_command").textValue()).endsWith("fetch " + output);
+
+            harness.runCommand("fetch", output, "--max-gap=0");
+
+            assertThat(output.readResult().get("clusters"))
+                    .extracting(run -> run.get("run_id").textValue())
+                    .hasSize(2)
+                    .isEqualTo(runIds);
+            harness.runCommand("verify", output);
+            harness.runCommand("delete", output);
+            assertThat(RunOutput.parseJson(harness.runCommand("list", "--json", cluster.getClusterOption())
+                            .readStdout()))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void missingSpareGetsAnAddRowAndAWarningEvenWhenQuiet() throws IOException {
+        Path input = Files.writeString(harness.resolvePath("full.csv"), "name,cpu,current_host\na,60,h1\nb,60,h2\n");
+
+        RoundpackProcess solve = harness.runCommand(
+                "solve", input, "--host=cpu=64", "--spare-hosts=1", "-o", output, "--quiet", "--workers=1");
+
+        assertThat(solve.readStderr()).contains("warning: The plan needs hosts that do not exist: 1 (\"new-1\")");
+        assertThat(readRows("hosts.csv")).containsExactly("host,action", "h1,keep", "h2,keep", "new-1,add");
+    }
+}
