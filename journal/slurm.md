@@ -27,3 +27,23 @@ result.json was written after 7.4 s; the process exited 15 s later, after its cl
 `measured-bind5-k03` with 4 workers gave the same digests on both backends in all rounds up to its proof.
 
 Not tested: NFS, more than one node, and `max_array_tasks`.
+
+## Limits that make an array pend forever
+
+With `EnforcePartLimits=NO`, the default, `sbatch` accepts a time above `MaxTime`, and the array pends until the deadline.
+
+| Option | Outcome |
+|---|---|
+| Read `MaxTime` with `scontrol` | Not built: it misses QOS and association limits, and needs the partition that Slurm will choose |
+| `--time-min` | Not built: backfill may then shorten every element, also where no limit applies |
+| **React to the pending reason or the rejection** | Chosen. Our own `--time` is dropped and the array resubmitted. A reason that persists fails the run |
+
+A wrong guess: the manual's `PartitionTimeLimit` is not what `squeue` shows first. On 22.05 the reason is `PartitionConfig`
+until the next scheduling pass, and the first version failed the run on it. That reason now only drops our `--time`.
+`--clusters` is tested with wrapper scripts, because a second cluster needs an accounting database.
+
+## One attempt policy
+
+Slurm had 3 failures or 8 attempts and a threshold of 3 x budget + 10 s; the cluster had 4 failures or 24 losses and a
+prediction. Both now use `AttemptPolicy`. Slurm supplies a fixed slowdown of 2 and a start cost of 20 s, which gives
+3.2 x budget + 10 s. Which worker gets a duplicate, and backups at the end of a job, remain the cluster scheduler's own.

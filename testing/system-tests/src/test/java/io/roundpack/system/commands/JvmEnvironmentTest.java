@@ -8,7 +8,10 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import io.roundpack.cli.Main;
 import io.roundpack.runtime.JavaCommand;
+import io.roundpack.service.proto.WorkerGroup;
+import io.roundpack.system.harness.Distribution;
 import io.roundpack.system.harness.RoundpackProcess;
+import io.roundpack.system.harness.TestCluster;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
@@ -18,6 +21,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The JVM options, class loaders and runtimes that users' environments impose. */
@@ -94,6 +99,37 @@ class JvmEnvironmentTest extends CommandTestBase {
                 harness.startProcess(List.of("env", "JAVA_HOME=" + javaHome, script.toString()), "--version");
 
         assertThat(command.expectExit(1).readStderr()).contains("jdk.incubator.vector", javaHome.toString());
+    }
+
+    @Test
+    void anInstalledWorkerExitsWhenOutOfHeapAndHasNoMoreSlotsThanItsHeapAllows() throws IOException {
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            cluster.startMasters();
+            RoundpackProcess worker = harness.startProcess(
+                    List.of(
+                            "env",
+                            "JAVA_HOME=" + System.getProperty("java.home"),
+                            "ROUNDPACK_JAVA_OPTIONS=-Xmx64m -XX:ActiveProcessorCount=4",
+                            Distribution.findInstallation()
+                                    .resolve("bin/roundpack")
+                                    .toString()),
+                    "worker",
+                    cluster.getClusterOption());
+            cluster.waitUntilHealthy(1);
+            assertThat(cluster.getClient().getSnapshot().getWorkerGroups())
+                    .extracting(WorkerGroup::getSlotCount)
+                    .containsExactly(1);
+
+            // The conflict relation of 20,000 distinct VMs in groups takes 50 MB.
+            Path input = Files.writeString(
+                    harness.resolvePath("large.csv"),
+                    IntStream.rangeClosed(1, 20_000)
+                            .mapToObj(vm -> "v" + vm + "," + (20_000 + vm) + ",g" + vm % 100 + "\n")
+                            .collect(Collectors.joining("", "name,cpu,anti_affinity_group\n", "")));
+            harness.startCommand("solve", input, "--host=cpu=100000", "-o", output, cluster.getClusterOption());
+
+            assertThat(worker.expectExit(3).readStdout()).contains("OutOfMemoryError");
+        }
     }
 
     private static List<String> createLauncher(String... variables) {
