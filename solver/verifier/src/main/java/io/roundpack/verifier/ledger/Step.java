@@ -2,10 +2,10 @@ package io.roundpack.verifier.ledger;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Streams;
 import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.verifier.VerificationException;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One edge of a tree. Its child count follows from the {@link TreeShape}, which is checked when it is decoded. */
 record Step(long branching, int childIndex) {
@@ -25,13 +25,12 @@ record Step(long branching, int childIndex) {
     }
 
     static List<Step> decodePath(List<StepRecord> steps, TreeShape shape) {
-        return Streams.mapWithIndex(
-                        steps.stream(),
-                        (step, depth) -> decodeStep(
-                                step.getBranching(),
-                                step.getChildCount(),
-                                step.getChildIndex(),
-                                shape.getChildCount((int) depth)))
+        return IntStream.range(0, steps.size())
+                .mapToObj(depth -> decodeStep(
+                        steps.get(depth).getBranching(),
+                        steps.get(depth).getChildCount(),
+                        steps.get(depth).getChildIndex(),
+                        shape.getChildCount(depth)))
                 .toList();
     }
 
