@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns LP prices into true ones by searching their count tree, and keeps those with the highest bound. */
 public final class CountProver {
-    /** The share of the slack above an integer that raises the threshold. The rest pays for repaired prices. */
-    private static final double THRESHOLD_SHARE = 0.7;
+    /** The shares of the slack above an integer for a higher threshold and for discounts. The rest pays for repairs. */
+    private static final double THRESHOLD_SHARE = 0.4;
+
+    private static final double DISCOUNT_SHARE = 0.4;
 
     /** The first pass aims at most this share below the LP, and each further one a quarter as far. */
     private static final double MAX_SHORTFALL_SHARE = 0.01;
@@ -50,13 +52,13 @@ public final class CountProver {
         // A looser threshold has a far smaller tree, so it secures a bound cheaply.
         int shortfall = Math.min(target - bound - 1, (int) (MAX_SHORTFALL_SHARE * target));
         for (; target > bound; shortfall /= 4) {
-            long threshold = HOST_DUAL_VALUE
-                    + (long) (THRESHOLD_SHARE
-                            * (double) (prices.computeThreshold(target - shortfall) - HOST_DUAL_VALUE));
+            int passBound = target - shortfall;
+            double slack = (double) (prices.computeTotal() - (passBound - 1L) * HOST_DUAL_VALUE);
+            long threshold = HOST_DUAL_VALUE + (long) (THRESHOLD_SHARE * slack / (passBound - 1));
             columns.forEach(column -> prices.repairPrices(column.pattern(), threshold));
             budget.charge(100L * columns.size());
             WorkBudget pass = budget.createSlice(Long.MAX_VALUE);
-            if (!repair.repairPrices(threshold, pass, lp::addColumn)) {
+            if (!repair.repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn)) {
                 return false;
             }
             if (prices.computeBound(threshold) > bound) {

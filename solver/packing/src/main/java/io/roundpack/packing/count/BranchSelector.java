@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects a fractional count by pseudo-costs, which strong branching initializes. See journal/count-tree.md. */
 final class BranchSelector {
-    private static final int MAX_TRIAL_COUNT = 8;
+    private static final int MAX_TRIAL_COUNT = 12;
     private static final int MAX_TRIAL_ITERATION_COUNT = 6;
 
     /** Keeps a child that gains nothing from hiding the gain of its sibling. A share of the distance to the cutoff. */

@@ -14,6 +14,10 @@ import java.util.function.Consumer;
  * searched part valid, so one pass yields prices that no pattern refutes.
  */
 public final class CountRepair {
+    private static final int UNDISCOUNTED_NODE_COUNT = 50;
+    private static final int NODES_PER_DISCOUNT = 20;
+    private static final int MAX_DISCOUNT_COUNT = 100;
+
     private final PriceVector prices;
     private final CountSearch search;
 
@@ -24,8 +28,16 @@ public final class CountRepair {
         search = new CountSearch(new CountModel(new Knapsack(prices, classes.order), classes.rows));
     }
 
-    /** Returns whether the pass finished, so that no pattern has a dual value above {@code threshold} any more. */
-    public boolean repairPrices(long threshold, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
+    /**
+     * Returns whether the pass finished, so that no pattern has a dual value above {@code threshold} any more.
+     *
+     * @param maxDiscount how much of the price total a long pass may give up to get shorter. The discounts go to the types
+     *     in the LP solutions of its nodes, since noise in their prices is what keeps those nodes open.
+     */
+    public boolean repairPrices(
+            long threshold, long maxDiscount, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
+        long nextDiscountNode = search.nodeCount + UNDISCOUNTED_NODE_COUNT;
+        int discountCount = 0;
         search.moveToRoot(threshold);
         boolean isOpen = true;
         while (isOpen && !budget.isExhausted()) {
@@ -34,12 +46,32 @@ public final class CountRepair {
                 violatedPatterns.accept(search.counterexample);
                 prices.repairPrices(search.counterexample, threshold);
                 search.model.priceVersion++;
+            } else if (outcome == CountSearch.Outcome.BRANCHED
+                    && search.nodeCount >= nextDiscountNode
+                    && discountCount < MAX_DISCOUNT_COUNT) {
+                applyDiscount((double) maxDiscount / MAX_DISCOUNT_COUNT);
+                discountCount++;
+                nextDiscountNode = search.nodeCount + NODES_PER_DISCOUNT;
             } else {
                 isOpen = search.moveToNext(outcome, 0);
             }
             search.chargeWork(budget);
         }
         return !isOpen;
+    }
+
+    private void applyDiscount(double discount) {
+        LpSolution solution = search.solution;
+        double copyCount = 0;
+        for (int index = 0; index < solution.size; index++) {
+            copyCount += solution.values[index];
+        }
+        for (int index = 0; index < solution.size; index++) {
+            int type = search.model.knapsack.types[solution.positions[index]];
+            prices.lowerPrice(
+                    type, (long) (discount * solution.values[index] / copyCount / prices.node.getCount(type)));
+        }
+        search.model.priceVersion++;
     }
 
     /** Returns the claim that {@code prices} prove {@code bound}, with the rows of its count tree. */

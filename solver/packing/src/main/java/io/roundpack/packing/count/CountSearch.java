@@ -47,7 +47,7 @@ final class CountSearch {
     private final RatioTest ratioTest;
     private final ExactBound exactBound;
     private final BranchSelector selector;
-    private final LpSolution solution;
+    final LpSolution solution;
     private final NodeLp root;
     private final List<Frame> frames = new ArrayList<>();
     private long threshold;
@@ -177,8 +177,9 @@ final class CountSearch {
         if (exactBound.closeOrTighten(lp, lp.duals, isRay, threshold)) {
             return true;
         }
-        if (isRay) {
-            lp.discardDuals();
+        if (status != NodeLp.Status.OPTIMAL) {
+            // The integers do not confirm the LP, so its basis is numerically unsound.
+            lp.resetBasis();
         }
         return false;
     }

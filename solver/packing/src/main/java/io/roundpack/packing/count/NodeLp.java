@@ -8,14 +8,14 @@ import java.util.Arrays;
  * feasible. The bounds are exact; everything in floating point only proposes.
  */
 final class NodeLp {
-    private static final double PRIMAL_TOLERANCE = 1e-9;
+    private static final double PRIMAL_TOLERANCE = 1e-7;
     private static final int INITIAL_ROW_CAPACITY = 16;
 
     enum Status {
         OPTIMAL,
         /** The objective has fallen to the cutoff. */
         CUT_OFF,
-        /** {@link #duals} holds a ray until {@link #discardDuals}. */
+        /** {@link #duals} holds a ray until {@link #resetBasis}. */
         INFEASIBLE,
         ITERATION_LIMIT
     }
@@ -257,7 +257,17 @@ final class NodeLp {
         ratioTest.work += 5L * positions.length + 3L * model.dimensionCount * count + 120L * rowCount;
     }
 
-    void discardDuals() {
+    /** Returns to the basis of the rows' own variables, which removes all rounding errors. */
+    void resetBasis() {
+        for (int row = 0; row < rowCount; row++) {
+            if (basis[row] >= 0) {
+                moveColumn(basis[row], false);
+            }
+            basis[row] = ~row;
+            setRowSide(row, 0);
+            Arrays.fill(inverse[row], 0);
+            inverse[row][row] = -1;
+        }
         priceVersion = -1;
     }
 

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** The bound-flipping ratio test of the dual simplex method. The LPs of one search share it, and its work counter. */
 final class RatioTest {
-    private static final double MIN_PIVOT = 1e-9;
+    private static final double MIN_PIVOT = 1e-7;
     private static final double MAX_RATIO = 1e9;
 
     /** Among equal ratios, this prefers the largest pivot. */

@@ -8,22 +8,26 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
  * Finds the counts that a count tree branches on. Nested classes of similar types come from splitting the demand vectors
- * recursively. Where demands cluster, as catalogue sizes do, a row also counts each cluster's size as a unit: one branch
+ * recursively. Where demands or prices cluster, as catalogue sizes do, a row also counts each cluster's size as a unit: one branch
  * on it shows that the sizes cannot add up to the capacity, for which the classes alone need thousands.
  */
 final class SizeClasses {
     private static final int MAX_DIMENSION_COUNT = 6;
 
     /** A dimension weighs in by its utilization to this power, since only the full ones decide what fits. */
-    private static final double UTILIZATION_EXPONENT = 6;
+    private static final double UTILIZATION_EXPONENT = 12;
 
-    private static final double MIN_UNIT_UTILIZATION = 0.9;
+    private static final double MIN_UNIT_UTILIZATION = 0.8;
 
-    /** A demand starts a new cluster if it is this many times the previous one, or the second ratio times the first. */
+    /** The least share of the VMs in a cluster that serves as a unit. */
+    private static final double MIN_UNIT_SHARE = 0.02;
+
+    /** A size starts a new cluster if it is this many times the previous one, or the second ratio times the first. */
     private static final double CLUSTER_GAP = 1.03;
 
     private static final double CLUSTER_WIDTH = 1.25;
@@ -42,10 +46,10 @@ final class SizeClasses {
     private final PackingNode node;
     private final WorkBudget budget;
 
-    /** The weighted relative demands, by rank of the dimension and type. */
-    private final float[][] features;
+    /** The weighted relative demands, by dimension and type. */
+    private final List<float[]> features = new ArrayList<>();
 
-    private record Cluster(double meanDemand, int copyCount) {}
+    private record Cluster(double meanSize, int copyCount) {}
 
     SizeClasses(PriceVector prices, WorkBudget budget) {
         node = prices.node;
@@ -65,19 +69,17 @@ final class SizeClasses {
                 .sorted(Comparator.comparingDouble(dimension -> -utilizations[dimension]))
                 .limit(MAX_DIMENSION_COUNT)
                 .toList();
-        features = new float[dimensions.size()][node.getTypeCount()];
-        for (int rank = 0; rank < features.length; rank++) {
-            double weight = StrictMath.pow(Math.min(1, utilizations[dimensions.get(rank)]), UTILIZATION_EXPONENT);
-            for (int type : order) {
-                features[rank][type] = (float) (weight * node.getRelativeDemand(type, dimensions.get(rank)));
-            }
+        for (int dimension : dimensions) {
+            double weight = StrictMath.pow(Math.min(1, utilizations[dimension]), UTILIZATION_EXPONENT);
+            features.add(listSizes(type -> weight * node.getRelativeDemand(type, dimension)));
         }
         splitClass(0, order.length);
-        for (int rank = 0; rank < features.length; rank++) {
-            if (rank == 0 || utilizations[dimensions.get(rank)] > MIN_UNIT_UTILIZATION) {
-                addUnitRows(dimensions.get(rank), features[rank]);
+        for (int dimension : dimensions) {
+            if (dimension == dimensions.get(0) || utilizations[dimension] > MIN_UNIT_UTILIZATION) {
+                addUnitRows(listSizes(type -> node.getRelativeDemand(type, dimension)));
             }
         }
+        addUnitRows(listSizes(type -> (double) prices.getPrice(type) / PriceVector.HOST_DUAL_VALUE));
     }
 
     /** Lists a class and its subclasses. It is split where that removes the most variance of one dimension. */
@@ -128,49 +130,56 @@ final class SizeClasses {
         return sorted;
     }
 
-    private void addUnitRows(int dimension, float[] feature) {
-        int[] sorted = sortTypes(order, feature);
-        double[] clusterDemands = new double[node.getTypeCount()];
+    /** Adds a row for each of the largest clusters of {@code sizes}, which are shares of a host by type. */
+    private void addUnitRows(float[] sizes) {
+        int[] sorted = sortTypes(order, sizes);
+        double[] clusterSizes = new double[sizes.length];
         List<Cluster> clusters = new ArrayList<>();
+        int minCopyCount = (int) (MIN_UNIT_SHARE * node.countItems());
         for (int start = 0, end; start < sorted.length; start = end) {
-            end = findClusterEnd(sorted, start, dimension);
-            double totalDemand = 0;
+            end = start + 1;
+            while (!isGapBefore(end, sorted, sizes) && sizes[sorted[end]] <= CLUSTER_WIDTH * sizes[sorted[start]]) {
+                end++;
+            }
+            double totalSize = 0;
             int copyCount = 0;
             for (int index = start; index < end; index++) {
-                totalDemand += node.getCount(sorted[index]) * node.getRelativeDemand(sorted[index], dimension);
+                totalSize += (double) node.getCount(sorted[index]) * sizes[sorted[index]];
                 copyCount += node.getCount(sorted[index]);
             }
             for (int index = start; index < end; index++) {
-                clusterDemands[sorted[index]] = totalDemand / copyCount;
+                clusterSizes[sorted[index]] = totalSize / copyCount;
             }
-            clusters.add(new Cluster(totalDemand / copyCount, copyCount));
+            if (copyCount >= minCopyCount && isGapBefore(start, sorted, sizes) && isGapBefore(end, sorted, sizes)) {
+                clusters.add(new Cluster(totalSize / copyCount, copyCount));
+            }
         }
         List<Cluster> units = clusters.stream()
-                .filter(cluster -> cluster.meanDemand() * MAX_UNITS_PER_HOST > 1)
+                .filter(cluster -> cluster.meanSize() * MAX_UNITS_PER_HOST > 1)
                 .sorted(Comparator.comparingInt(cluster -> -cluster.copyCount()))
                 .limit(MAX_UNIT_COUNT)
                 .toList();
         for (Cluster unit : units) {
             CountRow.Builder row = CountRow.newBuilder().setEnd(order.length);
             for (int type : order) {
-                row.addWeights((int) (clusterDemands[type] / unit.meanDemand() + ROUNDING_OFFSET));
+                row.addWeights((int) (clusterSizes[type] / unit.meanSize() + ROUNDING_OFFSET));
             }
             rows.add(row.build());
             budget.charge(20L * order.length);
         }
     }
 
-    private int findClusterEnd(int[] sortedTypes, int start, int dimension) {
-        double firstDemand = node.getRelativeDemand(sortedTypes[start], dimension);
-        double previousDemand = firstDemand;
-        int end = start + 1;
-        for (; end < sortedTypes.length; end++) {
-            double demand = node.getRelativeDemand(sortedTypes[end], dimension);
-            if (demand > CLUSTER_GAP * previousDemand || demand > CLUSTER_WIDTH * firstDemand) {
-                break;
-            }
-            previousDemand = demand;
+    private static boolean isGapBefore(int index, int[] sortedTypes, float[] sizes) {
+        return index == 0
+                || index == sortedTypes.length
+                || sizes[sortedTypes[index]] > CLUSTER_GAP * sizes[sortedTypes[index - 1]];
+    }
+
+    private float[] listSizes(IntToDoubleFunction sizeByType) {
+        float[] sizes = new float[node.getTypeCount()];
+        for (int type : order) {
+            sizes[type] = (float) sizeByType.applyAsDouble(type);
         }
-        return end;
+        return sizes;
     }
 }

@@ -111,7 +111,7 @@ public final class PriceVector {
         }
     }
 
-    void lowerPrice(int type, long amount) {
+    public void lowerPrice(int type, long amount) {
         prices[type] = Math.max(0, prices[type] - amount);
     }
 }

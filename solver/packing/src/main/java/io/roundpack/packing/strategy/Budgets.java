@@ -12,7 +12,16 @@ final class Budgets {
 
     /** Returns {@code seconds} at 1,000 VMs, in work units. */
     static long scaleBudget(PackingNode root, double seconds) {
-        double size = Math.min(root.countItems(), MAX_COPIES_PER_TYPE * root.getTypeCount()) / 1000.0;
+        double size = computeSize(root);
         return (long) (seconds * WorkBudget.UNITS_PER_SECOND * Math.min(size, StrictMath.pow(size, 0.6)));
+    }
+
+    /** Like {@link #scaleBudget}, but in proportion at every size, so that an LP gets as many iterations. */
+    static long scaleLpBudget(PackingNode root, double seconds) {
+        return (long) (seconds * WorkBudget.UNITS_PER_SECOND * computeSize(root));
+    }
+
+    private static double computeSize(PackingNode root) {
+        return Math.min(root.countItems(), MAX_COPIES_PER_TYPE * root.getTypeCount()) / 1000.0;
     }
 }

@@ -38,9 +38,14 @@ public record PlanningContext(
         return getLpEstimate() > getHostCount() - 1;
     }
 
-    /** Returns whether the LP estimate promises more than the proven bound. */
+    /** Returns whether the LP estimate promises more than the claimed bound. */
     public boolean isBoundShort() {
-        return getLpEstimate() > state.lowerBound();
+        return getLpEstimate() > getClaimedBound();
+    }
+
+    /** Returns the proven bound, or that of the root's present certificate if it is higher. */
+    public int getClaimedBound() {
+        return Math.max(state.lowerBound(), hints.getProof().getCertificate().getBound());
     }
 
     /** Returns whether a better placement may exist. An LP estimate that excludes one is doubted once its proof fails. */

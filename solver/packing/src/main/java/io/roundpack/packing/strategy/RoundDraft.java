@@ -1,5 +1,6 @@
 package io.roundpack.packing.strategy;
 
+import com.google.common.primitives.Longs;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.RoundRequest;
@@ -12,6 +13,7 @@ import java.util.Locale;
 public final class RoundDraft {
     private final long budget;
     private final List<HeuristicTask> heuristics = new ArrayList<>();
+    private int heuristicSlotCount;
     private int mainTreeSlotCount;
     private int boundTreeSlotCount;
 
@@ -26,9 +28,27 @@ public final class RoundDraft {
 
     /** Fills {@code slotCount} slots with one task each. The tasks differ in their seeds. */
     public void addTasks(TaskInput.Builder input, int slotCount) {
+        addDividedTasks(input, slotCount, budget);
+    }
+
+    /**
+     * Fills {@code slotCount} slots with tasks of decreasing budgets, none below {@code minTaskBudget}. The short ones come
+     * last, so that slow machines and retries delay the round less.
+     */
+    public void addDividedTasks(TaskInput.Builder input, int slotCount, long minTaskBudget) {
         TaskInput built = input.build();
+        for (long remaining = budget; remaining > 0; ) {
+            long taskBudget = Longs.max(1, minTaskBudget, remaining / 2);
+            taskBudget = remaining - taskBudget < Math.max(minTaskBudget, budget / 10) ? remaining : taskBudget;
+            addTasks(built, slotCount, taskBudget);
+            remaining -= taskBudget;
+        }
+        heuristicSlotCount += slotCount;
+    }
+
+    private void addTasks(TaskInput input, int count, long taskBudget) {
         heuristics.addAll(
-                Collections.nCopies(slotCount, new HeuristicTask(getKindName(built), built.toByteString(), budget)));
+                Collections.nCopies(count, new HeuristicTask(getKindName(input), input.toByteString(), taskBudget)));
     }
 
     public void addMainTreeSlots(int slotCount) {
@@ -44,7 +64,7 @@ public final class RoundDraft {
     }
 
     int countSlots() {
-        return heuristics.size() + mainTreeSlotCount + boundTreeSlotCount;
+        return heuristicSlotCount + mainTreeSlotCount + boundTreeSlotCount;
     }
 
     RoundRequest toRequest() {

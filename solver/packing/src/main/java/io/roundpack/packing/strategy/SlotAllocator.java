@@ -61,10 +61,10 @@ public final class SlotAllocator {
     private static long selectBudget(PlanningContext context, List<TaskKind> kinds) {
         SolverParameters parameters = context.parameters();
         long budget = switch (context.getPhase()) {
-            case OPENING -> context.scaleBudget(parameters.getOpeningBudget());
+            case OPENING -> Budgets.scaleLpBudget(context.root(), parameters.getOpeningBudget());
             case RELAXATION, SEARCH ->
                 Math.max(
-                        context.scaleBudget(parameters.getMinBudget()),
+                        Budgets.scaleLpBudget(context.root(), parameters.getMinBudget()),
                         Math.min(
                                 context.scaleBudget(parameters.getMaxBudget()),
                                 context.limits().suggestedBudget()));

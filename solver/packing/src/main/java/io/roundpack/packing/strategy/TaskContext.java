@@ -60,6 +60,10 @@ public final class TaskContext {
         return Budgets.scaleBudget(root, budget);
     }
 
+    public long scaleLpBudget(double budget) {
+        return Budgets.scaleLpBudget(root, budget);
+    }
+
     /** Reports a pattern over root types to the shared LP. */
     public void addRootColumn(Pattern pattern) {
         if (rootColumns.size() < MAX_REPORTED_COLUMN_COUNT) {

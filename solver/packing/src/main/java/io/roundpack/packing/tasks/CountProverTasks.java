@@ -3,6 +3,7 @@ package io.roundpack.packing.tasks;
 import io.roundpack.packing.bound.CountProver;
 import io.roundpack.packing.hints.CountProverRecord;
 import io.roundpack.packing.hints.NoInput;
+import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.PackingNode;
@@ -16,8 +17,10 @@ import java.util.List;
 
 /** Alternates the root LP with exact pricing by a count tree, and proposes the highest bound whose tree it has searched. */
 final class CountProverTasks implements TaskKind {
-    /** The LP work after the first failed proof, as a budget of the parameters. It doubles after each. */
-    private static final double INITIAL_LP_BUDGET = 0.05;
+    /** Each LP gets this many times the work of the one before, and its proof this share of it. */
+    private static final double LP_GROWTH = 1.3;
+
+    private static final double PROOF_SHARE = 0.8;
 
     @Override
     public String getName() {
@@ -29,14 +32,14 @@ final class CountProverTasks implements TaskKind {
         CountProverRecord history = context.hints().getCountProver();
         // Longer rounds and better prices may still make a tree fit.
         boolean isPromising = !history.getHasUnfinishedTree() || history.getRoundCount() < 3 || context.isRetryRound();
-        return RootTreeTasks.needsProposal(context) && context.isBoundShort() && isPromising
-                ? context.parameters().getProofWeight()
-                : 0;
+        boolean hasWork = RootTreeTasks.needsProposal(context)
+                && (context.getPhase() == Phase.RELAXATION || context.isBoundShort());
+        return hasWork && isPromising ? context.parameters().getProofWeight() : 0;
     }
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        int maxCount = context.hints().getCountProver().getHasUnfinishedTree()
+        int maxCount = context.hints().getCountProver().getRoundCount() > 1
                 ? 1
                 : context.parameters().getMaxCountProverCount();
         round.addTasks(
@@ -45,24 +48,32 @@ final class CountProverTasks implements TaskKind {
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
-        RootLpSolver solver = new RootLpSolver(task);
-        solver.improveSolution(budget.createSlice(budget.getRemaining() / 4));
-        proveBound(task, solver, budget);
+        proveBound(task, budget.getRemaining() / 4, budget);
     }
 
-    /** Rounds and proves the solution of {@code solver}, and improves it until the two meet or a tree is too large. */
-    static void proveBound(TaskContext task, RootLpSolver solver, WorkBudget budget) {
-        CountProver prover = new CountProver(task.root, task.incumbent.getLowerBound());
-        boolean isFinished = true;
-        for (long lpWork = task.scaleBudget(INITIAL_LP_BUDGET); isFinished && !budget.isExhausted(); lpWork *= 2) {
+    /**
+     * Improves the root LP, rounds it and proves its bound, until placement and bound meet. Unconverged prices have huge
+     * trees, so each attempt gets less work than the LP before it.
+     */
+    static void proveBound(TaskContext task, long firstLpWork, WorkBudget budget) {
+        RootLpSolver solver = new RootLpSolver(task);
+        CountProver prover = new CountProver(
+                task.root,
+                Math.max(
+                        task.incumbent.getLowerBound(),
+                        task.getHints().getProof().getCertificate().getBound()));
+        boolean isFinished;
+        boolean isLast;
+        double lpWork = (double) firstLpWork;
+        do {
+            solver.improveSolution(budget.createSlice((long) Math.min(lpWork, 0.6 * budget.getRemaining())));
             solver.roundSolution(budget);
+            long proofWork = (long) (PROOF_SHARE * lpWork);
+            lpWork *= LP_GROWTH;
+            isLast = budget.getRemaining() < proofWork + lpWork;
             isFinished = prover.attemptProof(
-                    solver.lp, task.incumbent.getHostCount(), budget.createSlice(budget.getRemaining() * 2 / 3));
-            if (!isFinished || prover.getBound() >= task.incumbent.getHostCount() || budget.getRemaining() < lpWork) {
-                break;
-            }
-            solver.improveSolution(budget.createSlice(lpWork));
-        }
+                    solver.lp, task.incumbent.getHostCount(), isLast ? budget : budget.createSlice(proofWork));
+        } while (!isLast && !budget.isExhausted() && prover.getBound() < task.incumbent.getHostCount());
         solver.reportSolution();
         task.summary.getCountProverBuilder().setRoundCount(1).setHasUnfinishedTree(!isFinished);
         prover.createProposal(budget).ifPresent(proposal -> RootTreeTasks.reportProposal(task, proposal));

@@ -31,9 +31,7 @@ final class OpeningTasks implements TaskKind {
         LocalSearchTasks.reduceHosts(
                 task, budget.createSlice(task.scaleBudget(task.parameters.getOpeningLocalSearchBudget())));
         if (!task.incumbent.isOptimal()) {
-            RootLpSolver solver = new RootLpSolver(task);
-            solver.improveSolution(budget.createSlice(task.scaleBudget(task.parameters.getOpeningLpBudget())));
-            CountProverTasks.proveBound(task, solver, budget);
+            CountProverTasks.proveBound(task, task.scaleLpBudget(task.parameters.getOpeningLpBudget()), budget);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.roundpack.packing.tasks;
 
 import io.roundpack.packing.bound.RootProver;
 import io.roundpack.packing.hints.CountProverRecord;
+import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PricingProverRecord;
 import io.roundpack.packing.hints.ProofGoal;
 import io.roundpack.packing.hints.RootProof;
@@ -33,10 +34,13 @@ final class PricingProverTasks implements TaskKind {
                         < 2 * context.parameters().getRetryPeriod()
                 || context.isRetryRound();
         CountProverRecord countProver = context.hints().getCountProver();
-        boolean hasCountProverFailed =
-                countProver.getHasUnfinishedTree() || context.hints().getSearchRoundCount() > 1;
-        boolean seeksProof =
-                RootTreeTasks.needsProposal(context) && context.isBoundShort() && hasCountProverFailed && isPromising;
+        boolean hasCountProverFailed = (countProver.getHasUnfinishedTree() && countProver.getRoundCount() > 1)
+                || context.hints().getSearchRoundCount() > 1;
+        boolean seeksProof = context.getPhase() == Phase.SEARCH
+                && RootTreeTasks.needsProposal(context)
+                && context.isBoundShort()
+                && hasCountProverFailed
+                && isPromising;
         return seeksProof || seeksReplacement(context) ? context.parameters().getProofWeight() : 0;
     }
 
@@ -70,7 +74,7 @@ final class PricingProverTasks implements TaskKind {
         int maxCount = Math.min(
                 context.parameters().getMaxPricingProverCount(),
                 1 + context.limits().slotCount() / 8);
-        if (context.hints().hasProof()) {
+        if (!RootTreeTasks.needsProposal(context)) {
             goal.setMinBound(context.hints().getProof().getCertificate().getBound())
                     .setMaxWork(estimateTreeWork(context) / context.parameters().getReplacementSpeedup());
             maxCount = 1;
@@ -82,7 +86,7 @@ final class PricingProverTasks implements TaskKind {
     static ProofGoal.Builder createGoal(PlanningContext context, RoundDraft round) {
         SolverParameters parameters = context.parameters();
         PricingProverRecord history = context.hints().getPricingProver();
-        int lowerBound = context.state().lowerBound();
+        int lowerBound = context.getClaimedBound();
         double workPerSlot = Math.min(
                 parameters.getMaxTreeSeconds() * WorkBudget.UNITS_PER_SECOND,
                 round.getBudget() * StrictMath.pow(parameters.getTreeEscalationFactor(), history.getRoundCount()) / 2);
@@ -120,7 +124,8 @@ final class PricingProverTasks implements TaskKind {
 
     @Override
     public void concludeRound(TaskSummary summary, Conclusion conclusion) {
-        if (summary.getHasPricingAttempt() && !conclusion.hints.hasProof()) {
+        if (summary.getHasPricingAttempt()
+                && conclusion.hints.getProof().getCertificate().getBound() <= conclusion.state.lowerBound()) {
             PricingProverRecord.Builder history = conclusion.hints.getPricingProverBuilder();
             history.setRoundCount(history.getRoundCount() + 1)
                     .setFailedRoundCount(history.getFailedRoundCount() + (summary.hasProposal() ? 0 : 1));

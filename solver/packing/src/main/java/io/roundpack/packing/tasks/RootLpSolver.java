@@ -10,7 +10,7 @@ import io.roundpack.search.WorkBudget;
 /** One task's copy of the shared root LP. */
 final class RootLpSolver {
     private static final double FINAL_STEP_SIZE = 0.001;
-    private static final double RESTART_STEP_SIZE = 0.12;
+    private static final double RESTART_STEP_SIZE = 0.25;
     private static final int MAX_MOVE_COUNT = 10;
     private static final int MAX_UPDATE_COUNT = 12;
     private static final int REPORTED_COLUMNS_PER_TYPE = 2;
@@ -37,9 +37,9 @@ final class RootLpSolver {
                     (double) (iterationCount - priorIterationCount) / maxIterationCount);
             double stepSize =
                     RESTART_STEP_SIZE * StrictMath.pow(FINAL_STEP_SIZE / RESTART_STEP_SIZE, progress * progress);
-            // While the pool is poor, long walks are wasted and many updates make the prices overshoot.
-            lp.generateColumns(Math.min(MAX_MOVE_COUNT, 1 + iterationCount / 10), budget);
-            lp.solveMaster(stepSize, Math.min(MAX_UPDATE_COUNT, 3 + iterationCount / 10), budget);
+            // While the pool is poor, long walks are wasted.
+            lp.generateColumns(Math.min(MAX_MOVE_COUNT, 1 + iterationCount / 30), budget);
+            lp.solveMaster(stepSize, Math.min(MAX_UPDATE_COUNT, 8 + iterationCount / 10), budget);
             iterationCount++;
         } while (!budget.isExhausted() && iterationCount - priorIterationCount < maxIterationCount);
     }

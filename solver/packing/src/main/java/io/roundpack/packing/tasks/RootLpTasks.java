@@ -35,11 +35,9 @@ final class RootLpTasks implements TaskKind {
     public double getWeight(PlanningContext context) {
         return switch (context.getPhase()) {
             case RELAXATION -> 1;
-            // The provers improve the LP too, so it needs no slots until they have failed.
+            // The provers improve the LP too, so it needs no slots until a whole round has failed.
             case SEARCH ->
-                context.isPlacementShort() || context.hints().getSearchRoundCount() > 0
-                        ? context.parameters().getRootLpWeight()
-                        : 0;
+                context.hints().getSearchRoundCount() > 1 ? context.parameters().getRootLpWeight() : 0;
             case OPENING, PROOF, UNRECOGNIZED -> 0;
         };
     }

@@ -25,9 +25,14 @@ final class RootTreeTasks implements TaskKind {
         return "root_tree";
     }
 
-    /** Returns whether the provers may run. */
+    /** Returns whether the provers may run. They need not wait for a tree that one task will close. */
     static boolean needsProposal(PlanningContext context) {
-        return context.getPhase() == Phase.SEARCH && !context.hints().hasProof();
+        RootProof proof = context.hints().getProof();
+        boolean isClosing = proof.hasOpenRoundCount()
+                && proof.getOpenRoundCount() == 0
+                && proof.getWork() < context.scaleBudget(context.parameters().getMinBudget());
+        return (context.getPhase() == Phase.SEARCH || context.getPhase() == Phase.RELAXATION)
+                && (!context.hints().hasProof() || isClosing);
     }
 
     static void reportProposal(TaskContext task, Proposal proposal) {

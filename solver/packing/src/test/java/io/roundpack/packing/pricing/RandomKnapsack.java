@@ -18,7 +18,7 @@ public final class RandomKnapsack {
     private static final int[] DIMENSION_COUNTS = {1, 1, 2, 3, 5, 20};
 
     public final PackingNode node;
-    final double[] prices;
+    public final double[] prices;
     public final List<Pattern> patterns = new ArrayList<>();
 
     public RandomKnapsack(SeededRandom random) {

@@ -1,0 +1,107 @@
+package io.roundpack.packing.count;
+
+import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.model.Instance;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.packing.pricing.RandomKnapsack;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.BoundTreeResult;
+import io.roundpack.search.Subtree;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import net.jqwik.api.Assume;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class CountTreeTest {
+    private final WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
+
+    @Property(tries = 3000, seed = "1")
+    void isRefutedExactlyIfBruteForceFindsACounterexampleUnderAnyBudget(@ForAll long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        RandomKnapsack knapsack = new RandomKnapsack(random);
+        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, List.of());
+        long bestDualValue = knapsack.patterns.stream()
+                .mapToLong(prices::computeDualValue)
+                .max()
+                .orElseThrow();
+        Assume.that(bestDualValue > 0);
+        // The highest true bound, or the lowest false one.
+        int bound = prices.computeBound(bestDualValue) + random.nextInt(2);
+        Assume.that(bound >= 2);
+        BoundCertificate certificate = CountRepair.createCertificate(prices, bound, budget);
+
+        boolean isClosed = searchInSlices(knapsack.node, certificate, 1L << random.nextInt(20), pattern -> {
+            assertThat(knapsack.patterns).contains(pattern);
+            assertThat(prices.computeDualValue(pattern)).isGreaterThan(prices.computeThreshold(bound));
+        });
+
+        assertThat(isClosed).isEqualTo(knapsack.isProvenBy(certificate));
+    }
+
+    /** A threshold of one unit below the best pattern leaves no room for a rounding error. */
+    @Property(tries = 3000, seed = "1")
+    void repairLeavesNoPatternAboveTheThreshold(@ForAll long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        RandomKnapsack knapsack = new RandomKnapsack(random);
+        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, List.of());
+        long bestDualValue = knapsack.patterns.stream()
+                .mapToLong(prices::computeDualValue)
+                .max()
+                .orElseThrow();
+        Assume.that(bestDualValue > 1);
+        long threshold = random.nextInt(2) == 0 ? bestDualValue - 1 : bestDualValue * 3 / 4;
+
+        assertThat(new CountRepair(prices, budget).repairPrices(threshold, HOST_DUAL_VALUE / 10, budget, pattern -> {}))
+                .isTrue();
+
+        assertThat(knapsack.patterns).allMatch(pattern -> prices.computeDualValue(pattern) <= threshold);
+    }
+
+    @Test
+    void catalogueSizesThatCannotFillAHostNeedFewNodes() {
+        // Every size is just above a multiple of 20, so a host holds 49 such units and the volume bound is too low.
+        SeededRandom random = new SeededRandom(1);
+        long[][] demands = new long[1000][];
+        Arrays.setAll(demands, item ->
+                new long[] {2000L * (1 + item % 4) + random.nextInt(10) + 1, random.nextInt(1000)});
+        PackingNode node = new RootTypes(new Instance(new long[] {100_000, 1_000_000}, demands)).getNode();
+        double[] units = new double[node.getTypeCount()];
+        Arrays.setAll(units, type -> Math.floor(node.getDemand(type, 0) / 2000.0) / 49);
+        BoundCertificate certificate =
+                CountRepair.createCertificate(PriceVector.roundPrices(node, units, List.of()), 52, budget);
+
+        BoundTreeResult result = new CountTree(node, certificate).search(Subtree.ROOT, budget, pattern -> {});
+
+        assertThat(VolumeBound.createCertificate(node).getBound()).isEqualTo(51);
+        assertThat(result).isInstanceOf(BoundTreeResult.Searched.class);
+        assertThat(result.nodeCount()).isLessThan(20);
+    }
+
+    /** Returns whether the tree closes when each search has {@code sliceWork} and a new searcher. */
+    private static boolean searchInSlices(
+            PackingNode node, BoundCertificate certificate, long sliceWork, Consumer<Pattern> counterexamples) {
+        Deque<Subtree> open = new ArrayDeque<>(List.of(CountTree.ROOT_CHILDREN));
+        while (!open.isEmpty()) {
+            BoundTreeResult result =
+                    new CountTree(node, certificate).search(open.pop(), new WorkBudget(sliceWork), counterexamples);
+            if (!(result instanceof BoundTreeResult.Searched searched)) {
+                return false;
+            }
+            searched.open().forEach(open::push);
+        }
+        return true;
+    }
+}
