@@ -163,7 +163,7 @@ public final class SchedulerBenchmark {
         });
     }
 
-    private static List<JobResult> runRounds(
+    static List<JobResult> runRounds(
             SimulatedCluster cluster, SyntheticWorkload workload, int roundCount, Duration timeLimit) {
         List<JobResult> results = new ArrayList<>();
         for (int round = 0; round < WARM_UP_ROUND_COUNT + roundCount; round++) {
@@ -182,7 +182,7 @@ public final class SchedulerBenchmark {
                 / sumRunSeconds(results, attempt -> true);
     }
 
-    private static double sumRunSeconds(List<JobResult> results, Predicate<Attempt> isSelected) {
+    static double sumRunSeconds(List<JobResult> results, Predicate<Attempt> isSelected) {
         return results.stream()
                 .flatMap(result -> result.attempts().stream())
                 .filter(isSelected)
@@ -190,7 +190,7 @@ public final class SchedulerBenchmark {
                 .sum();
     }
 
-    private static double toSeconds(Duration duration) {
+    static double toSeconds(Duration duration) {
         return duration.toNanos() / 1e9;
     }
 }
