@@ -4,12 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.BindableService;
 import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.ServerCredentials;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
@@ -21,6 +25,10 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The only factory of gRPC servers and channels, so that none lacks authentication. */
 public final class Rpc {
@@ -30,6 +38,9 @@ public final class Rpc {
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
     // Keepalive replaces a connection that a partition has left in TCP's retransmission backoff.
     private static final int KEEPALIVE_SECONDS = 10;
+
+    /** A service whose handlers never block, so that they can run on the network threads without a thread switch. */
+    public interface NonBlockingService extends BindableService {}
 
     private Rpc() {}
 
@@ -48,6 +59,20 @@ public final class Rpc {
                 .keepAliveTime(3 * KEEPALIVE_SECONDS, SECONDS)
                 .permitKeepAliveTime(KEEPALIVE_SECONDS / 2, SECONDS)
                 .permitKeepAliveWithoutCalls(true);
+        Set<String> nonBlockingNames = services.stream()
+                .filter(NonBlockingService.class::isInstance)
+                .map(service -> service.bindService().getServiceDescriptor().getName())
+                .collect(Collectors.toSet());
+        if (!nonBlockingNames.isEmpty() && !Boolean.getBoolean("nodirect")) {
+            builder.callExecutor(new ServerCallExecutorSupplier() {
+                @Override
+                public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
+                    return nonBlockingNames.contains(call.getMethodDescriptor().getServiceName())
+                            ? MoreExecutors.directExecutor()
+                            : null;
+                }
+            });
+        }
         services.forEach(builder::addService);
         return builder.build().start();
     }

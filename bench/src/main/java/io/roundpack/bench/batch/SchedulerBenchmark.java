@@ -176,7 +176,7 @@ public final class SchedulerBenchmark {
         return results.stream().mapToDouble(SyntheticWorkload::sumWorkSeconds).sum();
     }
 
-    private static double computeDiscardedPercent(List<JobResult> results) {
+    static double computeDiscardedPercent(List<JobResult> results) {
         return 100
                 * sumRunSeconds(results, attempt -> attempt.outcome() != Attempt.Outcome.SUCCEEDED)
                 / sumRunSeconds(results, attempt -> true);

@@ -15,6 +15,7 @@ import java.util.List;
  * @param sharedInputs blobs that every task may read; workers cache them by id across jobs
  * @param combineInput passed to every {@link TaskFunction#combineSummaries} call
  * @param timeLimit the time from submission, launch delay included, after which unfinished tasks are abandoned
+ * @param ownerAge the worker time that the owner has used before; a scheduler may prefer young owners
  */
 public record Job(
         String owner,
@@ -23,12 +24,29 @@ public record Job(
         List<Task> tasks,
         List<Blob> sharedInputs,
         ByteString combineInput,
-        Duration timeLimit) {
+        Duration timeLimit,
+        Duration ownerAge) {
+    /** Creates a job of a new owner. */
+    public Job(
+            String owner,
+            long epoch,
+            String codeVersion,
+            List<Task> tasks,
+            List<Blob> sharedInputs,
+            ByteString combineInput,
+            Duration timeLimit) {
+        this(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, Duration.ZERO);
+    }
+
     public Job {
         tasks = List.copyOf(tasks);
         sharedInputs = List.copyOf(sharedInputs);
         if (tasks.isEmpty()) {
             throw new IllegalArgumentException("tasks of the job of owner (" + owner + ") must not be empty.");
         }
+    }
+
+    public Job withOwnerAge(Duration age) {
+        return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, age);
     }
 }

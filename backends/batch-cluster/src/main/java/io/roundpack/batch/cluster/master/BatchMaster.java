@@ -14,15 +14,18 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +37,9 @@ import org.slf4j.LoggerFactory;
 public final class BatchMaster implements BatchBackend, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchMaster.class);
 
+    /** Bounds how long a free slot waits for the rest of a batch. */
+    private static final int MAX_BATCH_SIZE = Integer.getInteger("batch", 128);
+
     /** The only thread that accesses {@link #scheduler}. */
     private final ScheduledExecutorService eventLoop =
             Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
@@ -43,21 +49,26 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
 
     private final Map<CompletableFuture<JobResult>, Job> runningJobs = new ConcurrentHashMap<>();
     private final LoadCounters counters = new LoadCounters();
+    private final Queue<Consumer<Scheduler>> events = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean handlingScheduled = new AtomicBoolean();
+    private final MessageSender sender = new MessageSender();
     private final Scheduler scheduler;
     private final Future<?> ticks;
+    private volatile int availableSlotCount;
     private boolean closed;
 
     public BatchMaster(SchedulerOptions options) {
         scheduler = new Scheduler(options, Ticker.systemTicker(), new Random());
         long tickNanos = Scheduler.TICK_INTERVAL.toNanos();
         ticks = eventLoop.scheduleWithFixedDelay(
-                () -> handleEvent(Scheduler::handleTick), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+                () -> postEvent(Scheduler::handleTick), tickNanos, tickNanos, TimeUnit.NANOSECONDS);
     }
 
     /** Returns the services that the master's gRPC server must offer. */
     public List<BindableService> getServices() {
         return List.of(
-                new SessionService(this::postEvent, counters), new SharedInputService(runningJobs.values(), counters));
+                new SessionService(this::postEvent, sender, counters),
+                new SharedInputService(runningJobs.values(), counters));
     }
 
     @Override
@@ -96,7 +107,7 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
 
     @Override
     public int getWorkerCount() {
-        return getStatus().countSlots(ClusterStatus.WorkerHealth.AVAILABLE);
+        return availableSlotCount;
     }
 
     /** Returns a snapshot, which is empty once the master is closed. */
@@ -116,22 +127,55 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
     /** Ends the running jobs as {@link JobResult.Status#FENCED}, so that their submitters commit nothing more. */
     @Override
     public synchronized void close() {
+        if (closed) {
+            return;
+        }
         closed = true;
         ticks.cancel(false);
-        postEvent(target -> target.abortJobs(job -> true, JobResult.Status.FENCED));
+        eventLoop.execute(() -> {
+            // The submissions that are still queued must end too.
+            events.add(target -> target.abortJobs(job -> true, JobResult.Status.FENCED));
+            handleEvents(Integer.MAX_VALUE);
+            sender.close();
+        });
         eventLoop.shutdown();
     }
 
     private void postEvent(Consumer<Scheduler> event) {
+        if (!eventLoop.isShutdown()) {
+            events.add(event);
+            scheduleHandling();
+        }
+    }
+
+    private void scheduleHandling() {
+        if (events.isEmpty() || handlingScheduled.getAndSet(true)) {
+            return;
+        }
         try {
-            eventLoop.execute(() -> handleEvent(event));
+            eventLoop.execute(() -> {
+                handleEvents(MAX_BATCH_SIZE);
+                handlingScheduled.set(false);
+                scheduleHandling();
+            });
         } catch (RejectedExecutionException e) {
             LOGGER.debug("Dropped an event, because the batch master is closed");
         }
     }
 
-    private void handleEvent(Consumer<Scheduler> event) {
+    /** Dispatches and sends once for all of the events, so that the cost of each falls as the load rises. */
+    private void handleEvents(int maxCount) {
         long startNanos = System.nanoTime();
+        for (int count = 0; count < maxCount && !events.isEmpty(); count++) {
+            handleEvent(events.remove());
+        }
+        handleEvent(Scheduler::advanceJobs);
+        sender.flush();
+        availableSlotCount = scheduler.countAvailableSlots();
+        counters.schedulerNanos.add(System.nanoTime() - startNanos);
+    }
+
+    private void handleEvent(Consumer<Scheduler> event) {
         try {
             event.accept(scheduler);
         } catch (RuntimeException | Error e) {
@@ -139,6 +183,5 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
             LOGGER.error("The scheduler failed to handle an event", e);
             runningJobs.keySet().forEach(result -> result.completeExceptionally(e));
         }
-        counters.schedulerNanos.add(System.nanoTime() - startNanos);
     }
 }

@@ -7,18 +7,21 @@ import io.roundpack.batch.cluster.protocol.WorkerMessage;
 import io.roundpack.batch.cluster.protocol.WorkerSessionsGrpc;
 import io.roundpack.batch.cluster.scheduler.Scheduler;
 import io.roundpack.batch.cluster.scheduler.WorkerLink;
+import io.roundpack.rpc.Rpc;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns each worker's gRPC stream into scheduler events. */
-final class SessionService extends WorkerSessionsGrpc.WorkerSessionsImplBase {
+final class SessionService extends WorkerSessionsGrpc.WorkerSessionsImplBase implements Rpc.NonBlockingService {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionService.class);
 
     private final Consumer<Consumer<Scheduler>> eventQueue;
+    private final MessageSender sender;
     private final LoadCounters counters;
 
-    SessionService(Consumer<Consumer<Scheduler>> eventQueue, LoadCounters counters) {
+    SessionService(Consumer<Consumer<Scheduler>> eventQueue, MessageSender sender, LoadCounters counters) {
+        this.sender = sender;
         this.eventQueue = eventQueue;
         this.counters = counters;
     }
@@ -70,14 +73,16 @@ final class SessionService extends WorkerSessionsGrpc.WorkerSessionsImplBase {
 
         @Override
         public void sendMessage(MasterMessage message) {
-            counters.sentBytes.add(message.getSerializedSize());
-            responses.onNext(message);
+            sender.addAction(this, () -> {
+                counters.sentBytes.add(message.getSerializedSize());
+                responses.onNext(message);
+            });
         }
 
         @Override
         public void closeSession() {
             LOGGER.info("Worker {} disconnected or lost its lease", workerName);
-            responses.onCompleted();
+            sender.addAction(this, responses::onCompleted);
         }
     }
 }

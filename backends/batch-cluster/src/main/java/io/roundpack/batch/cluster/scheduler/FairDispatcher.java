@@ -8,36 +8,53 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Divides the slots of one {@link WorkerGroup} among owners by max-min fairness. */
+/** Divides the slots of one {@link WorkerGroup} among owners by weighted max-min fairness. See journal/many-runs.md. */
 final class FairDispatcher {
     /**
-     * How long an owner waits with no slots before it preempts; with half its share, twice as long. Slots usually become
-     * free sooner, at no cost in discarded work.
+     * How long an owner waits with no slots before it preempts one of equal weight; with half its share, twice as long.
+     * Slots usually become free sooner, at no cost in discarded work.
      */
     private static final long PREEMPTION_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** The age at which an owner has half the weight of a new one. */
+    private static final double HALF_WEIGHT_SECONDS = Double.parseDouble(System.getProperty("tau", "100"));
+
+    /** Keeps the rounds of an old owner within their time limits. */
+    private static final double MIN_WEIGHT = 1.0 / Double.parseDouble(System.getProperty("minw", "32"));
+
     /** A task excludes at most two workers by identity, so if the three best idle workers are unsuitable, all are. */
     private static final int CANDIDATE_WORKER_COUNT = 3;
 
     private static final class Owner {
         final List<JobState> jobs = new ArrayList<>();
+        double weight;
         double slotShare;
         /** The time since the owner last had its share, weighted by the fraction that was missing. */
         double deficitNanos;
 
+        // Loops, because every dispatch calls these for every owner.
         int countAttempts() {
-            return jobs.stream().mapToInt(job -> job.attempts.active.size()).sum();
+            int count = 0;
+            for (JobState job : jobs) {
+                count += job.attempts.active.size();
+            }
+            return count;
         }
 
         int countDemand() {
-            return countAttempts()
-                    + jobs.stream()
-                            .filter(JobState::isLaunched)
-                            .mapToInt(job -> job.queue.size())
-                            .sum();
+            int count = countAttempts();
+            for (JobState job : jobs) {
+                count += job.isLaunched() ? job.queue.size() : 0;
+            }
+            return count;
         }
 
         int countMissingSlots() {
             return Math.max(0, Math.min(countDemand(), (int) slotShare) - countAttempts());
+        }
+
+        int getProtectedCount() {
+            return (int) Math.ceil(slotShare);
         }
     }
 
@@ -51,31 +68,62 @@ final class FairDispatcher {
     }
 
     void addJob(JobState job) {
-        owners.computeIfAbsent(job.job.owner(), unused -> new Owner()).jobs.add(job);
+        Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner());
+        owner.jobs.add(job);
+        owner.weight = context.options.isEnabled(Feature.AGE_PRIORITY)
+                ? Math.max(
+                        MIN_WEIGHT,
+                        1
+                                / (1
+                                        + Math.pow(
+                                                ((double) job.job.ownerAge().toSeconds()
+                                                                + (Boolean.getBoolean("noexp")
+                                                                        ? 0
+                                                                        : job.queue.getTotalExpectedNanos() / 1e9))
+                                                        / HALF_WEIGHT_SECONDS,
+                                                Integer.getInteger("p", 1))))
+                : 1;
         computeShares();
     }
 
     void removeJob(JobState job) {
-        owners.values().forEach(owner -> owner.jobs.remove(job));
-        owners.values().removeIf(owner -> owner.jobs.isEmpty());
+        owners.computeIfPresent(job.job.owner(), (name, owner) -> {
+            owner.jobs.remove(job);
+            return owner.jobs.isEmpty() ? null : owner;
+        });
     }
 
-    /** Fills idle slots, each with a task of the owner that has the fewest. */
+    /** Fills idle slots, each with a task of the owner that has the fewest for its weight. */
     void dispatchTasks() {
-        boolean dispatched = true;
-        while (dispatched) {
-            dispatched = dispatchTask();
+        if (!group.hasIdleWorker()) {
+            return;
+        }
+        List<Owner> candidates = new ArrayList<>(owners.values());
+        while (!candidates.isEmpty() && group.hasIdleWorker()) {
+            Owner owner = findNextOwner(candidates);
+            if (!dispatchTask(owner)) {
+                candidates.remove(owner);
+            }
         }
     }
 
-    private boolean dispatchTask() {
-        List<Owner> sortedOwners = new ArrayList<>(owners.values());
-        sortedOwners.sort(Comparator.comparingInt(Owner::countAttempts));
-        for (Owner owner : sortedOwners) {
-            for (JobState job : owner.jobs) {
-                if (job.selector.hasCandidates() && job.isLaunched() && dispatchTaskOfJob(job)) {
-                    return true;
-                }
+    private static Owner findNextOwner(List<Owner> candidates) {
+        Owner next = candidates.get(0);
+        double minLoad = Double.POSITIVE_INFINITY;
+        for (Owner owner : candidates) {
+            double load = owner.countAttempts() / owner.weight;
+            if (load < minLoad) {
+                next = owner;
+                minLoad = load;
+            }
+        }
+        return next;
+    }
+
+    private boolean dispatchTask(Owner owner) {
+        for (JobState job : owner.jobs) {
+            if (job.selector.hasCandidates() && job.isLaunched() && dispatchTaskOfJob(job)) {
+                return true;
             }
         }
         return false;
@@ -95,43 +143,63 @@ final class FairDispatcher {
     /** Recomputes the shares, and preempts for the owners that have been below theirs for too long. */
     void enforceShares() {
         computeShares();
+        double minVictimWeight = owners.values().stream()
+                .filter(owner -> owner.countAttempts() > owner.getProtectedCount())
+                .mapToDouble(owner -> owner.weight)
+                .min()
+                .orElse(1);
+        int claimedCount = 0;
         for (Owner owner : owners.values()) {
             int missingSlotCount = owner.countMissingSlots();
+            double urgency = Boolean.getBoolean("nourg") ? 1 : Math.max(1, owner.weight / minVictimWeight);
             owner.deficitNanos = missingSlotCount == 0
                     ? 0
                     : owner.deficitNanos
-                            + missingSlotCount / owner.slotShare * (double) Scheduler.TICK_INTERVAL.toNanos();
-            if (owner.deficitNanos >= PREEMPTION_DELAY_NANOS && context.options.isEnabled(Feature.PREEMPTION)) {
+                            + urgency
+                                    * missingSlotCount
+                                    / (Boolean.getBoolean("share")
+                                            ? owner.slotShare
+                                            : Math.min(owner.countDemand(), owner.slotShare))
+                                    * (double) Scheduler.TICK_INTERVAL.toNanos();
+            if (owner.deficitNanos >= PREEMPTION_DELAY_NANOS) {
                 owner.deficitNanos = 0;
-                preemptAttempts(missingSlotCount);
+                claimedCount += missingSlotCount;
             }
+        }
+        if (claimedCount > 0 && context.options.isEnabled(Feature.PREEMPTION)) {
+            preemptAttempts(claimedCount);
         }
     }
 
     private void computeShares() {
         List<Owner> sortedOwners = new ArrayList<>(owners.values());
-        sortedOwners.sort(Comparator.comparingInt(Owner::countDemand));
+        sortedOwners.sort(Comparator.comparingDouble(owner -> owner.countDemand() / owner.weight));
         double remainingSlotCount = group.getAvailableSlotCount();
-        int remainingOwnerCount = sortedOwners.size();
+        double remainingWeight =
+                sortedOwners.stream().mapToDouble(owner -> owner.weight).sum();
+        boolean contended = !Boolean.getBoolean("backup")
+                && sortedOwners.stream().mapToInt(Owner::countDemand).sum() > remainingSlotCount;
         for (Owner owner : sortedOwners) {
-            owner.slotShare = remainingSlotCount / remainingOwnerCount--;
-            owner.jobs.forEach(job -> job.selector.setSlotShare(owner.slotShare));
+            owner.slotShare = remainingSlotCount * owner.weight / Math.max(owner.weight, remainingWeight);
+            owner.jobs.forEach(job -> job.selector.setSlotShare(owner.slotShare, contended));
             remainingSlotCount -= Math.min(owner.countDemand(), owner.slotShare);
+            remainingWeight -= owner.weight;
         }
     }
 
-    /** Stops the youngest attempts that are in excess of their owner's share, since they have done the least work. */
+    /** Stops attempts that are in excess of their owner's share: those that have done the least work for its weight. */
     private void preemptAttempts(int maxCount) {
-        Comparator<AttemptState> youngestFirst = Comparator.comparingLong(attempt -> -attempt.id);
-        List<AttemptState> preempted = owners.values().stream()
+        record Victim(AttemptState attempt, double cost) {}
+        long nowNanos = context.getNowNanos();
+        owners.values().stream()
                 .flatMap(owner -> owner.jobs.stream()
                         .flatMap(job -> job.attempts.active.stream())
                         .filter(attempt -> !attempt.task.isCombination())
-                        .sorted(youngestFirst.reversed())
-                        .skip((long) Math.ceil(owner.slotShare)))
-                .sorted(youngestFirst)
+                        .skip(owner.getProtectedCount())
+                        .map(attempt -> new Victim(attempt, owner.weight * (double) (nowNanos - attempt.startNanos))))
+                .sorted(Comparator.comparingDouble(Victim::cost))
                 .limit(maxCount)
-                .toList();
-        preempted.forEach(attempt -> attempt.job.preemptAttempt(attempt));
+                .toList()
+                .forEach(victim -> victim.attempt().job.preemptAttempt(victim.attempt()));
     }
 }

@@ -8,6 +8,12 @@ public enum Feature {
     SPEED_AWARE_DISPATCH,
     /** Stops attempts of owners above their fair share when another owner stays below its own. */
     PREEMPTION,
+    /** Weights the fair shares by the worker time that each owner has used, so that long runs yield to new ones. */
+    AGE_PRIORITY,
+
+    /** Sends a small shared input with a worker's first attempt, which saves the worker a call. */
+    INLINE_INPUTS,
+
     /** Distributes large shared inputs along a tree of workers, not from the master to each worker. */
     PEER_INPUTS,
     /** Combines the summaries of a large job on the workers. */

@@ -7,6 +7,7 @@ import io.roundpack.batch.cluster.protocol.AttemptReport;
 import io.roundpack.batch.cluster.protocol.BlobSource;
 import io.roundpack.batch.cluster.protocol.MasterMessage;
 import io.roundpack.batch.cluster.protocol.OpenJob;
+import io.roundpack.batch.cluster.protocol.Protocol;
 import io.roundpack.batch.cluster.protocol.StartAttempt;
 import io.roundpack.store.Blob;
 import java.time.Duration;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts and stops the attempts of one job on their workers, and keeps their history. */
 final class JobAttempts {
     /** Up to this many bytes over all workers, the master's link delivers a shared input sooner than relays do. */
-    private static final long MAX_DIRECT_INPUT_BYTES = 2 << 20;
+    private static final long MAX_DIRECT_INPUT_BYTES = 4 << 20;
 
     /** The attempts that are neither reported nor stopped, oldest first. */
     final Set<AttemptState> active = new LinkedHashSet<>();
@@ -62,8 +63,9 @@ final class JobAttempts {
         speculativeCount += attempt.speculative ? 1 : 0;
         worker.attempts.put(attempt.id, attempt);
         worker.group.reindexWorker(worker);
+        MasterMessage.Builder message = MasterMessage.newBuilder();
         if (openedWorkers.add(worker)) {
-            openJob(worker);
+            message.setOpenJob(describeJob(worker));
         }
         StartAttempt.Builder start = StartAttempt.newBuilder()
                 .setAttemptId(attempt.id)
@@ -75,10 +77,10 @@ final class JobAttempts {
                 start.addSummaries(child.locateSummary(worker));
             }
         }
-        worker.sendMessage(MasterMessage.newBuilder().setStartAttempt(start));
+        worker.sendMessage(message.setStartAttempt(start));
     }
 
-    private void openJob(WorkerState worker) {
+    private OpenJob.Builder describeJob(WorkerState worker) {
         OpenJob.Builder open =
                 OpenJob.newBuilder().setJobId(jobId).setOwner(job.owner()).setEpoch(job.epoch());
         long readerCount =
@@ -86,13 +88,19 @@ final class JobAttempts {
         for (Blob blob : job.sharedInputs()) {
             BlobSource.Builder source =
                     BlobSource.newBuilder().setBlobId(blob.id().bytes()).setMasterId(context.masterId);
-            if (context.options.isEnabled(Feature.PEER_INPUTS)
-                    && readerCount * blob.content().size() > MAX_DIRECT_INPUT_BYTES) {
+            boolean isDirect = readerCount * blob.content().size() <= MAX_DIRECT_INPUT_BYTES;
+            if (!isDirect && context.options.isEnabled(Feature.PEER_INPUTS)) {
                 source.addAllPeerAddresses(context.workers.peerTree.getAncestorAddresses(worker));
+            } else if (isDirect
+                    && blob.content().size() <= Protocol.CHUNK_BYTES
+                    && context.options.isEnabled(Feature.INLINE_INPUTS)
+                    && !Boolean.getBoolean("noinline")
+                    && worker.addInlinedBlob(blob.id())) {
+                source.setContent(blob.content());
             }
             open.addSharedInputs(source);
         }
-        worker.sendMessage(MasterMessage.newBuilder().setOpenJob(open));
+        return open;
     }
 
     /** Stops an active attempt. Its slot stays occupied until the worker reports it. */
@@ -136,8 +144,7 @@ final class JobAttempts {
     List<Attempt> closeJob() {
         List.copyOf(active).forEach(attempt -> stopAttempt(attempt, Outcome.CANCELLED));
         List.copyOf(stopped).forEach(attempt -> endAttempt(attempt, Objects.requireNonNull(attempt.stopOutcome), null));
-        openedWorkers.forEach(
-                worker -> worker.sendMessage(MasterMessage.newBuilder().setCloseJobId(jobId)));
+        openedWorkers.forEach(worker -> worker.closeJob(jobId));
         return List.copyOf(history);
     }
 

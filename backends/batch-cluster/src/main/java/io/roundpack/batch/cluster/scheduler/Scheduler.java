@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * Runs jobs on workers. Not thread-safe: the caller delivers all events on one thread, and calls {@link #handleTick()}
+ * Runs jobs on workers. Not thread-safe: the caller delivers all events on one thread, calls {@link #advanceJobs()} after each batch of them, and calls {@link #handleTick()}
  * every {@link #TICK_INTERVAL}. The same events at the same times give the same messages and results.
  *
  * <p>Nothing here is durable. After a master fails, the submitter repeats its job on another master.
@@ -66,7 +66,6 @@ public final class Scheduler {
     /** Ends the selected jobs with {@code status} and the results so far. */
     public void abortJobs(Predicate<Job> isSelected, JobResult.Status status) {
         jobs.stream().filter(state -> isSelected.test(state.job)).forEach(state -> state.abortJob(status));
-        advanceJobs();
     }
 
     /** Handles a message. Those that arrive after their session has ended are ignored. */
@@ -76,12 +75,10 @@ public final class Scheduler {
             workers.renewLease(worker, context.getNowNanos());
             if (message.hasReport()) {
                 handleReport(worker, message.getReport());
-                advanceJobs();
             }
         } else if (message.hasRegistration()) {
             workers.addWorker(link, message.getRegistration(), context.getNowNanos())
                     .sendMessage(MasterMessage.newBuilder().setMasterId(context.masterId));
-            advanceJobs();
         }
     }
 
@@ -89,7 +86,6 @@ public final class Scheduler {
         WorkerState worker = workers.findWorker(link);
         if (worker != null) {
             removeWorker(worker);
-            advanceJobs();
         }
     }
 
@@ -109,7 +105,11 @@ public final class Scheduler {
             job.enforceTimeLimit();
             job.selector.findStragglers();
         }
-        advanceJobs();
+    }
+
+    /** Returns the slots of the available workers, as of the last check of their leases or a later registration. */
+    public int countAvailableSlots() {
+        return workers.countAvailableSlots();
     }
 
     public ClusterStatus getStatus() {
@@ -174,7 +174,7 @@ public final class Scheduler {
     }
 
     /** Ends the jobs that are finished or aborted, and fills the idle slots. */
-    private void advanceJobs() {
+    public void advanceJobs() {
         for (JobState job : List.copyOf(jobs)) {
             job.tryClose().ifPresent(result -> {
                 jobs.remove(job);

@@ -33,6 +33,7 @@ final class TaskSelector {
     private final List<TaskState> stragglers = new ArrayList<>();
 
     private double slotShare = 1;
+    private boolean contended;
     private double totalRunNanos;
     private double totalPredictedNanos;
 
@@ -43,7 +44,9 @@ final class TaskSelector {
         this.attempts = attempts;
     }
 
-    void setSlotShare(double slotCount) {
+    /** {@code tasksWait} is whether the tasks of all owners together exceed the slots. */
+    void setSlotShare(double slotCount, boolean tasksWait) {
+        contended = tasksWait;
         slotShare = Math.max(1, slotCount);
     }
 
@@ -117,6 +120,7 @@ final class TaskSelector {
     private boolean needsBackup(TaskState task) {
         int originalAttemptCount = attempts.active.size() - attempts.getSpeculativeCount();
         return queue.size() == 0
+                && !contended
                 && originalAttemptCount <= MAX_SPECULATIVE_FRACTION * attempts.getPeakActiveCount()
                 && task.activeAttempts.stream()
                                 .filter(attempt -> attempt.worker.hasSpeedSample() && !attempt.worker.isSlow())

@@ -1,7 +1,9 @@
 package io.roundpack.batch.cluster.scheduler;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +79,15 @@ final class WorkerGroup {
 
     /** Returns the best workers with an idle slot: those whose last attempt did not fail, fastest first. */
     List<WorkerState> getIdleWorkers(int maxCount) {
-        return idleIndex.stream().limit(maxCount).map(IdleEntry::worker).toList();
+        List<WorkerState> idleWorkers = new ArrayList<>(maxCount);
+        for (Iterator<IdleEntry> entries = idleIndex.iterator(); entries.hasNext() && idleWorkers.size() < maxCount; ) {
+            idleWorkers.add(entries.next().worker());
+        }
+        return idleWorkers;
+    }
+
+    boolean hasIdleWorker() {
+        return !idleIndex.isEmpty();
     }
 
     /** Counts the available workers whose last attempt did not fail, up to {@code maxCount}. */

@@ -33,6 +33,12 @@ final class WorkerRegistry {
         return groups.computeIfAbsent(codeVersion, unused -> new WorkerGroup(speedAware));
     }
 
+    int countAvailableSlots() {
+        return groups.values().stream()
+                .mapToInt(WorkerGroup::getAvailableSlotCount)
+                .sum();
+    }
+
     Collection<WorkerState> getWorkers() {
         return workers.values();
     }

@@ -3,13 +3,20 @@ package io.roundpack.batch.cluster.scheduler;
 import io.roundpack.batch.cluster.protocol.MasterMessage;
 import io.roundpack.batch.cluster.protocol.Registration;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
+import io.roundpack.store.BlobId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** One session of a worker process. A worker that reconnects gets a new state. */
 final class WorkerState {
     /** The run time over which old speed samples lose half their weight. */
     private static final double SPEED_WINDOW_NANOS = 3e9;
+
+    private static final int MAX_INLINED_BLOB_COUNT = 256;
 
     final long id;
     final Registration registration;
@@ -25,6 +32,10 @@ final class WorkerState {
     long exclusionEndNanos;
     int consecutiveFailureCount;
 
+    private final List<Long> closedJobIds = new ArrayList<>();
+    /** Least recently used first. */
+    private final Set<BlobId> inlinedBlobIds = new LinkedHashSet<>();
+
     private double weightedRunNanos;
     private double weightedReferenceNanos;
 
@@ -39,8 +50,24 @@ final class WorkerState {
 
     void sendMessage(MasterMessage.Builder message) {
         if (connected) {
-            link.sendMessage(message.build());
+            link.sendMessage(message.addAllClosedJobIds(closedJobIds).build());
         }
+        closedJobIds.clear();
+    }
+
+    /** Tells the worker with the next message, at the latest with a heartbeat. */
+    void closeJob(long jobId) {
+        closedJobIds.add(jobId);
+    }
+
+    /** Records that the worker gets {@code id} inline, and returns false if it has recently. */
+    boolean addInlinedBlob(BlobId id) {
+        boolean isNew = !inlinedBlobIds.remove(id);
+        inlinedBlobIds.add(id);
+        if (inlinedBlobIds.size() > MAX_INLINED_BLOB_COUNT) {
+            inlinedBlobIds.remove(inlinedBlobIds.iterator().next());
+        }
+        return isNew;
     }
 
     boolean isAvailable() {

@@ -45,6 +45,12 @@ final class BlobCache extends BlobTransferGrpc.BlobTransferImplBase {
     synchronized BlobDownload requestBlob(BlobSource source) {
         BlobId id = new BlobId(source.getBlobId());
         ByteString content = contents.getIfPresent(id);
+        if (content == null
+                && !source.getContent().isEmpty()
+                && BlobId.hashContent(source.getContent()).equals(id)) {
+            content = source.getContent();
+            contents.put(id, content);
+        }
         if (content != null) {
             return BlobDownload.ofContent(content);
         }

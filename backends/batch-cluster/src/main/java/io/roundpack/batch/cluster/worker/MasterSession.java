@@ -76,14 +76,17 @@ final class MasterSession implements StreamObserver<MasterMessage> {
             return;
         }
         lastMessageNanos = System.nanoTime();
+        message.getClosedJobIdsList().forEach(jobs::remove);
+        if (message.hasOpenJob()) {
+            jobs.put(message.getOpenJob().getJobId(), message.getOpenJob());
+        }
         switch (message.getBodyCase()) {
             case MASTER_ID -> {
                 masterId = message.getMasterId();
                 context.fetcher().masterChannels.put(masterId, channel);
                 LOGGER.info("Connected to master {}", address);
             }
-            case OPEN_JOB -> jobs.put(message.getOpenJob().getJobId(), message.getOpenJob());
-            case CLOSE_JOB_ID -> jobs.remove(message.getCloseJobId());
+
             case START_ATTEMPT -> startAttempt(message.getStartAttempt());
             case STOP_ATTEMPT_ID ->
                 Optional.ofNullable(attempts.get(message.getStopAttemptId())).ifPresent(RunningAttempt::stopAttempt);

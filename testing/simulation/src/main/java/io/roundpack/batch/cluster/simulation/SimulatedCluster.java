@@ -28,15 +28,15 @@ public final class SimulatedCluster implements BatchBackend {
     private final EventQueue events = new EventQueue();
     private final List<SimulatedWorker> workers = new ArrayList<>();
     private final SimulatedNetwork network;
-    private final Scheduler scheduler;
+    private final SimulationContext context;
 
     /** Creates a cluster and advances the clock until all workers have registered. */
     public SimulatedCluster(
             TaskFunction function, SchedulerOptions options, HardwareModel hardware, FaultModel faults, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         network = new SimulatedNetwork(hardware, events);
-        scheduler = new Scheduler(options, events, random.split());
-        SimulationContext context = new SimulationContext(scheduler, events, network, hardware, faults, random.split());
+        Scheduler scheduler = new Scheduler(options, events, random.split());
+        context = new SimulationContext(scheduler, events, network, hardware, faults, random.split());
         for (int index = 0; index < hardware.machineCount(); index++) {
             double slowdown = 1 + random.nextDouble() * (hardware.maxSlowdown() - 1);
             // Spreads the slow machines evenly, so that their fraction is exact.
@@ -54,7 +54,7 @@ public final class SimulatedCluster implements BatchBackend {
     }
 
     private void runTick() {
-        scheduler.handleTick();
+        context.handleEvent(Scheduler::handleTick);
         scheduleAction(Scheduler.TICK_INTERVAL, this::runTick);
     }
 
@@ -73,12 +73,13 @@ public final class SimulatedCluster implements BatchBackend {
             network.runningJobs.remove(job);
             resultHandler.accept(jobResult);
         }));
-        scheduler.submitJob(job, result);
+        context.handleEvent(scheduler -> scheduler.submitJob(job, result));
     }
 
     @Override
     public void cancelJobs(String owner) {
-        scheduler.abortJobs(job -> job.owner().equals(owner), JobResult.Status.CANCELLED);
+        context.handleEvent(
+                scheduler -> scheduler.abortJobs(job -> job.owner().equals(owner), JobResult.Status.CANCELLED));
     }
 
     @Override
@@ -87,7 +88,7 @@ public final class SimulatedCluster implements BatchBackend {
     }
 
     public ClusterStatus getStatus() {
-        return scheduler.getStatus();
+        return context.scheduler().getStatus();
     }
 
     public List<SimulatedWorker> getWorkers() {

@@ -59,6 +59,9 @@ final class SimulatedNetwork {
 
     /** Adds the blob to the cache of {@code reader}, unless no source has it. */
     Optional<CachedBlob> fetchBlob(Endpoint reader, BlobSource source) {
+        if (!source.getContent().isEmpty()) {
+            reader.cache.put(new BlobId(source.getBlobId()), new CachedBlob(source.getContent(), 0, 0));
+        }
         return fetchFromPeers(
                 reader, new BlobId(source.getBlobId()), source.getPeerAddressesList(), source.getMasterId() != 0);
     }

@@ -75,7 +75,7 @@ public final class SimulatedWorker {
             context.network()
                     .sendToMaster(
                             WorkerMessage.getDefaultInstance(),
-                            () -> context.scheduler().handleDisconnect(endedSession));
+                            () -> context.handleEvent(scheduler -> scheduler.handleDisconnect(endedSession)));
         }
     }
 
@@ -132,7 +132,9 @@ public final class SimulatedWorker {
 
         void sendToMaster(WorkerMessage.Builder builder) {
             WorkerMessage message = builder.build();
-            context.network().sendToMaster(message, () -> context.scheduler().handleMessage(this, message));
+            context.network()
+                    .sendToMaster(
+                            message, () -> context.handleEvent(scheduler -> scheduler.handleMessage(this, message)));
         }
 
         void scheduleHeartbeat(long delayNanos) {
@@ -159,9 +161,11 @@ public final class SimulatedWorker {
         }
 
         private void handleMessage(MasterMessage message) {
+            message.getClosedJobIdsList().forEach(jobs::remove);
+            if (message.hasOpenJob()) {
+                jobs.put(message.getOpenJob().getJobId(), message.getOpenJob());
+            }
             switch (message.getBodyCase()) {
-                case OPEN_JOB -> jobs.put(message.getOpenJob().getJobId(), message.getOpenJob());
-                case CLOSE_JOB_ID -> jobs.remove(message.getCloseJobId());
                 case START_ATTEMPT -> startAttempt(message.getStartAttempt());
                 case STOP_ATTEMPT_ID -> sendReport(AttemptReport.newBuilder().setAttemptId(message.getStopAttemptId()));
                 case PREFETCH -> context.network().fetchBlob(endpoint, message.getPrefetch());
