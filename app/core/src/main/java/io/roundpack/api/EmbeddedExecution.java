@@ -1,6 +1,5 @@
 package io.roundpack.api;
 
-import com.google.common.base.Ticker;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.slurm.SlurmBackend;
 import io.roundpack.batch.slurm.SlurmConfig;
@@ -40,11 +39,7 @@ final class EmbeddedExecution implements Execution {
         this.deadlines = deadlines;
         this.backendCloser = backendCloser;
         this.driver = new RunDriver(
-                runFile.getDefinition().getRunId(),
-                directory.getStore(),
-                backend,
-                TaskCode.createTaskFunction(),
-                Ticker.systemTicker());
+                runFile.getDefinition().getRunId(), directory.getStore(), backend, TaskCode.createTaskFunction());
     }
 
     /** The run starts and stops its own workers unless it has {@code sharedWorkers}. */

@@ -21,6 +21,7 @@ final class ExecutionMonitor {
 
     // Guarded by this.
     private @Nullable Stop stop;
+    private @Nullable Execution runningExecution;
     private boolean cancelRequested;
     private boolean detachRequested;
     private boolean committed;
@@ -28,6 +29,9 @@ final class ExecutionMonitor {
 
     synchronized void requestCancel() {
         cancelRequested = true;
+        if (runningExecution != null) {
+            runningExecution.cancelSearch();
+        }
         notifyAll();
     }
 
@@ -48,6 +52,7 @@ final class ExecutionMonitor {
     synchronized Stop runExecution(Execution execution, Deadline cutoff, boolean hasRound, Runnable commitListener)
             throws InterruptedException {
         committed = hasRound;
+        runningExecution = execution;
         Thread thread = new Thread(() -> runSearch(execution, commitListener), "roundpack-search");
         thread.setDaemon(true);
         thread.start();

@@ -63,7 +63,7 @@ public final class Rpc {
                 .filter(NonBlockingService.class::isInstance)
                 .map(service -> service.bindService().getServiceDescriptor().getName())
                 .collect(Collectors.toSet());
-        if (!nonBlockingNames.isEmpty() && !Boolean.getBoolean("nodirect")) {
+        if (!nonBlockingNames.isEmpty()) {
             builder.callExecutor(new ServerCallExecutorSupplier() {
                 @Override
                 public <Q, R> @Nullable Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {

@@ -22,6 +22,7 @@ import java.util.Random;
  */
 public final class ManyRunsBenchmark {
     private static final int SEED_COUNT = 5;
+    private static final int ROUNDS_PER_PROGRESS = 3;
 
     private static final Duration DRIVER_TIME = Duration.ofMillis(60);
     private static final List<Double> TASK_SHARES = List.of(0.4, 0.3, 0.2, 0.1);
@@ -51,11 +52,10 @@ public final class ManyRunsBenchmark {
         for (Duration arrivalTime : List.of(Duration.ofSeconds(10), Duration.ofSeconds(300))) {
             System.out.println("Arrivals within " + arrivalTime.toSeconds() + " s");
             measureNights("default", SchedulerOptions.DEFAULT, arrivalTime);
-            if (!Boolean.getBoolean("one"))
-                for (Feature feature : List.of(Feature.AGE_PRIORITY, Feature.PREEMPTION)) {
-                    measureNights(
-                            "without " + feature, SchedulerOptions.DEFAULT.withFeature(feature, false), arrivalTime);
-                }
+
+            for (Feature feature : List.of(Feature.PROGRESS_PRIORITY, Feature.PREEMPTION)) {
+                measureNights("without " + feature, SchedulerOptions.DEFAULT.withFeature(feature, false), arrivalTime);
+            }
         }
     }
 
@@ -120,23 +120,20 @@ public final class ManyRunsBenchmark {
     }
 
     private void runRounds(
-            String owner, SyntheticWorkload workload, int roundCount, Duration age, Runnable completion) {
+            String owner, SyntheticWorkload workload, int roundCount, Duration stalledWork, Runnable completion) {
         if (roundCount == 0) {
             completion.run();
             return;
         }
         cluster.submitJob(
-                workload.createJob(owner, roundCount, Duration.ofDays(1)).withOwnerAge(age), result -> {
+                workload.createJob(owner, roundCount, Duration.ofDays(1)).withStalledWork(stalledWork), result -> {
                     results.add(result);
-                    Duration newAge = result.attempts().stream()
-                            .map(Attempt::runTime)
-                            .reduce(age, Duration::plus)
-                            .multipliedBy(
-                                    Boolean.getBoolean("reset") && !owner.startsWith("open") && roundCount % 3 == 0
-                                            ? 0
-                                            : 1);
+                    boolean progresses = !owner.startsWith("open") && roundCount % ROUNDS_PER_PROGRESS == 0;
+                    Duration nextWork = progresses
+                            ? Duration.ZERO
+                            : result.attempts().stream().map(Attempt::runTime).reduce(stalledWork, Duration::plus);
                     cluster.scheduleAction(
-                            DRIVER_TIME, () -> runRounds(owner, workload, roundCount - 1, newAge, completion));
+                            DRIVER_TIME, () -> runRounds(owner, workload, roundCount - 1, nextWork, completion));
                 });
     }
 

@@ -39,10 +39,11 @@ public final class SchedulerBenchmark {
             case "one-task" -> compareStragglerPolicies(4, ONE_TASK_PER_SLOT, 20_000);
             case "two-tasks" -> compareStragglerPolicies(8, List.of(0.5, 0.5), 20_000);
             case "payloads" -> List.of(200, 1000, 5000).forEach(SchedulerBenchmark::comparePayloadPolicies);
+            case "throughput" -> List.of(1000, 5000).forEach(SchedulerBenchmark::measureThroughput);
             case "sharing" -> List.of(true, false).forEach(SchedulerBenchmark::measureSharing);
             default ->
                 throw new IllegalArgumentException(
-                        "Expected one argument: long-rounds, short-rounds, one-task, two-tasks, payloads or sharing.");
+                        "Expected one argument: long-rounds, short-rounds, one-task, two-tasks, payloads, throughput or sharing.");
         }
     }
 
@@ -107,6 +108,16 @@ public final class SchedulerBenchmark {
                     DEFAULT,
                     machineCount);
         }
+    }
+
+    /** Tasks of 5 ms, which the workers could complete faster than the master dispatches them. */
+    private static void measureThroughput(int machineCount) {
+        SyntheticWorkload workload = new SyntheticWorkload(100_000, 0.005, ONE_TASK_PER_SLOT, 0, 0);
+        SimulatedCluster cluster =
+                new SimulatedCluster(workload, DEFAULT, HardwareModel.ofSize(machineCount, 2), FaultModel.NONE, 1);
+        JobResult result = runRounds(cluster, workload, 1, NO_LIMIT).get(0);
+        System.out.printf(
+                "%d machines: %.0f tasks/s%n", machineCount, result.results().size() / toSeconds(result.elapsed()));
     }
 
     private static void measureOverhead(

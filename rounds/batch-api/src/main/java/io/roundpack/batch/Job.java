@@ -15,7 +15,7 @@ import java.util.List;
  * @param sharedInputs blobs that every task may read; workers cache them by id across jobs
  * @param combineInput passed to every {@link TaskFunction#combineSummaries} call
  * @param timeLimit the time from submission, launch delay included, after which unfinished tasks are abandoned
- * @param ownerAge the worker time that the owner has used before; a scheduler may prefer young owners
+ * @param stalledWork the worker time that the owner has used since it last made progress; guides only scheduling
  */
 public record Job(
         String owner,
@@ -25,7 +25,7 @@ public record Job(
         List<Blob> sharedInputs,
         ByteString combineInput,
         Duration timeLimit,
-        Duration ownerAge) {
+        Duration stalledWork) {
     /** Creates a job of a new owner. */
     public Job(
             String owner,
@@ -46,7 +46,7 @@ public record Job(
         }
     }
 
-    public Job withOwnerAge(Duration age) {
-        return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, age);
+    public Job withStalledWork(Duration work) {
+        return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, work);
     }
 }

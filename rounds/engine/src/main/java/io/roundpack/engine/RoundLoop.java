@@ -48,6 +48,7 @@ final class RoundLoop {
     private final RunOptions options;
     private final RoundClock clock;
     private final Cancellation cancellation;
+    private final CommitWriter writer;
     private final Consumer<RoundReport> listener;
     /** The spec of the jobs, which has this build's code version even if another one started the run. */
     private final Blob spec;
@@ -69,12 +70,14 @@ final class RoundLoop {
             RunOptions options,
             RoundClock clock,
             Cancellation cancellation,
+            CommitWriter writer,
             Consumer<RoundReport> listener)
             throws IOException {
         this.environment = environment;
         this.options = options;
         this.clock = clock;
         this.cancellation = cancellation;
+        this.writer = writer;
         this.listener = listener;
         SearchTaskFunction function = environment.function();
         Blob specBlob = Blob.of(options.toSpec(function.getCodeVersion()).toByteString());
@@ -115,6 +118,7 @@ final class RoundLoop {
                 stopReason = findExhaustedLimit();
             }
             if (stopReason.isPresent()) {
+                writer.awaitWrite();
                 log.checkUpToDate();
                 return new RunOutcome(
                         stopReason.get(), state.search().incumbent(), RoundReport.fromManifest(last), lastTaskError);
@@ -210,6 +214,7 @@ final class RoundLoop {
     private RoundState runRefinementRound(RoundState state, RefinementRounds rounds)
             throws IOException, InterruptedException {
         RefinementRecord previous = log.getLastManifest().getRefinement();
+        writer.awaitWrite();
         ByteString content = CommitLog.readRefinement(environment.store(), log.getLastManifest());
         RoundState refinedState = RefinementRounds.replaceHints(state, content);
         return runRound(
@@ -230,9 +235,7 @@ final class RoundLoop {
             RoundState state, RoundRequest request, Function<RoundRequest, RoundPlan> planner, ResultMerger merger)
             throws IOException, InterruptedException {
         RoundTimings previous = log.getLastManifest().getTimings();
-        RoundTimings.Builder timings = RoundTimings.newBuilder()
-                .setCommitNanos(lastCommitNanos)
-                .setTotalWorkerNanos(previous.getTotalWorkerNanos());
+        RoundTimings.Builder timings = RoundTimings.newBuilder().setTotalWorkerNanos(previous.getTotalWorkerNanos());
         RoundPlan plan = planner.apply(shortenRequest(request, timings));
         Job job = createJob(plan);
         timings.setPlanNanos(clock.measureElapsedNanos());
@@ -244,8 +247,13 @@ final class RoundLoop {
             return state;
         }
         JobResult result = finished.get();
-        checkJob(result, state.round() + 1);
         long jobNanos = clock.measureElapsedNanos();
+        writer.awaitWrite();
+        if (cancellation.isCancelled()) {
+            return state;
+        }
+        timings.setCommitNanos(lastCommitNanos + clock.measureElapsedNanos());
+        checkJob(result, state.round() + 1);
         int workerCount = Ints.constrainToRange(environment.backend().getWorkerCount(), 1, options.slotCount());
         JobTimings.recordJob(result, jobNanos, workerCount, timings);
 
@@ -253,16 +261,25 @@ final class RoundLoop {
         timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
         timings.setTotalWallNanos(previous.getTotalWallNanos()
                 + (state.round() == 0 ? initialRoundNanos : 0)
-                + lastCommitNanos
+                + timings.getCommitNanos()
                 + timings.getPlanNanos()
                 + jobNanos
                 + timings.getMergeNanos());
+
+        if (!round.state().hasBetterBounds(state)) {
+            timings.setStalledWorkerNanos(
+                    previous.getStalledWorkerNanos() + timings.getTotalWorkerNanos() - previous.getTotalWorkerNanos());
+        }
 
         commitRound(round, timings.build());
         int completeTaskCount = round.ledger().getTasksCount();
         boolean timedOut =
                 2 * completeTaskCount < plan.tasks().size() && result.elapsed().compareTo(job.timeLimit()) >= 0;
-        clock.recordRound(timings.setCommitNanos(lastCommitNanos).build(), completeTaskCount, timedOut);
+        clock.recordRound(
+                timings.setCommitNanos(Math.max(lastCommitNanos, writer.getLastWriteNanos()))
+                        .build(),
+                completeTaskCount,
+                timedOut);
         return round.state();
     }
 
@@ -299,7 +316,8 @@ final class RoundLoop {
                 clock.getJobTimeLimit(
                         plan.request().getLength(),
                         plan.request().countSlots(),
-                        environment.backend().getWorkerCount()));
+                        environment.backend().getWorkerCount()),
+                Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()));
     }
 
     private void checkJob(JobResult result, int round) throws WriteRejectedException {
@@ -338,8 +356,9 @@ final class RoundLoop {
     }
 
     private void commitRound(MergedRound round, RoundTimings timings) throws IOException {
-        log.commitRound(round, timings);
-        listener.accept(RoundReport.fromManifest(log.getLastManifest()));
+        CommitLog.PreparedCommit commit = log.prepareCommit(round, timings);
+        RoundReport report = RoundReport.fromManifest(log.getLastManifest());
+        writer.startWrite(commit, () -> listener.accept(report));
         lastCommitNanos = clock.measureElapsedNanos();
     }
 }

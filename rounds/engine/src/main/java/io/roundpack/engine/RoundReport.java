@@ -64,7 +64,7 @@ public record RoundReport(
      * @param input the mean time for which a busy worker waited for shared inputs
      * @param search the mean time for which a busy worker ran the attempts that supplied results
      * @param waitForLastTask the rest of the job
-     * @param commit the commit of the <em>previous</em> round, because a manifest cannot hold its own commit time
+     * @param commit the part of the <em>previous</em> round's commit that this round's job did not overlap
      */
     public record Phases(
             Duration plan,

@@ -5,6 +5,7 @@ import io.roundpack.batch.BatchBackend;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -16,17 +17,27 @@ public final class RunDriver {
     private final Cancellation cancellation = new Cancellation();
 
     record Environment(
-            String runId, RunStore store, BatchBackend backend, SearchTaskFunction function, Ticker ticker) {}
+            String runId,
+            RunStore store,
+            BatchBackend backend,
+            SearchTaskFunction function,
+            Ticker ticker,
+            Executor commitExecutor) {}
 
     /**
-     * Creates a driver.
+     * Creates a driver that writes each commit while the next job runs.
      *
      * @param runId the owner of the run's jobs
      * @param function the same function as the workers run
-     * @param ticker a monotonic clock
      */
+    public RunDriver(String runId, RunStore store, BatchBackend backend, SearchTaskFunction function) {
+        this.environment = new Environment(
+                runId, store, backend, function, Ticker.systemTicker(), CommitWriter.BACKGROUND_THREADS);
+    }
+
+    /** Creates a driver that does everything on the calling thread, so that {@code ticker} may be a virtual clock. */
     public RunDriver(String runId, RunStore store, BatchBackend backend, SearchTaskFunction function, Ticker ticker) {
-        this.environment = new Environment(runId, store, backend, function, ticker);
+        this.environment = new Environment(runId, store, backend, function, ticker, Runnable::run);
     }
 
     /**
@@ -35,7 +46,7 @@ public final class RunDriver {
      * problem has a refinement, its rounds follow those of the search, also after the round limit. The stop reason is
      * the search's if the refinement has finished, and otherwise the limit that ended it.
      *
-     * @param listener called on this thread after each commit of this driver
+     * @param listener called after each commit of this driver, in order and before this method returns
      * @throws IllegalArgumentException if the store holds a run with other options
      * @throws WriteRejectedException if a later driver has fenced this one
      */
@@ -44,7 +55,10 @@ public final class RunDriver {
         long startNanos = environment.ticker().read();
         RoundClock clock = new RoundClock(
                 environment.ticker(), startNanos, limits, options.planning().launchCost());
-        return new RoundLoop(environment, options, clock, cancellation, listener).runRounds(limits.maxRound());
+        try (CommitWriter writer = new CommitWriter(environment, cancellation)) {
+            return new RoundLoop(environment, options, clock, cancellation, writer, listener)
+                    .runRounds(limits.maxRound());
+        }
     }
 
     /** Like {@link #startRun}, with the options that round 0 stored. */

@@ -35,16 +35,19 @@ import java.util.stream.Collectors;
 
 /** The function that workers run. Thread-safe; it keeps only caches of decoded immutable inputs. */
 public final class SearchTaskFunction implements TaskFunction {
-    /** Enough for the runs that share a worker at one time. */
-    private static final int CACHE_SIZE = 4;
+    /** Enough for the runs that share a worker on a busy cluster. The collector clears entries when the heap is short. */
+    private static final int PROBLEM_CACHE_SIZE = 128;
+
+    /** A context is cheap to rebuild, and of no use after its round. */
+    private static final int CONTEXT_CACHE_SIZE = 16;
 
     private final String codeVersion;
     private final Function<ByteString, SearchProblem> problemFactory;
     private final Function<ByteString, CertificateChecker> checkerFactory;
     private final Function<ByteString, Optional<Refinement>> refinementFactory;
-    private final Cache<ByteString, Optional<Refinement>> refinements = createCache();
-    private final Cache<ByteString, SearchProblem> problems = createCache();
-    private final Cache<ByteString, RoundContext> contexts = createCache();
+    private final Cache<ByteString, Optional<Refinement>> refinements = createCache(PROBLEM_CACHE_SIZE);
+    private final Cache<ByteString, SearchProblem> problems = createCache(PROBLEM_CACHE_SIZE);
+    private final Cache<ByteString, RoundContext> contexts = createCache(CONTEXT_CACHE_SIZE);
 
     /**
      * Creates the function for one kind of problem.
@@ -78,10 +81,10 @@ public final class SearchTaskFunction implements TaskFunction {
         this(codeVersion, problemFactory, definition -> CertificateChecker.ACCEPT_ALL);
     }
 
-    private static <V> Cache<ByteString, V> createCache() {
+    private static <V> Cache<ByteString, V> createCache(int maxSize) {
         return CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
-                .maximumSize(CACHE_SIZE)
+                .maximumSize(maxSize)
                 // A large run that has ended must not keep the heap from the next one.
                 .softValues()
                 .build();

@@ -16,7 +16,7 @@ record DriverContext(
         BatchBackend backend,
         SearchTaskFunction function,
         MasterMetrics metrics,
-        ChangeSignal changes,
+        ChangeSignal.Registry changes,
         TrialProcess trial,
         HeapAccounts heapAccounts,
         CrashPoints crashPoints) {
@@ -34,7 +34,7 @@ record DriverContext(
         catalog.closeRun(runId, reason.formatText());
         heapAccounts.clearRun(runId);
         metrics.recordRunStop(reason.reason());
-        changes.signalChange();
+        changes.signalChange(runId);
         LOGGER.atInfo()
                 .addKeyValue("run_id", runId)
                 .addKeyValue("reason", reason.reason())

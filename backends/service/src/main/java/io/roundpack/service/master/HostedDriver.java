@@ -1,6 +1,5 @@
 package io.roundpack.service.master;
 
-import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunDriver;
@@ -135,7 +134,7 @@ final class HostedDriver {
             return new CloseReason(StopReason.CANCELLED, "");
         }
         passedTrial = true;
-        RunDriver newDriver = new RunDriver(runId, store, context.backend(), context.function(), Ticker.systemTicker());
+        RunDriver newDriver = new RunDriver(runId, store, context.backend(), context.function());
         driver = newDriver;
         if (stopped) {
             newDriver.cancelRun();
@@ -162,7 +161,7 @@ final class HostedDriver {
 
     private void recordCommit(RoundReport round) {
         lastError = null;
-        context.changes().signalChange();
+        context.changes().signalChange(runId);
         context.metrics().recordRound(round);
         LOGGER.atInfo()
                 .addKeyValue("round", round.round())

@@ -57,7 +57,7 @@ final class MasterMetrics {
                         .tag("cut_short", cutShort.toString())
                         .register(registry));
         commitTime = Timer.builder("roundpack.round.commit")
-                .description("Time to store and commit a round")
+                .description("Time for which a round waited for the previous commit")
                 .register(registry);
         utilization = DistributionSummary.builder("roundpack.round.utilization")
                 .description("Share of a round's slot time in attempts whose output was used")

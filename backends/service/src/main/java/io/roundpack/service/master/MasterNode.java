@@ -58,7 +58,7 @@ public final class MasterNode implements Closeable {
                     batchMaster,
                     function,
                     metrics,
-                    new ChangeSignal(),
+                    new ChangeSignal.Registry(),
                     new TrialProcess(
                             options.runs().trialCommand(), options.runs().getRunHeapBytes()),
                     new HeapAccounts(),

@@ -60,13 +60,14 @@ final class RunQueries {
     /** Waits briefly until the run has committed {@code round} or has stopped. */
     RunInfo awaitRound(String runId, int round) throws IOException, InterruptedException {
         Deadline deadline = Deadline.after(WATCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        ChangeSignal signal = context.changes().getSignal(runId);
         while (true) {
-            long version = context.changes().getVersion();
+            long version = signal.getVersion();
             RunInfo run = context.getRun(runId);
             if (run.commitCount() > round || !run.isOpen() || deadline.isExpired()) {
                 return run;
             }
-            context.changes().awaitChange(version, deadline);
+            signal.awaitChange(version, deadline);
         }
     }
 

@@ -74,7 +74,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         }
         drivers.values().forEach(HostedDriver::requestStop);
         drivers.clear();
-        context.changes().signalChange();
+        context.changes().signalAllRuns();
     }
 
     synchronized boolean isLeader() {

@@ -56,6 +56,12 @@ public final class CommitLog {
     /** The blobs of the last commit of this epoch, which need no second upload. */
     private Set<Blob> lastBlobs = Set.of();
 
+    /** A round that is not stored yet. */
+    public interface PreparedCommit {
+        /** Makes the manifest and everything that it names durable, and then appends it atomically. */
+        void write() throws IOException;
+    }
+
     private CommitLog(RunStore store, Blob spec, String codeVersion) throws IOException {
         this.store = store;
         this.epoch = store.acquireEpoch();
@@ -144,8 +150,11 @@ public final class CommitLog {
         }
     }
 
-    /** Makes the manifest and everything that it names durable, and then appends it atomically. */
-    public void commitRound(MergedRound round, RoundTimings timings) throws IOException {
+    /**
+     * Returns the commit of {@code round}, whose manifest becomes {@link #getLastManifest} at once. The caller must write each
+     * commit before the next one, and stop if a write fails.
+     */
+    public PreparedCommit prepareCommit(MergedRound round, RoundTimings timings) throws IOException {
         Set<Blob> blobs = new LinkedHashSet<>();
         RoundState state = round.state();
         Manifest.Builder builder = buildManifest(state, round.ledger(), round.getTaskCount(), blobs)
@@ -169,13 +178,15 @@ public final class CommitLog {
         List<Blob> newBlobs = blobs.stream()
                 .filter(blob -> !blob.content().isEmpty() && !lastBlobs.contains(blob))
                 .toList();
-        store.putBlobs(epoch, newBlobs);
-        store.commitRound(
-                epoch,
-                new Commit(state.round(), lastManifestId, manifestBlob.id(), Lists.transform(newBlobs, Blob::id)));
+        Commit commit =
+                new Commit(state.round(), lastManifestId, manifestBlob.id(), Lists.transform(newBlobs, Blob::id));
         lastManifest = manifest;
         lastManifestId = manifestBlob.id();
         lastBlobs = blobs;
+        return () -> {
+            store.putBlobs(epoch, newBlobs);
+            store.commitRound(epoch, commit);
+        };
     }
 
     private Manifest.Builder buildManifest(RoundState state, RoundLedger ledger, int taskCount, Set<Blob> blobs) {

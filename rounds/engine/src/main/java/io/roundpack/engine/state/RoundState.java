@@ -16,6 +16,11 @@ public record RoundState(
         return search.lowerBound() >= search.incumbent().objective();
     }
 
+    public boolean hasBetterBounds(RoundState previous) {
+        return search.incumbent().objective() < previous.search.incumbent().objective()
+                || search.lowerBound() > previous.search.lowerBound();
+    }
+
     /** Returns whether it is known if a solution of objective {@code target} or less exists. */
     public boolean decidesTarget(OptionalInt target) {
         return target.isPresent()

@@ -180,6 +180,23 @@ class SchedulingPolicyTest {
                 .containsExactly(3, 3, 3);
     }
 
+    @Test
+    void aStalledOwnerYieldsMostOfItsSlotsButNotAll() {
+        assertThat(countAttemptsBesideStalledOwner(DEFAULT)).containsExactly(2, 34);
+        assertThat(countAttemptsBesideStalledOwner(DEFAULT.withFeature(Feature.PROGRESS_PRIORITY, false)))
+                .containsExactly(18, 18);
+    }
+
+    private static List<Integer> countAttemptsBesideStalledOwner(SchedulerOptions options) {
+        SimulatedCluster cluster = createCluster(ECHO, options, 36);
+        cluster.submitJob(ECHO.createJob("stalled", 1, 1000, ONE_HOUR).withStalledWork(ONE_HOUR), result -> {});
+        cluster.submitJob(ECHO.createJob("new", 1, 100, ONE_HOUR), result -> {});
+        cluster.advanceTime(Duration.ofMillis(2500));
+        return cluster.getStatus().jobs().stream()
+                .map(ClusterStatus.JobStatus::attemptCount)
+                .toList();
+    }
+
     private static JobResult runWithSlowWorker(SchedulerOptions options) {
         SimulatedCluster cluster = createCluster(ECHO, options, 10);
         cluster.getWorkers().get(0).setSlowdown(50);

@@ -35,10 +35,12 @@ import org.slf4j.LoggerFactory;
  * to all of them. A new leader can therefore dispatch at once.
  */
 public final class BatchMaster implements BatchBackend, AutoCloseable {
+    public static final int SENDER_THREAD_COUNT = 4;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchMaster.class);
 
     /** Bounds how long a free slot waits for the rest of a batch. */
-    private static final int MAX_BATCH_SIZE = Integer.getInteger("batch", 128);
+    private static final int MAX_BATCH_SIZE = 128;
 
     /** The only thread that accesses {@link #scheduler}. */
     private final ScheduledExecutorService eventLoop =
@@ -154,8 +156,11 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
         }
         try {
             eventLoop.execute(() -> {
-                handleEvents(MAX_BATCH_SIZE);
-                handlingScheduled.set(false);
+                try {
+                    handleEvents(MAX_BATCH_SIZE);
+                } finally {
+                    handlingScheduled.set(false);
+                }
                 scheduleHandling();
             });
         } catch (RejectedExecutionException e) {

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
  * this class. The actions of one session run in order.
  */
 final class MessageSender implements AutoCloseable {
-    private static final int THREAD_COUNT = 4;
 
     private record Lane(ExecutorService thread, List<Runnable> actions) {}
 
@@ -22,16 +21,13 @@ final class MessageSender implements AutoCloseable {
                             .setDaemon(true)
                             .build()),
                     new ArrayList<>()))
-            .limit(THREAD_COUNT)
+            .limit(BatchMaster.SENDER_THREAD_COUNT)
             .toList();
 
     /** Queues {@code action} until {@link #flush}. */
     void addAction(Object session, Runnable action) {
-        if (Boolean.getBoolean("nosender")) {
-            action.run();
-            return;
-        }
-        lanes.get(Math.floorMod(session.hashCode(), THREAD_COUNT)).actions().add(action);
+
+        lanes.get(Math.floorMod(session.hashCode(), lanes.size())).actions().add(action);
     }
 
     void flush() {

@@ -74,8 +74,14 @@ final class SessionService extends WorkerSessionsGrpc.WorkerSessionsImplBase imp
         @Override
         public void sendMessage(MasterMessage message) {
             sender.addAction(this, () -> {
-                counters.sentBytes.add(message.getSerializedSize());
-                responses.onNext(message);
+                try {
+                    counters.sentBytes.add(message.getSerializedSize());
+                    responses.onNext(message);
+                } catch (RuntimeException | OutOfMemoryError e) {
+                    // The worker has missed a message, so its attempts must be repeated.
+                    LOGGER.error("Cannot send to worker {}", workerName, e);
+                    onCompleted();
+                }
             });
         }
 

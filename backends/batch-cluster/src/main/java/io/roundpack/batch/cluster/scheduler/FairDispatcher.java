@@ -11,16 +11,16 @@ import java.util.Optional;
 /** Divides the slots of one {@link WorkerGroup} among owners by weighted max-min fairness. See journal/many-runs.md. */
 final class FairDispatcher {
     /**
-     * How long an owner waits with no slots before it preempts one of equal weight; with half its share, twice as long.
+     * How long an owner waits with no slots before it preempts; with half its share, twice as long.
      * Slots usually become free sooner, at no cost in discarded work.
      */
     private static final long PREEMPTION_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
-    /** The age at which an owner has half the weight of a new one. */
-    private static final double HALF_WEIGHT_SECONDS = Double.parseDouble(System.getProperty("tau", "100"));
+    /** The stalled work at which an owner has half the weight of one that has just made progress. */
+    private static final double HALF_WEIGHT_SECONDS = 200;
 
-    /** Keeps the rounds of an old owner within their time limits. */
-    private static final double MIN_WEIGHT = 1.0 / Double.parseDouble(System.getProperty("minw", "32"));
+    /** Keeps the rounds of a stalled owner within their time limits. */
+    private static final double MIN_WEIGHT = 1.0 / 32;
 
     /** A task excludes at most two workers by identity, so if the three best idle workers are unsuitable, all are. */
     private static final int CANDIDATE_WORKER_COUNT = 3;
@@ -52,10 +52,6 @@ final class FairDispatcher {
         int countMissingSlots() {
             return Math.max(0, Math.min(countDemand(), (int) slotShare) - countAttempts());
         }
-
-        int getProtectedCount() {
-            return (int) Math.ceil(slotShare);
-        }
     }
 
     private final SchedulerContext context;
@@ -70,20 +66,15 @@ final class FairDispatcher {
     void addJob(JobState job) {
         Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner());
         owner.jobs.add(job);
-        owner.weight = context.options.isEnabled(Feature.AGE_PRIORITY)
-                ? Math.max(
-                        MIN_WEIGHT,
-                        1
-                                / (1
-                                        + Math.pow(
-                                                ((double) job.job.ownerAge().toSeconds()
-                                                                + (Boolean.getBoolean("noexp")
-                                                                        ? 0
-                                                                        : job.queue.getTotalExpectedNanos() / 1e9))
-                                                        / HALF_WEIGHT_SECONDS,
-                                                Integer.getInteger("p", 1))))
-                : 1;
+        owner.weight = context.options.isEnabled(Feature.PROGRESS_PRIORITY) ? computeWeight(job) : 1;
         computeShares();
+    }
+
+    /** Counts the job's own work as stalled, so that a very wide round yields at once. */
+    private static double computeWeight(JobState job) {
+        double ratio = ((double) job.job.stalledWork().toSeconds() + job.queue.getTotalExpectedNanos() / 1e9)
+                / HALF_WEIGHT_SECONDS;
+        return Math.max(MIN_WEIGHT, 1 / (1 + ratio * ratio));
     }
 
     void removeJob(JobState job) {
@@ -143,24 +134,15 @@ final class FairDispatcher {
     /** Recomputes the shares, and preempts for the owners that have been below theirs for too long. */
     void enforceShares() {
         computeShares();
-        double minVictimWeight = owners.values().stream()
-                .filter(owner -> owner.countAttempts() > owner.getProtectedCount())
-                .mapToDouble(owner -> owner.weight)
-                .min()
-                .orElse(1);
+
         int claimedCount = 0;
         for (Owner owner : owners.values()) {
             int missingSlotCount = owner.countMissingSlots();
-            double urgency = Boolean.getBoolean("nourg") ? 1 : Math.max(1, owner.weight / minVictimWeight);
+
             owner.deficitNanos = missingSlotCount == 0
                     ? 0
                     : owner.deficitNanos
-                            + urgency
-                                    * missingSlotCount
-                                    / (Boolean.getBoolean("share")
-                                            ? owner.slotShare
-                                            : Math.min(owner.countDemand(), owner.slotShare))
-                                    * (double) Scheduler.TICK_INTERVAL.toNanos();
+                            + missingSlotCount / owner.slotShare * (double) Scheduler.TICK_INTERVAL.toNanos();
             if (owner.deficitNanos >= PREEMPTION_DELAY_NANOS) {
                 owner.deficitNanos = 0;
                 claimedCount += missingSlotCount;
@@ -177,11 +159,10 @@ final class FairDispatcher {
         double remainingSlotCount = group.getAvailableSlotCount();
         double remainingWeight =
                 sortedOwners.stream().mapToDouble(owner -> owner.weight).sum();
-        boolean contended = !Boolean.getBoolean("backup")
-                && sortedOwners.stream().mapToInt(Owner::countDemand).sum() > remainingSlotCount;
+
         for (Owner owner : sortedOwners) {
             owner.slotShare = remainingSlotCount * owner.weight / Math.max(owner.weight, remainingWeight);
-            owner.jobs.forEach(job -> job.selector.setSlotShare(owner.slotShare, contended));
+            owner.jobs.forEach(job -> job.selector.setSlotShare(owner.slotShare));
             remainingSlotCount -= Math.min(owner.countDemand(), owner.slotShare);
             remainingWeight -= owner.weight;
         }
@@ -195,7 +176,7 @@ final class FairDispatcher {
                 .flatMap(owner -> owner.jobs.stream()
                         .flatMap(job -> job.attempts.active.stream())
                         .filter(attempt -> !attempt.task.isCombination())
-                        .skip(owner.getProtectedCount())
+                        .skip((long) Math.ceil(owner.slotShare))
                         .map(attempt -> new Victim(attempt, owner.weight * (double) (nowNanos - attempt.startNanos))))
                 .sorted(Comparator.comparingDouble(Victim::cost))
                 .limit(maxCount)

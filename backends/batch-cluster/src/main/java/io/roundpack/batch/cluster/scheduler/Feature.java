@@ -8,8 +8,8 @@ public enum Feature {
     SPEED_AWARE_DISPATCH,
     /** Stops attempts of owners above their fair share when another owner stays below its own. */
     PREEMPTION,
-    /** Weights the fair shares by the worker time that each owner has used, so that long runs yield to new ones. */
-    AGE_PRIORITY,
+    /** Lowers the fair share of an owner that has used much worker time since it last made progress. */
+    PROGRESS_PRIORITY,
 
     /** Sends a small shared input with a worker's first attempt, which saves the worker a call. */
     INLINE_INPUTS,

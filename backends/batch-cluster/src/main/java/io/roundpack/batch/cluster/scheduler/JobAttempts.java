@@ -94,7 +94,6 @@ final class JobAttempts {
             } else if (isDirect
                     && blob.content().size() <= Protocol.CHUNK_BYTES
                     && context.options.isEnabled(Feature.INLINE_INPUTS)
-                    && !Boolean.getBoolean("noinline")
                     && worker.addInlinedBlob(blob.id())) {
                 source.setContent(blob.content());
             }

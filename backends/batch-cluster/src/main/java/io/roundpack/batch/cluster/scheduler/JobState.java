@@ -206,9 +206,15 @@ final class JobState {
 
     /** Includes descendants, which run if their summaries were lost after the combination had read them. */
     private void stopRedundantWork(TaskState node) {
-        List.copyOf(node.activeAttempts).forEach(attempt -> attempts.stopAttempt(attempt, Outcome.CANCELLED));
+        while (!node.activeAttempts.isEmpty()) {
+            attempts.stopAttempt(node.activeAttempts.get(0), Outcome.CANCELLED);
+        }
         queue.removeTask(node);
-        node.children.stream().filter(child -> !child.isFinished()).forEach(this::stopRedundantWork);
+        for (TaskState child : node.children) {
+            if (!child.isFinished()) {
+                stopRedundantWork(child);
+            }
+        }
     }
 
     /** A combination takes milliseconds, so its first attempt does not wait for a slot. */

@@ -1,6 +1,5 @@
 package io.roundpack.batch.cluster.scheduler;
 
-import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -8,26 +7,37 @@ import java.util.function.Predicate;
 
 /** The tasks of a job that wait for a slot: combinations first, then the longest tasks, then by index. */
 final class TaskQueue {
-    private record Key(int level, long expectedNanos, int index) {
+    private record Key(int level, long expectedNanos, int index) implements Comparable<Key> {
+        @Override
+        public int compareTo(Key other) {
+            if (level != other.level) {
+                return Integer.compare(other.level, level);
+            }
+            return expectedNanos != other.expectedNanos
+                    ? Long.compare(other.expectedNanos, expectedNanos)
+                    : Integer.compare(index, other.index);
+        }
+
         static Key ofTask(TaskState task) {
             return new Key(task.node.level(), task.expectedNanos, task.node.index());
         }
     }
 
-    private final NavigableMap<Key, TaskState> tasks = new TreeMap<>(Comparator.comparingInt(Key::level)
-            .thenComparingLong(Key::expectedNanos)
-            .reversed()
-            .thenComparingInt(Key::index));
+    private final NavigableMap<Key, TaskState> tasks = new TreeMap<>();
     private double totalExpectedNanos;
 
     void addTask(TaskState task) {
-        if (tasks.put(Key.ofTask(task), task) == null) {
+        if (!task.queued) {
+            task.queued = true;
+            tasks.put(Key.ofTask(task), task);
             totalExpectedNanos += (double) task.expectedNanos;
         }
     }
 
     void removeTask(TaskState task) {
-        if (tasks.remove(Key.ofTask(task)) != null) {
+        if (task.queued) {
+            task.queued = false;
+            tasks.remove(Key.ofTask(task));
             totalExpectedNanos -= (double) task.expectedNanos;
         }
     }

@@ -33,7 +33,7 @@ final class TaskSelector {
     private final List<TaskState> stragglers = new ArrayList<>();
 
     private double slotShare = 1;
-    private boolean contended;
+
     private double totalRunNanos;
     private double totalPredictedNanos;
 
@@ -44,9 +44,7 @@ final class TaskSelector {
         this.attempts = attempts;
     }
 
-    /** {@code tasksWait} is whether the tasks of all owners together exceed the slots. */
-    void setSlotShare(double slotCount, boolean tasksWait) {
-        contended = tasksWait;
+    void setSlotShare(double slotCount) {
         slotShare = Math.max(1, slotCount);
     }
 
@@ -76,7 +74,8 @@ final class TaskSelector {
     }
 
     private Optional<TaskState> takeStraggler(WorkerState worker) {
-        if (queue.size() > 0 && attempts.getSpeculativeCount() > MAX_SPECULATIVE_FRACTION * slotShare) {
+        if (stragglers.isEmpty()
+                || (queue.size() > 0 && attempts.getSpeculativeCount() > MAX_SPECULATIVE_FRACTION * slotShare)) {
             return Optional.empty();
         }
         long nowNanos = context.getNowNanos();
@@ -98,12 +97,14 @@ final class TaskSelector {
             return;
         }
         long nowNanos = context.getNowNanos();
-        attempts.active.stream()
-                .map(attempt -> attempt.task)
-                .filter(task -> isWorthDuplicating(task, group.getMedianSlowdown(), nowNanos))
-                .distinct()
-                .sorted(Comparator.comparingDouble(task -> -predictRemainingNanos(task, nowNanos)))
-                .forEach(stragglers::add);
+        for (AttemptState attempt : attempts.active) {
+            TaskState task = attempt.task;
+            if (task.activeAttempts.get(0) == attempt
+                    && isWorthDuplicating(task, group.getMedianSlowdown(), nowNanos)) {
+                stragglers.add(task);
+            }
+        }
+        stragglers.sort(Comparator.comparingDouble(task -> -predictRemainingNanos(task, nowNanos)));
     }
 
     private boolean isWorthDuplicating(TaskState task, double slowdown, long nowNanos) {
@@ -120,7 +121,6 @@ final class TaskSelector {
     private boolean needsBackup(TaskState task) {
         int originalAttemptCount = attempts.active.size() - attempts.getSpeculativeCount();
         return queue.size() == 0
-                && !contended
                 && originalAttemptCount <= MAX_SPECULATIVE_FRACTION * attempts.getPeakActiveCount()
                 && task.activeAttempts.stream()
                                 .filter(attempt -> attempt.worker.hasSpeedSample() && !attempt.worker.isSlow())

@@ -39,6 +39,9 @@ final class TaskState {
     /** Whether attempts of this combination may have had different inputs, so that their checksums may differ. */
     boolean hasAbandonedDescendant;
 
+    /** Whether the node is in its job's {@link TaskQueue}. */
+    boolean queued;
+
     int failureCount;
     int lossCount;
 
@@ -59,7 +62,16 @@ final class TaskState {
 
     /** Returns whether the node's summary is still required, and all of its inputs exist. */
     boolean isRunnable() {
-        return !isFinished() && !hasFinishedAncestor() && children.stream().allMatch(TaskState::isFinished);
+        return !isFinished() && !hasFinishedAncestor() && hasFinishedChildren();
+    }
+
+    private boolean hasFinishedChildren() {
+        for (TaskState child : children) {
+            if (!child.isFinished()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean hasFinishedAncestor() {
@@ -75,8 +87,12 @@ final class TaskState {
     }
 
     boolean hasAttemptOn(WorkerState worker) {
-        return completingWorkers.contains(worker)
-                || activeAttempts.stream().anyMatch(attempt -> attempt.worker == worker);
+        for (AttemptState attempt : activeAttempts) {
+            if (attempt.worker == worker) {
+                return true;
+            }
+        }
+        return completingWorkers.contains(worker);
     }
 
     /** Returns the summary of a finished node, with the addresses from which {@code reader} can fetch it. */

@@ -1,7 +1,6 @@
 package io.roundpack.batch.cluster.scheduler;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -17,14 +16,22 @@ final class WorkerGroup {
     private static final double COLD_START_FACTOR = 1.5;
 
     /** The sort key is a copy, because a worker's state changes while it is in the index. */
-    private record IdleEntry(boolean failing, double slowdown, WorkerState worker) {}
+    private record IdleEntry(boolean failing, double slowdown, WorkerState worker) implements Comparable<IdleEntry> {
+        @Override
+        public int compareTo(IdleEntry other) {
+            if (failing != other.failing) {
+                return Boolean.compare(failing, other.failing);
+            }
+            return slowdown != other.slowdown
+                    ? Double.compare(slowdown, other.slowdown)
+                    : Long.compare(worker.id, other.worker.id);
+        }
+    }
 
     private final boolean speedAware;
     private final Set<WorkerState> workers = new LinkedHashSet<>();
     private final Map<WorkerState, IdleEntry> idleEntries = new HashMap<>();
-    private final NavigableSet<IdleEntry> idleIndex = new TreeSet<>(Comparator.comparing(IdleEntry::failing)
-            .thenComparingDouble(IdleEntry::slowdown)
-            .thenComparingLong(entry -> entry.worker().id));
+    private final NavigableSet<IdleEntry> idleIndex = new TreeSet<>();
 
     private int availableSlotCount;
     private double medianSlowdown = 1;

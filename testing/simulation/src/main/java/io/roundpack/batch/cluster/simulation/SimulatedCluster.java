@@ -42,14 +42,14 @@ public final class SimulatedCluster implements BatchBackend {
             // Spreads the slow machines evenly, so that their fraction is exact.
             boolean isSlow =
                     (int) ((index + 1) * faults.slowMachineFraction()) > (int) (index * faults.slowMachineFraction());
-            SimulatedWorker worker = new SimulatedWorker(
-                    context, "worker-" + index, function, isSlow ? SLOW_MACHINE_FACTOR * slowdown : slowdown);
+            SimulatedWorker worker =
+                    new SimulatedWorker(context, index, function, isSlow ? SLOW_MACHINE_FACTOR * slowdown : slowdown);
             workers.add(worker);
             worker.startProcess(function);
         }
         runTick();
         advanceTime(hardware.latency()
-                .plus(hardware.messageTime().multipliedBy(hardware.machineCount()))
+                .plus(hardware.sendTime().multipliedBy(hardware.machineCount()))
                 .multipliedBy(3));
     }
 

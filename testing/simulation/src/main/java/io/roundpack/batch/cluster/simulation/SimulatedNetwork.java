@@ -3,6 +3,7 @@ package io.roundpack.batch.cluster.simulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.roundpack.batch.Job;
+import io.roundpack.batch.cluster.master.BatchMaster;
 import io.roundpack.batch.cluster.protocol.BlobSource;
 import io.roundpack.batch.cluster.protocol.Protocol;
 import io.roundpack.store.BlobId;
@@ -11,13 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Delays messages and blobs by latency, by the queues of the links, and by the queue of the scheduler thread. */
+/** Delays messages and blobs by latency, by the queues of the links, and by those of the master's threads. */
 final class SimulatedNetwork {
     /** The HTTP/2, TLS and TCP/IP headers of one message. */
     private static final int FRAMING_BYTES = 100;
-    /** Measured on a master without jobs. */
-    private static final int HEARTBEATS_PER_MESSAGE_TIME = 10;
 
     /** A blob in a worker's cache, with the times at which its first and its last chunk arrive. */
     record CachedBlob(ByteString content, long firstChunkNanos, long lastChunkNanos) {}
@@ -31,6 +31,9 @@ final class SimulatedNetwork {
 
     final Endpoint master = new Endpoint();
     final SerialResource schedulerThread = new SerialResource();
+    private final List<SerialResource> senderThreads = Stream.generate(SerialResource::new)
+            .limit(BatchMaster.SENDER_THREAD_COUNT)
+            .toList();
     final List<Job> runningJobs = new ArrayList<>();
     /** The workers that are neither dead nor paused, by peer address. */
     final Map<String, Endpoint> reachablePeers = new HashMap<>();
@@ -47,14 +50,16 @@ final class SimulatedNetwork {
 
     void sendToMaster(MessageLite message, Runnable delivery) {
         long arrivalNanos = master.inboundLink.reserveTime(events.read(), computeTransferNanos(message)) + latencyNanos;
-        events.scheduleAt(arrivalNanos, () -> events.scheduleAt(reserveSchedulerThread(message), delivery));
+        events.scheduleAt(arrivalNanos, () -> events.scheduleAt(reserveSchedulerThread(), delivery));
     }
 
-    void sendToWorker(MessageLite message, Runnable delivery) {
+    /** The messages of one {@code workerIndex} arrive in order. */
+    void sendToWorker(int workerIndex, MessageLite message, Runnable delivery) {
+        long sentNanos = senderThreads
+                .get(workerIndex % senderThreads.size())
+                .reserveTime(reserveSchedulerThread(), hardware.sendTime().toNanos());
         events.scheduleAt(
-                master.outboundLink.reserveTime(reserveSchedulerThread(message), computeTransferNanos(message))
-                        + latencyNanos,
-                delivery);
+                master.outboundLink.reserveTime(sentNanos, computeTransferNanos(message)) + latencyNanos, delivery);
     }
 
     /** Adds the blob to the cache of {@code reader}, unless no source has it. */
@@ -104,9 +109,8 @@ final class SimulatedNetwork {
         return copy;
     }
 
-    private long reserveSchedulerThread(MessageLite message) {
-        long divisor = message.getSerializedSize() == 0 ? HEARTBEATS_PER_MESSAGE_TIME : 1;
-        return schedulerThread.reserveTime(events.read(), hardware.messageTime().toNanos() / divisor);
+    private long reserveSchedulerThread() {
+        return schedulerThread.reserveTime(events.read(), hardware.messageTime().toNanos());
     }
 
     private long computeTransferNanos(MessageLite message) {

@@ -35,6 +35,7 @@ public final class SimulatedWorker {
 
     private final SimulationContext context;
     private final EventQueue events;
+    private final int index;
     private final String name;
     private final SimulatedNetwork.Endpoint endpoint = new SimulatedNetwork.Endpoint();
     private final Queue<Runnable> deferredActions = new ArrayDeque<>();
@@ -44,9 +45,10 @@ public final class SimulatedWorker {
     private @Nullable Session session;
     private boolean paused;
 
-    SimulatedWorker(SimulationContext context, String name, TaskFunction function, double slowdown) {
+    SimulatedWorker(SimulationContext context, int index, TaskFunction function, double slowdown) {
         this.context = context;
-        this.name = name;
+        this.index = index;
+        this.name = "worker-" + index;
         this.function = function;
         this.slowdown = slowdown;
         events = context.events();
@@ -120,14 +122,16 @@ public final class SimulatedWorker {
 
         @Override
         public void sendMessage(MasterMessage message) {
-            context.network().sendToWorker(message, () -> runInProcess(() -> handleMessage(message)));
+            context.network().sendToWorker(index, message, () -> runInProcess(() -> handleMessage(message)));
         }
 
         @Override
         public void closeSession() {
             context.network()
                     .sendToWorker(
-                            MasterMessage.getDefaultInstance(), () -> runInProcess(SimulatedWorker.this::openSession));
+                            index,
+                            MasterMessage.getDefaultInstance(),
+                            () -> runInProcess(SimulatedWorker.this::openSession));
         }
 
         void sendToMaster(WorkerMessage.Builder builder) {
