@@ -84,6 +84,19 @@ class CountProofTest {
     }
 
     @Test
+    void appliesTheWeightsOfAListedRowToItsRangeOnly() throws IOException {
+        PriceArgument argument = TextFormat.parse(
+                "prices:[1,1,1] order:[0,1,2] count_branching {rows {start:1 end:3 weights:[2,5]}}",
+                PriceArgument.class);
+        Knapsack knapsack = PriceArguments.deriveClaim(new TypeTable(INSTANCE), argument, 2);
+        long[] costs = {100, 100};
+
+        new CountRows(INSTANCE, knapsack, argument.getCountBranching()).subtractWeights(2, 3, new int[] {0, 2}, costs);
+
+        assertThat(costs).containsExactly(100, 85);
+    }
+
+    @Test
     void followsOnlyTheChildAndTheBranchingOfThePath() throws IOException {
         StepRecord rootStep = StepRecord.newBuilder().setChildCount(1).build();
         StepRecord secondChild = StepRecord.newBuilder()

@@ -106,6 +106,40 @@ class PoolCheckerTest {
     }
 
     @Test
+    void chargesACutOnceToEachPatternThatReachesItsDenominator() throws IOException {
+        PoolArgument argument = TextFormat.parse(DEFINITION + """
+                 filters {
+                  prices:[0x40000000,0x40000000,0x40000000,0]
+                  cuts {types:[0,1,2] numerators:[1,1,1] denominator:2} penalties:0x40000000
+                }""", PoolArgument.class);
+        PoolSource source = new PoolSource(new TypeTable(RULES.getInstance()), argument.getDefinition());
+        int[] patterns = IntStream.range(0, source.getPool().getPatternCount()).toArray();
+
+        FilterCosts costs = new FilterCosts(source, argument.getFilters(0));
+
+        assertThat(costs.computeGap(2, patterns)).isZero();
+        assertThat(costs.selectPatterns(0))
+                .as("the 3 single types and the 3 pairs")
+                .hasSize(6);
+    }
+
+    /** Each copy of one type needs its own host, and the false bound is one higher. The filter closes an empty pool. */
+    @ParameterizedTest
+    @CsvSource({"2, 0x1000000, no filter has", "1, 0xffffff, pool is incomplete"})
+    void accountsForAPatternAtTheThresholdOfThePool(int count, String price, String expectedMessage) {
+        long[][] demands = new long[count][];
+        Arrays.fill(demands, new long[] {6});
+        PackingRules rules = new PackingRules(new Instance(new long[] {10}, demands));
+        String certificate = """
+                bound:%d pool {
+                  definition {prices {prices:%s order:0} min_dual_value:0x1000000}
+                  filters {prices:0x80000000}
+                }""".formatted(count + 1, price);
+
+        assertThatThrownBy(() -> proveCertificate(rules, "root", certificate)).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
     void rejectsAPoolCertificateAsABoundTree() throws IOException {
         BoundTreeRecord tree = BoundTreeRecord.newBuilder()
                 .setRootChildCount(3)
