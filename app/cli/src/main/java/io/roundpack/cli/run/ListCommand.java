@@ -5,6 +5,7 @@ import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.output.Json;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +32,17 @@ public final class ListCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (ClusterClient client = clusterOptions.getCluster().openClient()) {
+            List<RunStatus> statuses = client.listRuns();
             List<Map<String, Object>> runs = Lists.transform(
-                    client.listRuns(), status -> RunSummary.fromCluster(status).toFields());
+                    statuses, status -> RunSummary.fromCluster(status).toFields());
             if (json) {
                 Console.printText(Json.formatDocument(runs));
             } else {
                 Console.printTable(COLUMNS, runs);
+                statuses.stream()
+                        .filter(RunStatus::getDiskFull)
+                        .findFirst()
+                        .ifPresent(status -> Console.printWarning(status.getCause()));
             }
         }
         return ExitCode.OK;

@@ -30,16 +30,21 @@ final class HostedDriver {
     private static final Duration RESTART_DELAY = Duration.ofMillis(250);
     private static final String MEMORY_ADVICE =
             "Give the masters more memory and resume it, or solve it without a cluster.";
+    private static final CloseReason HEAP_EXHAUSTED =
+            CloseReason.forFailure("The run exhausted the leader's heap. " + MEMORY_ADVICE);
 
     private final DriverContext context;
     private final String runId;
+    private final boolean inherited;
     private final Thread thread;
     private volatile @Nullable RunDriver driver;
     private volatile boolean stopped;
     private volatile @Nullable IOException lastError;
     private boolean passedTrial;
 
-    HostedDriver(DriverContext context, String runId) {
+    /** @param inherited whether the run was open before this master became the leader */
+    HostedDriver(DriverContext context, String runId, boolean inherited) {
+        this.inherited = inherited;
         this.context = context;
         this.runId = runId;
         thread = new Thread(this::superviseDriver, "driver-" + runId);
@@ -74,9 +79,19 @@ final class HostedDriver {
         }
     }
 
+    /** Closes the run from any thread, because its own may be allocating until the master fails. */
+    private void failForMemory() {
+        cancelDriver();
+        try {
+            closeRun(HEAP_EXHAUSTED);
+        } catch (IOException e) {
+            recordError(e);
+        }
+    }
+
     private void superviseDriver() {
         MDC.put("run_id", runId);
-        try (HeapAccounts.Account account = context.heapAccounts().openAccount(runId, this::cancelDriver)) {
+        try (HeapAccounts.Account account = context.heapAccounts().openAccount(runId, this::failForMemory)) {
             while (!stopped) {
                 try {
                     Optional<RunInfo> run = context.catalog().findRun(runId).filter(RunInfo::isOpen);
@@ -100,7 +115,7 @@ final class HostedDriver {
 
     private CloseReason driveRun(RunInfo run, HeapAccounts.Account account) throws IOException {
         if (context.heapAccounts().hasExhaustedHeap(runId)) {
-            return CloseReason.forFailure("The run exhausted the leader's heap. " + MEMORY_ADVICE);
+            return HEAP_EXHAUSTED;
         }
         try {
             CloseReason reason = runDriver(run, account);
@@ -126,7 +141,9 @@ final class HostedDriver {
         }
         RunStore store = context.catalog().openStore(runId, context.crashPoints());
         RunSpec spec = RunQueries.readDefinition(run, store).getSpec();
-        if (!passedTrial && context.trial().exhaustsHeap(spec, () -> stopped)) {
+        // A run that an earlier leader left without round 0 may be what stopped that leader.
+        boolean suspected = inherited && run.commitCount() == 0;
+        if (!passedTrial && context.trial().exhaustsHeap(spec, suspected, () -> stopped)) {
             return CloseReason.forFailure("The run needs more than %d MiB, which is half of the leader's heap. %s"
                     .formatted(context.trial().getHeapBytes() >> 20, MEMORY_ADVICE));
         }

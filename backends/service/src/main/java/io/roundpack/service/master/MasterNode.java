@@ -61,7 +61,7 @@ public final class MasterNode implements Closeable {
                     new ChangeSignal.Registry(),
                     new TrialProcess(
                             options.runs().trialCommand(), options.runs().getRunHeapBytes()),
-                    new HeapAccounts(),
+                    resources.register(new HeapAccounts()),
                     crashPoints);
             RunSupervisor supervisor = new RunSupervisor(context, options.runs());
             metrics.bindActiveRuns(supervisor::countActiveRuns);

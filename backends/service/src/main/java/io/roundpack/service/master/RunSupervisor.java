@@ -106,7 +106,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds()),
                 List.of(Blob.of(definition.toByteString())),
                 Duration.ofMillis(request.getRemainingMillis()));
-        startDriver(run);
+        startDriver(run, /* inherited= */ false);
     }
 
     void resumeRun(ResumeRunRequest request) throws IOException {
@@ -123,7 +123,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             Optional<Duration> timeLimit = request.hasRemainingMillis()
                     ? Optional.of(Duration.ofMillis(request.getRemainingMillis()))
                     : Optional.empty();
-            startDriver(catalog.reopenRun(run.runId(), timeLimit, metadata));
+            startDriver(catalog.reopenRun(run.runId(), timeLimit, metadata), /* inherited= */ false);
         }
     }
 
@@ -160,7 +160,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         try {
             synchronized (controlLock) {
                 List<RunInfo> runs = catalog.listRuns();
-                runs.forEach(this::startDriver);
+                runs.forEach(run -> startDriver(run, /* inherited= */ true));
                 for (RunInfo run : runs.stream()
                         .filter(policy::isExpired)
                         .limit(MAX_EXPIRED_RUNS_PER_PASS)
@@ -174,10 +174,10 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         }
     }
 
-    private synchronized void startDriver(RunInfo run) {
+    private synchronized void startDriver(RunInfo run, boolean inherited) {
         if (isLeader() && run.isOpen()) {
             drivers.values().removeIf(driver -> !driver.isActive());
-            drivers.computeIfAbsent(run.runId(), runId -> new HostedDriver(context, runId));
+            drivers.computeIfAbsent(run.runId(), runId -> new HostedDriver(context, runId, inherited));
         }
     }
 

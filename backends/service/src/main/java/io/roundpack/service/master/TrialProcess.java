@@ -42,9 +42,14 @@ final class TrialProcess {
         return heapBytes;
     }
 
-    /** Returns false also if the trial is abandoned because {@code isStopped}, or fails for another reason. */
-    boolean exhaustsHeap(RunSpec spec, BooleanSupplier isStopped) throws InterruptedException {
-        if (command.isEmpty() || (long) spec.getSerializedSize() * MAX_HEAP_BYTES_PER_SPEC_BYTE < heapBytes) {
+    /**
+     * Returns false also if the trial is abandoned because {@code isStopped}, or fails for another reason.
+     *
+     * @param suspected whether to run the trial even for a small spec
+     */
+    boolean exhaustsHeap(RunSpec spec, boolean suspected, BooleanSupplier isStopped) throws InterruptedException {
+        boolean small = (long) spec.getSerializedSize() * MAX_HEAP_BYTES_PER_SPEC_BYTE < heapBytes;
+        if (command.isEmpty() || (small && !suspected)) {
             return false;
         }
         permit.acquire();

@@ -24,12 +24,14 @@ class RunMemoryTest extends MasterFixture {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing an allocation.
     private static volatile byte[] allocation;
 
-    /** Needs a thousand bytes of heap for each byte of its spec. */
+    /** Needs a thousand bytes of heap for each byte of its spec, or more than there is for the problem "runaway". */
     static final class Trial {
         private Trial() {}
 
         public static void main(String[] arguments) throws IOException {
-            System.out.println(new byte[1000 * RunSpec.parseFrom(System.in).getSerializedSize()].length);
+            RunSpec spec = RunSpec.parseFrom(System.in);
+            boolean runaway = spec.getProblem().toStringUtf8().equals("runaway");
+            System.out.println(new byte[runaway ? HEAP_BYTES : 1000 * spec.getSerializedSize()].length);
         }
     }
 
@@ -48,6 +50,23 @@ class RunMemoryTest extends MasterFixture {
 
         submitRun(createLargeDefinition("fitting", LARGE_SPEC_BYTES / 6), 1);
         assertThat(waitForStop("fitting").getStop().getReason()).isEqualTo(StopReason.MAX_ROUNDS);
+    }
+
+    @Test
+    void aSmallInputThatKeptItsLeaderFromRound0GetsATrialOnTheNext() throws IOException {
+        CompletableFuture<Boolean> loading = new CompletableFuture<>();
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        loadListener = definition -> {
+            loading.complete(true);
+            release.join();
+        };
+        submitRun("runaway", 1);
+        loading.join();
+
+        restartMaster(createPolicy());
+
+        assertThat(waitForStop("runaway").getCause()).contains("needs more than 32 MiB");
+        release.complete(true);
     }
 
     @Test
