@@ -17,6 +17,8 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -110,15 +112,20 @@ public final class WorkerCommand implements Callable<Integer> {
             return bindAddress.getHost();
         }
         IOException failure = new IOException("There is no route to any of " + masters + ". Pass --advertise.");
+        List<InetAddress> addresses = new ArrayList<>();
         for (HostAndPort master : masters) {
             // Connecting a datagram socket selects a route and sends nothing.
             try (DatagramSocket socket = new DatagramSocket()) {
                 socket.connect(new InetSocketAddress(master.getHost(), master.getPort()));
-                return socket.getLocalAddress().getHostAddress();
+                addresses.add(socket.getLocalAddress());
             } catch (SocketException e) {
                 failure.addSuppressed(e);
             }
         }
-        throw failure;
+        // The route to a master on this machine may be a loopback address, which no other machine can use.
+        return addresses.stream()
+                .min(Comparator.comparing(InetAddress::isLoopbackAddress))
+                .orElseThrow(() -> failure)
+                .getHostAddress();
     }
 }
