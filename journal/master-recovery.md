@@ -20,6 +20,8 @@ deposed leader. It therefore follows no leader until it has the bounds.
 
 ### What it costs in availability
 
+[master-exclusion.md](master-exclusion.md) later removed most of the waiting in the second and third rows.
+
 | Situation | Plain Raft | With the guard |
 |---|---|---|
 | One master down | Runs | Runs |
