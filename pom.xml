@@ -11,6 +11,7 @@
     <module>solver/model</module>
     <module>solver/records</module>
     <module>solver/packing</module>
+    <module>solver/migration</module>
     <module>solver/verifier</module>
     <module>rounds/search-api</module>
     <module>rounds/store</module>
@@ -90,6 +91,11 @@
       <dependency>
         <groupId>io.roundpack</groupId>
         <artifactId>roundpack-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.roundpack</groupId>
+        <artifactId>roundpack-migration</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>io.roundpack</groupId>
-      <artifactId>roundpack-packing</artifactId>
+      <artifactId>roundpack-migration</artifactId>
     </dependency>
     <dependency>
       <groupId>io.roundpack</groupId>
@@ -87,6 +87,7 @@
                   <fileset dir="${project.basedir}/../..">
                     <include name="rounds/batch-api/src/main/"/>
                     <include name="rounds/engine/src/main/"/>
+                    <include name="solver/migration/src/main/"/>
                     <include name="solver/model/src/main/java/io/roundpack/model/*.java"/>
                     <include name="solver/packing/src/main/"/>
                     <include name="solver/records/src/main/"/>

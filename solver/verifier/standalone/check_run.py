@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a Roundpack output directory: the placement, and the arithmetic of the root bound.
+"""Checks a Roundpack output directory: the placement, the order of its moves, and the arithmetic of the root bound.
 
 usage: check_run.py DIRECTORY
 
@@ -13,6 +13,7 @@ import re
 import sys
 from collections import Counter, defaultdict
 from fractions import Fraction
+from itertools import groupby
 from pathlib import Path
 
 
@@ -58,6 +59,81 @@ def check_placement(instance, rows):
         for group, count in Counter(group for vm in vms for group in vm["anti_affinity_groups"]).items():
             check_condition(count == 1, f"host {host!r} holds {count} VMs of anti-affinity group {group!r}")
     return len(vms_by_host)
+
+
+def check_target(instance, host, vms, arriving_vm):
+    """Checks a host that holds `vms`, which include `arriving_vm`, and returns whether it is in its headroom."""
+    move, uses_headroom = f"the move of {arriving_vm['name']!r} to {host!r}", False
+    for dimension, resource in enumerate(instance["resources"]):
+        load = sum(vm["demands"][dimension] for vm in vms)
+        limit = resource["host_capacity"] * resource["overcommit"] * resource["scale"]
+        check_condition(load <= limit, f"{move} exceeds capacity x overcommit: {resource['name']} {load} > {limit}")
+        uses_headroom |= load > compute_capacity(resource)
+    groups = set(arriving_vm["anti_affinity_groups"])
+    is_joined = any(vm is not arriving_vm and groups.intersection(vm["anti_affinity_groups"]) for vm in vms)
+    check_condition(not is_joined, f"{move} joins an anti-affinity group")
+    return uses_headroom
+
+
+def replay_moves(instance, result, moves, final_hosts):
+    """Executes the rows of migrations.csv by the rules of docs/planning.md, and returns how many use headroom."""
+    vms = {vm["name"]: vm for vm in instance["vms"] if vm.get("current_host") is not None}
+    host_by_name = {name: vm["current_host"] for name, vm in vms.items()}
+    vms_by_host, names_by_group, headroom_move_count = defaultdict(dict), defaultdict(set), 0
+    for name, vm in vms.items():
+        vms_by_host[vm["current_host"]][name] = vm
+        names_by_group[vm.get("affinity_group")].add(name)
+    maintenance_hosts = {host["name"] for host in instance.get("hosts", []) if host["state"] == "maintenance"}
+    for expected_step, (step, step_moves) in enumerate(groupby(moves, key=lambda move: int(move[3])), start=1):
+        check_condition(step == expected_step, f"migrations.csv: step is {step}, expected {expected_step}")
+        targets, moving_vms_by_host = {}, defaultdict(list)
+        for name, source, target, _ in step_moves:
+            is_on_source = host_by_name.get(name) == source != target and name not in targets
+            check_condition(is_on_source, f"step {step}: VM {name!r} cannot move from {source!r} to {target!r}")
+            check_condition(not vms[name].get("pinned"), f"step {step}: VM {name!r} is pinned")
+            check_condition(target not in maintenance_hosts, f"step {step}: host {target!r} is in maintenance")
+            targets[name], vms_by_host[target][name] = target, vms[name]
+            headroom_move_count += check_target(instance, target, vms_by_host[target].values(), vms[name])
+            for host in (source, target):
+                moving_vms_by_host[host].append(vms[name])
+        for host, moving_vms in moving_vms_by_host.items():
+            groups = {vm.get("affinity_group") for vm in moving_vms}
+            is_allowed = len(moving_vms) <= result["max_parallel_moves"] or (len(groups) == 1 and None not in groups)
+            check_condition(is_allowed, f"step {step}: host {host!r} has {len(moving_vms)} moves at once")
+        for group in {vms[name].get("affinity_group") for name in targets} - {None}:
+            names = [name for name in names_by_group[group] if name in targets or host_by_name[name] != final_hosts[name]]
+            is_together = len({targets.get(name) for name in names}) == 1
+            check_condition(is_together, f"step {step}: affinity group {group!r} does not move as one")
+        for name, target in targets.items():
+            del vms_by_host[host_by_name[name]][name]
+            host_by_name[name] = target
+    for name, host in host_by_name.items():
+        check_condition(host == final_hosts[name], f"migrations.csv does not take VM {name!r} to {final_hosts[name]!r}")
+    return headroom_move_count
+
+
+def check_plan(directory, instance, result, rows):
+    """Checks migrations.csv, hosts.csv and their fields of result.json."""
+    existing_hosts = {vm.get("current_host") for vm in instance["vms"]} - {None}
+    existing_hosts |= {host["name"] for host in instance.get("hosts", [])}
+    if not existing_hosts:
+        claims = [name for name in ("migrations.csv", "hosts.csv") if (directory / name).exists()]
+        claims += ["migrations in result.json"] if "migrations" in result else []
+        check_condition(not claims, f"the input has no current hosts, but there is {' and '.join(claims)}")
+        return
+    moves, actions = read_rows(directory / "migrations.csv"), dict(read_rows(directory / "hosts.csv"))
+    for _, host in rows:
+        is_on = actions.get(host) in ("keep", "power_on", "add")
+        check_condition(is_on, f"hosts.csv: host {host!r} runs VMs, but its action is {actions.get(host)}")
+    check_condition(result["migrations"] == len(moves), f"result.json: migrations differs from {len(moves)}")
+    if "migration_steps" not in result:
+        print("Not checked: the moves, which version 0.1.0 did not order.")
+        return
+    for _, _, host, _ in moves:
+        check_condition(actions.get(host, "off") != "off", f"hosts.csv does not provide host {host!r} for a move")
+    headroom_move_count = replay_moves(instance, result, moves, dict(rows))
+    check_condition(result["headroom_moves"] >= headroom_move_count, "result.json: headroom_moves is too low")
+    print(f"The {len(moves)} moves can be made in order, and {headroom_move_count} of them use headroom.")
 
 
 def check_volume_bound(instance, certificate):
@@ -113,6 +189,7 @@ def check_run(directory):
     host_count = check_placement(instance, rows)
     check_result(result, host_count)
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
+    check_plan(directory, instance, result, rows)
     if certificate["argument"] == "volume":
         print(check_volume_bound(instance, certificate))
     elif certificate["argument"] == "conflict_group":

@@ -74,8 +74,9 @@ public final class FleetRun implements Closeable {
             throw new IllegalArgumentException(
                     "workloads.size() (" + workloads.size() + ") must be at least 2. Use Run.");
         }
-        if (options.maxHosts.isPresent()) {
-            throw new BadInputException("--max-hosts applies to one cluster, but the input has " + workloads.size()
+        if (options.maxHosts.isPresent() || options.moveLimits.maxMoves().isPresent()) {
+            throw new BadInputException((options.maxHosts.isPresent() ? "--max-hosts" : "--max-moves")
+                    + " applies to one cluster, but the input has " + workloads.size()
                     + ". Select one with --include cluster=NAME.");
         }
         OutputDirectory.checkAvailable(outputDirectory);

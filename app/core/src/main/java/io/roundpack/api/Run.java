@@ -5,11 +5,9 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
-import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.DirectoryStatus;
@@ -20,8 +18,6 @@ import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
 import io.roundpack.output.proto.RunFile;
-import io.roundpack.packing.PackingRecords;
-import io.roundpack.planning.Planner;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
@@ -109,6 +105,9 @@ public final class Run implements Closeable {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         long deadlineMillis = toUnixMillis(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE), options);
         JavaCommand.checkVectorModule();
+        if (options.moveLimits.maxMoves().isPresent() && !workload.hasCurrentHosts()) {
+            throw new BadInputException("max-moves requires current hosts, but the input has no current_host column.");
+        }
         OutputDirectory.checkAvailable(outputDirectory);
         Backend backend = options.backend.orElseGet(Backend::createDefault);
         NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options, deadlineMillis);
@@ -300,7 +299,7 @@ public final class Run implements Closeable {
 
     private boolean isFinal(RunResult result) {
         return switch (result.stop().reason()) {
-            case OPTIMAL, TARGET_DECIDED -> true;
+            case OPTIMAL, TARGET_DECIDED, MAX_MOVES -> true;
             case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
                 mode == StartMode.RESUME && deadlines.search().isExpired();
             default -> false;
@@ -378,18 +377,8 @@ public final class Run implements Closeable {
                     .strip());
         }
         RoundReport round = rounds.get(rounds.size() - 1);
-        int[] hostByItem = PackingRecords.toHosts(new CommittedRun(directory.getStore()).readIncumbent(round.round()));
-        Plan plan = Planner.createPlan(workload, hostByItem, deadlines.getPlanningTime(stop.reason(), workload));
-        StopReason reason = stop.reason();
-        if (plan.getHostCount() == round.lowerBound()) {
-            reason = StopReason.OPTIMAL;
-        } else if (reason == StopReason.DEADLINE && round.totalCompleteTaskCount() == 0) {
-            reason = StopReason.DEADLINE_WITHOUT_SEARCH;
-        }
         Duration wallTime = Comparators.max(round.totalWallTime(), Duration.ofNanos(System.nanoTime() - originNanos));
-        RunResult result = new RunResult(
-                plan, round, new Stop(reason, stop.cause()), wallTime, resultFiles.readMaxHosts(workload));
-        resultFiles.writeResult(result);
+        RunResult result = resultFiles.writeResult(workload, round, stop, wallTime);
         LOGGER.info(
                 "Run {} has the result of round {}: {}",
                 getId(),

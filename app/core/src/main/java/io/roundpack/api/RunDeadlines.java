@@ -3,12 +3,9 @@ package io.roundpack.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.grpc.Deadline;
-import io.roundpack.engine.StopReason;
 import io.roundpack.model.Workload;
-import io.roundpack.planning.Planner;
 import java.time.Duration;
 
 /**
@@ -16,10 +13,9 @@ import java.time.Duration;
  *
  * @param search the driver's last commit is complete
  * @param cutoff a driver or cluster that has not reported its end is abandoned
- * @param planning the search for few migrations ends
  * @param result result.json is on disk
  */
-record RunDeadlines(Deadline search, Deadline cutoff, Deadline planning, Deadline result) {
+record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     // The reserve covers cold code and several fsyncs on a loaded machine. See journal/deadline.md.
     private static final long MIN_RESERVE_MILLIS = 500;
     private static final long MAX_RESERVE_MILLIS = 10_000;
@@ -28,11 +24,6 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline planning, Deadlin
     // A caller of the Java API has no start-up to measure, and its output code is still cold.
     private static final long ASSUMED_START_UP_MILLIS = 2500;
     private static final int ASSUMED_START_UP_DIVISOR = 6;
-
-    /** A user who pressed Ctrl-C is waiting. */
-    private static final Duration INTERRUPTED_PLANNING_TIME = Duration.ofSeconds(2);
-
-    private static final int PLANNING_DIVISOR = 5;
 
     /** {@code startUpTime} measures how slow this machine is at present. The result takes less time than that. */
     static RunDeadlines create(long deadlineUnixMillis, Workload workload, Duration startUpTime) {
@@ -46,20 +37,8 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline planning, Deadlin
                         MAX_RESERVE_MILLIS)
                 + workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND;
         Deadline result = Deadline.after(remainingMillis, MILLISECONDS);
-        long planningMillis = Longs.constrainToRange(
-                remainingMillis / PLANNING_DIVISOR,
-                0,
-                Planner.computeTimeReserve(workload).toMillis());
-        Deadline planning = result.offset(-reserveMillis * 3 / 4, MILLISECONDS);
-        Deadline cutoff = planning.offset(-planningMillis, MILLISECONDS);
-        return new RunDeadlines(cutoff.offset(-reserveMillis / 4, MILLISECONDS), cutoff, planning, result);
-    }
-
-    /** A result that is collected after the deadline gets the full time. */
-    Duration getPlanningTime(StopReason reason, Workload workload) {
-        Duration time = result.isExpired() ? Planner.computeTimeReserve(workload) : getRemainingTime(planning);
-        boolean interrupted = reason == StopReason.CANCELLED || reason == StopReason.DETACHED;
-        return interrupted ? Comparators.min(time, INTERRUPTED_PLANNING_TIME) : time;
+        Deadline cutoff = result.offset(-reserveMillis * 3 / 4, MILLISECONDS);
+        return new RunDeadlines(cutoff.offset(-reserveMillis / 4, MILLISECONDS), cutoff, result);
     }
 
     /** Returns the time until {@code deadline}, or zero after it. */

@@ -3,11 +3,11 @@ package io.roundpack.api;
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.migration.MigrationRecords;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
-import io.roundpack.planning.Planner;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
@@ -28,7 +28,7 @@ final class RunFiles {
 
     static RunDefinition createDefinition(
             String runId, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
-        ByteString problem = Planner.createProblemRecord(workload).toBuilder()
+        ByteString problem = MigrationRecords.createProblemRecord(workload, options.moveLimits).toBuilder()
                 .setHeuristicsDisabled(options.heuristicsDisabled)
                 .build()
                 .toByteString();

@@ -2,6 +2,7 @@ package io.roundpack.api;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.BadInputException;
 import java.time.Duration;
 import java.util.Optional;
@@ -20,6 +21,7 @@ public final class SolveOptions implements Cloneable {
     OptionalInt maxHosts = OptionalInt.empty();
     Optional<Backend> backend = Optional.empty();
     OptionalInt workerCount = OptionalInt.empty();
+    MoveLimits moveLimits = MoveLimits.DEFAULT;
     long seed;
     boolean heuristicsDisabled;
     boolean clusterRequired;
@@ -82,6 +84,20 @@ public final class SolveOptions implements Cloneable {
     @CanIgnoreReturnValue
     public SolveOptions setMaxHosts(int hostCount) {
         this.maxHosts = requirePositive("max-hosts", hostCount);
+        return this;
+    }
+
+    /** Asks for the fewest hosts that {@code moveCount} moves reach. The workload must have current hosts. */
+    @CanIgnoreReturnValue
+    public SolveOptions setMaxMoves(int moveCount) {
+        this.moveLimits = new MoveLimits(OptionalInt.of(moveCount), moveLimits.maxParallelMoves());
+        return this;
+    }
+
+    /** Sets the greatest number of moves to or from one host in one step. */
+    @CanIgnoreReturnValue
+    public SolveOptions setMaxParallelMoves(int moveCount) {
+        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveCount);
         return this;
     }
 

@@ -1,7 +1,7 @@
 package io.roundpack.output;
 
 import io.roundpack.engine.RoundReport;
-import io.roundpack.output.ResultFiles.StoredStop;
+import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.output.proto.RunFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,12 +28,12 @@ public record DirectoryStatus(
         // Read first: a command that ends meanwhile must not appear to have died.
         boolean locked = DirectoryLock.isLocked(directory);
         Optional<RoundReport> lastRound = StoredRounds.readLastRound(directory);
-        Optional<StoredStop> stored = locked ? Optional.empty() : ResultFiles.readStop(directory, lastRound);
+        Optional<ResultRecord> stored = locked ? Optional.empty() : StoredResult.readRecord(directory, lastRound);
         return new DirectoryStatus(
                 runFile,
                 locked,
                 lastRound,
-                stored.map(StoredStop::hostCount).or(() -> lastRound.map(RoundReport::incumbentObjective)),
-                stored.map(StoredStop::stop));
+                stored.map(ResultRecord::getHostCount).or(() -> lastRound.map(RoundReport::incumbentObjective)),
+                stored.map(StoredResult::getStop));
     }
 }

@@ -3,20 +3,30 @@ package io.roundpack.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.migration.DeliveredPlan;
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
+import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.planning.RunReports;
 import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.report.ReportHtml;
+import io.roundpack.report.RunReport;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.BlobId;
+import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.verifier.certificate.RootPrices;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,12 +37,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The files that present a run's result. While result.json exists, all of them describe the same round. */
 public final class ResultFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResultFiles.class);
+
     public static final String RESULT_FILE_NAME = "result.json";
     static final List<String> FILE_NAMES = List.of(
             RESULT_FILE_NAME,
+            StoredResult.FILE_NAME,
             ReportHtml.FILE_NAME,
             RootPrices.FILE_NAME,
             PlanCsv.PLACEMENT_FILE_NAME,
@@ -41,86 +56,157 @@ public final class ResultFiles {
 
     private final OutputDirectory directory;
     private final RunDefinition definition;
+    private final ReportFormatter reportFormatter;
+
+    interface ReportFormatter {
+        byte[] formatReport(RunReport report) throws IOException;
+    }
 
     public ResultFiles(OutputDirectory directory, RunDefinition definition) {
+        this(directory, definition, ReportHtml::formatReport);
+    }
+
+    ResultFiles(OutputDirectory directory, RunDefinition definition, ReportFormatter reportFormatter) {
+        this.reportFormatter = reportFormatter;
         this.directory = directory;
         this.definition = definition;
     }
 
-    public void writeResult(RunResult result) throws IOException {
-        Plan plan = result.plan();
-        Workload workload = plan.getWorkload();
-        byte[] placement = PlanCsv.formatPlacement(plan);
-        Map<String, byte[]> contents = new LinkedHashMap<>();
-        contents.put(PlanCsv.PLACEMENT_FILE_NAME, placement);
-        if (workload.hasCurrentHosts()) {
-            contents.put(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
-            contents.put(PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(plan));
+    /** Writes the result of {@code round}, and returns it. It depends only on the store, not on the time that is left. */
+    public RunResult writeResult(Workload workload, RoundReport round, Stop stop, Duration wallTime)
+            throws IOException {
+        CommittedRun run = new CommittedRun(directory.getStore());
+        ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
+        ByteString plans = run.readRefinement(round.round());
+        if (plans.isEmpty()) {
+            plans = DeliveredPlan.computeContent(workload, problem, run.readIncumbent(round.round()));
         }
-        NodeCertificate rootCertificate = new CommittedRun(directory.getStore())
-                .readRootCertificate(result.lastRound().round());
-        contents.put(RootPrices.FILE_NAME, RootPrices.formatCertificate(workload.getInstance(), rootCertificate));
-        contents.put(
-                ReportHtml.FILE_NAME,
-                ReportHtml.formatReport(RunReports.createReport(
-                        definition.getRunId(),
-                        result.stop().formatReason(),
-                        plan,
-                        directory.getRoundLog().getReports(),
-                        rootCertificate)));
-        contents.put(
-                RESULT_FILE_NAME,
-                Json.formatDocument(describeResult(result, placement)).getBytes(UTF_8));
+        DeliveredPlan delivered = DeliveredPlan.fromContent(workload, problem, plans);
+        ResultRecord record = ResultRecord.newBuilder()
+                .setRound(round.round())
+                .setHostCount(delivered.plan().getHostCount())
+                .setStop(RunStop.newBuilder().setReason(selectStopReason(stop.reason(), round, delivered, problem)))
+                .setCause(stop.cause())
+                .setWallNanos(wallTime.toNanos())
+                .setPlans(plans)
+                .build();
+        RunResult result = createResult(delivered, round, record);
+        writeFiles(result, record, run.readRootCertificate(round.round()));
+        return result;
+    }
 
-        if (Files.deleteIfExists(directory.getPath().resolve(RESULT_FILE_NAME))) {
-            AtomicFiles.syncPath(directory.getPath());
+    /** A run is optimal only once its migration phase cannot improve the plan, because a resume would continue that. */
+    private static StopReason selectStopReason(
+            StopReason reason, RoundReport round, DeliveredPlan delivered, ProblemRecord problem) {
+        Plan plan = delivered.plan();
+        boolean isPlanFinal = problem.getMigration().isEmpty()
+                || round.refinement().getFinished()
+                || plan.listMigrations().size()
+                        == delivered.moves().orElseThrow().unavoidableMoveCount();
+        if (isPlanFinal && plan.getHostCount() == round.lowerBound()) {
+            return StopReason.OPTIMAL;
         }
-        for (Map.Entry<String, byte[]> file : contents.entrySet()) {
-            AtomicFiles.writeFile(directory.getPath().resolve(file.getKey()), file.getValue());
+        return switch (reason) {
+            case OPTIMAL -> StopReason.MAX_MOVES;
+            case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
+                round.totalCompleteTaskCount() == 0 && !round.isOptimal()
+                        ? StopReason.DEADLINE_WITHOUT_SEARCH
+                        : StopReason.DEADLINE;
+            default -> reason;
+        };
+    }
+
+    private void writeFiles(RunResult result, ResultRecord record, NodeCertificate rootCertificate) throws IOException {
+        Plan plan = result.plan();
+        byte[] placement = PlanCsv.formatPlacement(plan);
+        byte[] json = Json.formatDocument(describeResult(result, placement)).getBytes(UTF_8);
+        Path path = directory.getPath();
+        if (Files.deleteIfExists(path.resolve(RESULT_FILE_NAME))) {
+            AtomicFiles.syncPath(path);
+        }
+        AtomicFiles.writeFile(path.resolve(PlanCsv.PLACEMENT_FILE_NAME), placement);
+        if (plan.getWorkload().hasCurrentHosts()) {
+            AtomicFiles.writeFile(path.resolve(PlanCsv.MIGRATIONS_FILE_NAME), PlanCsv.formatMigrations(plan));
+            AtomicFiles.writeFile(path.resolve(PlanCsv.HOSTS_FILE_NAME), PlanCsv.formatHosts(plan));
+        }
+        AtomicFiles.writeFile(
+                path.resolve(RootPrices.FILE_NAME),
+                RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
+        AtomicFiles.writeFile(path.resolve(StoredResult.FILE_NAME), ChecksummedFiles.encodeMessage(record));
+        writeReport(result, rootCertificate);
+        AtomicFiles.writeFile(path.resolve(RESULT_FILE_NAME), json);
+    }
+
+    /** Nothing depends on the report, so its failure leaves a result without one. */
+    private void writeReport(RunResult result, NodeCertificate rootCertificate) throws IOException {
+        Path file = directory.getPath().resolve(ReportHtml.FILE_NAME);
+        try {
+            AtomicFiles.writeFile(
+                    file,
+                    reportFormatter.formatReport(RunReports.createReport(
+                            definition.getRunId(),
+                            result.stop().formatReason(),
+                            result.plan(),
+                            result.moves(),
+                            directory.getRoundLog().getReports(),
+                            rootCertificate)));
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            LOGGER.error("Run {} has no {}", definition.getRunId(), ReportHtml.FILE_NAME, e);
+            Files.deleteIfExists(file);
         }
     }
 
     /** Returns the stored result if it describes the last committed round. */
     public Optional<RunResult> readResult(Workload workload) throws IOException {
         Optional<RoundReport> lastRound = new CommittedRun(directory.getStore()).readLastReport();
-        Optional<StoredStop> stored = readStop(directory.getPath(), lastRound);
+        Optional<ResultRecord> stored = StoredResult.readRecord(directory.getPath(), lastRound);
         Path placementFile = directory.getPath().resolve(PlanCsv.PLACEMENT_FILE_NAME);
         if (stored.isEmpty() || Files.notExists(placementFile)) {
             return Optional.empty();
         }
-        Plan plan = PlanCsv.parsePlacement(Files.readAllBytes(placementFile), workload);
-        return Optional.of(new RunResult(
-                plan, lastRound.orElseThrow(), stored.get().stop(), stored.get().wallTime(), readMaxHosts(workload)));
+        ByteString plans = stored.get().getPlans();
+        // Version 0.1.0 stored its plan only as placement.csv.
+        DeliveredPlan delivered = plans.isEmpty()
+                ? new DeliveredPlan(
+                        PlanCsv.parsePlacement(Files.readAllBytes(placementFile), workload), Optional.empty())
+                : DeliveredPlan.fromContent(
+                        workload, ProblemRecord.parseFrom(definition.getSpec().getProblem()), plans);
+        return Optional.of(createResult(delivered, lastRound.orElseThrow(), stored.get()));
     }
 
-    /** Returns the value of {@link RunResult#maxHosts}. */
-    public OptionalInt readMaxHosts(Workload workload) throws IOException {
-        return PlanningOptions.parseFrom(definition.getSpec().getPlanningOptions()).objectiveTarget().stream()
-                .map(target -> target + workload.getSpareHostCount())
-                .findFirst();
+    private RunResult createResult(DeliveredPlan delivered, RoundReport round, ResultRecord record) throws IOException {
+        OptionalInt maxHosts =
+                PlanningOptions.parseFrom(definition.getSpec().getPlanningOptions()).objectiveTarget().stream()
+                        .map(target -> target + delivered.plan().getWorkload().getSpareHostCount())
+                        .findFirst();
+        return new RunResult(
+                delivered.plan(),
+                round,
+                StoredResult.getStop(record),
+                Duration.ofNanos(record.getWallNanos()),
+                maxHosts,
+                delivered.moves());
     }
 
-    /** The fields of result.json that the store does not hold. */
-    record StoredStop(Stop stop, int hostCount, Duration wallTime) {}
-
-    /** Returns nothing unless result.json exists and describes {@code lastRound}. */
-    static Optional<StoredStop> readStop(Path directory, Optional<RoundReport> lastRound) throws IOException {
-        Path file = directory.resolve(RESULT_FILE_NAME);
-        if (lastRound.isEmpty() || Files.notExists(file)) {
-            return Optional.empty();
-        }
-        Map<String, Object> fields = Json.readObject(file);
-        if (fields.get("rounds") instanceof Integer round
-                && round == lastRound.get().round()
-                && fields.get("hosts") instanceof Integer hostCount
-                && fields.get("stop_reason") instanceof String reason
-                && fields.get("cause") instanceof String cause
-                && fields.get("wall_seconds") instanceof Number seconds) {
-            return Optional.of(new StoredStop(
-                    new Stop(StopReason.valueOf(Ascii.toUpperCase(reason)), cause), hostCount, Duration.ofNanos((long)
-                            (seconds.doubleValue() * 1e9))));
-        }
-        return Optional.empty();
+    private static void putMoves(Plan plan, MoveSummary moves, Map<String, Object> fields) {
+        fields.put("migrations", plan.listMigrations().size());
+        fields.put("moved_vms", plan.countMovedVms());
+        fields.put("migrations_lower_bound", moves.lowerBound());
+        fields.put("migration_steps", plan.countSteps());
+        fields.put("headroom_moves", moves.headroomMoveCount());
+        fields.put("temporary_hosts", plan.listHosts(HostAction.Kind.TEMPORARY).size());
+        fields.put("hosts_to_add", plan.listNewHosts().size());
+        moves.limits().maxMoves().ifPresent(moveCount -> fields.put("max_moves", moveCount));
+        fields.put("max_parallel_moves", moves.limits().maxParallelMoves());
+        fields.put(
+                "trade_offs",
+                moves.tradeOffs().stream()
+                        .map(row -> ImmutableMap.of(
+                                "hosts", row.hostCount(),
+                                "migrations", row.moveCount(),
+                                "migrations_lower_bound", row.lowerBound(),
+                                "temporary_hosts", row.temporaryHostCount()))
+                        .toList());
     }
 
     private Map<String, Object> describeResult(RunResult result, byte[] placement) throws IOException {
@@ -137,10 +223,7 @@ public final class ResultFiles {
         result.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));
         result.getAnswer().ifPresent(answer -> fields.put("max_hosts_answer", Ascii.toLowerCase(answer.name())));
         fields.put("spare_hosts", workload.getSpareHostCount());
-        if (workload.hasCurrentHosts()) {
-            fields.put("migrations", result.plan().listMigrations().size());
-            fields.put("hosts_to_add", result.plan().listNewHosts().size());
-        }
+        result.moves().ifPresent(moves -> putMoves(result.plan(), moves, fields));
         fields.put("stop_reason", result.stop().formatReason());
         fields.put("cause", result.stop().cause());
         fields.put("rounds", round.round());

@@ -1,6 +1,7 @@
 package io.roundpack.output;
 
 import io.roundpack.engine.RoundReport;
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Plan;
 import java.time.Duration;
 import java.util.Optional;
@@ -11,8 +12,15 @@ import java.util.OptionalInt;
  *
  * @param wallTime the time of all commands that worked on the run
  * @param maxHosts the hosts, spare ones included, of which the run asks whether they suffice
+ * @param moves present if the plan has ordered migrations
  */
-public record RunResult(Plan plan, RoundReport lastRound, Stop stop, Duration wallTime, OptionalInt maxHosts) {
+public record RunResult(
+        Plan plan,
+        RoundReport lastRound,
+        Stop stop,
+        Duration wallTime,
+        OptionalInt maxHosts,
+        Optional<MoveSummary> moves) {
     /** Whether a number of hosts suffices. Both {@code YES} and {@code NO} are proven. */
     public enum Answer {
         YES,

@@ -44,11 +44,12 @@ final class StoredRounds {
 
     private static int countReportedRounds(Path directory) throws IOException {
         Path roundsFile = directory.resolve(RoundLog.FILE_NAME);
-        Path resultFile = directory.resolve(ResultFiles.RESULT_FILE_NAME);
         int lineCount =
                 Files.exists(roundsFile) ? CharMatcher.is('\n').countIn(Files.readString(roundsFile, ISO_8859_1)) : 0;
-        return Files.exists(resultFile) && Json.readObject(resultFile).get("rounds") instanceof Integer lastRound
-                ? Math.max(lineCount, lastRound + 1)
-                : lineCount;
+        return Math.max(
+                lineCount,
+                StoredResult.readRecord(directory)
+                        .map(record -> record.getRound() + 1)
+                        .orElse(0));
     }
 }

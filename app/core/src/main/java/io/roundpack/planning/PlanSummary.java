@@ -1,6 +1,7 @@
 package io.roundpack.planning;
 
 import com.google.common.base.Strings;
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
@@ -10,6 +11,7 @@ import io.roundpack.model.files.PlanCsv;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -53,7 +55,7 @@ public final class PlanSummary {
     }
 
     /** Returns the spare hosts, the migrations and the hosts to power off; no lines if the run has none of them. */
-    public static List<String> describePlan(Plan plan) {
+    public static List<String> describePlan(Plan plan, Optional<MoveSummary> moves) {
         Workload workload = plan.getWorkload();
         List<String> lines = new ArrayList<>();
         int spareCount = workload.getSpareHostCount();
@@ -80,21 +82,30 @@ public final class PlanSummary {
         }
         lines.add("Hosts to power off: " + describeHosts(plan.listHostsToPowerOff()) + "; " + PlanCsv.HOSTS_FILE_NAME
                 + " lists every host");
-        int moveCount = plan.listMigrations().size();
-        lines.add("Migrations: " + moveCount + " of " + workload.getVms().size() + " VMs, in "
-                + PlanCsv.MIGRATIONS_FILE_NAME
-                + (moveCount > 0 ? ". The moves are not ordered, and their count is not proven minimal." : ""));
+        lines.addAll(moves.map(summary -> MoveText.describeMoves(plan, summary))
+                .orElseGet(() -> List.of("Migrations: " + plan.listMigrations().size() + ", in "
+                        + PlanCsv.MIGRATIONS_FILE_NAME + ". Version 0.1.0 wrote them, so they are not ordered.")));
         return lines;
     }
 
     /** Returns what the user must know even from a quiet command. */
-    public static List<String> listWarnings(Plan plan) {
+    public static List<String> listWarnings(Plan plan, Optional<MoveSummary> moves) {
         List<String> warnings = new ArrayList<>();
         plan.getWorkload().getSource().describeRounding().ifPresent(warnings::add);
         if (plan.getWorkload().hasCurrentHosts() && !plan.listNewHosts().isEmpty()) {
             warnings.add("The plan needs hosts that do not exist: " + describeHosts(plan.listNewHosts()) + ". "
                     + PlanCsv.HOSTS_FILE_NAME + " lists them with the action add.");
         }
+        List<String> temporaryHosts = plan.listHosts(HostAction.Kind.TEMPORARY);
+        if (!temporaryHosts.isEmpty()) {
+            warnings.add("While VMs move, the plan needs hosts that are off or do not exist: "
+                    + describeHosts(temporaryHosts) + ". " + PlanCsv.HOSTS_FILE_NAME
+                    + " lists them with the action temporary.");
+        }
+        moves.map(MoveSummary::headroomMoveCount)
+                .filter(count -> count > 0)
+                .ifPresent(count -> warnings.add("Moves that use their target's headroom for a time: " + count
+                        + ". None exceeds capacity x overcommit."));
         return warnings;
     }
 

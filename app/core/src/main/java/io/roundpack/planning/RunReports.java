@@ -1,6 +1,7 @@
 package io.roundpack.planning;
 
 import io.roundpack.engine.RoundReport;
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
 import io.roundpack.packing.node.RootTypes;
@@ -12,6 +13,7 @@ import io.roundpack.report.RunReport.Argument;
 import io.roundpack.report.RunReport.RootBound;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Fills the report's input from a run's committed records. */
@@ -19,7 +21,12 @@ public final class RunReports {
     private RunReports() {}
 
     public static RunReport createReport(
-            String runId, String stopReason, Plan plan, List<RoundReport> rounds, NodeCertificate rootCertificate)
+            String runId,
+            String stopReason,
+            Plan plan,
+            Optional<MoveSummary> moves,
+            List<RoundReport> rounds,
+            NodeCertificate rootCertificate)
             throws IOException {
         BoundCertificate certificate = BoundCertificate.parseFrom(rootCertificate.getCertificate());
 
@@ -27,6 +34,7 @@ public final class RunReports {
                 runId,
                 stopReason,
                 plan,
+                moves,
                 convertCertificate(plan.getWorkload().getInstance(), certificate),
                 rounds.stream().map(RunReports::convertRound).toList(),
                 rounds.get(rounds.size() - 1).totalWorkerTime());

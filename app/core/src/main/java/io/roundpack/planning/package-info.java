@@ -1,4 +1,4 @@
-/** Connects a planner's workload to the nameless search, and the search's result to a plan. */
+/** Describes a plan, for a command's summary and for the report. */
 @NullMarked
 package io.roundpack.planning;
 

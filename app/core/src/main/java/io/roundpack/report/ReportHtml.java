@@ -31,7 +31,7 @@ public final class ReportHtml {
             @Nullable PriceProof priceProof,
             ProgressChart chart,
             @Nullable PlacementChanges changes,
-            List<LoadRow> hosts,
+            List<HostRow> hosts,
             List<TimelineRow> timeline,
             List<TaskKindRow> taskKinds,
             @Nullable String gapDiagnosis) {}
@@ -53,7 +53,7 @@ public final class ReportHtml {
         Plan plan = report.plan();
         int lowerBound = report.getLastRound().lowerBound();
         LargestGroup largestGroup = LargestGroup.findGroup(plan.getWorkload());
-        List<ResourceRow> resources = ResourceRow.createRows(plan, largestGroup.size());
+        List<ResourceRow> resources = ResourceRow.createRows(plan, lowerBound, largestGroup.size());
         return new Page(
                 report,
                 plan,
@@ -69,8 +69,8 @@ public final class ReportHtml {
                 largestGroup,
                 PriceProof.createProof(plan.getWorkload(), report.rootBound(), resources),
                 ProgressChart.createChart(report),
-                PlacementChanges.createChanges(plan),
-                LoadRow.createHostRows(plan, resources),
+                PlacementChanges.createChanges(plan, report.moves()),
+                HostRow.createRows(plan, resources),
                 TimelineRow.createRows(report),
                 TaskKindRow.createRows(report),
                 GapDiagnosis.explainGap(

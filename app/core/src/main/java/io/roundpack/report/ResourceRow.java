@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
  * The total demand for one resource.
  *
  * @param requiredHosts total demand over usable capacity, rounded up to two decimal places
- * @param binding whether this resource is within 5% of the greatest requirement of a resource or anti-affinity group
+ * @param binding whether a placement below the lower bound was found for 25% more of this resource
+ * @param effect what 25% more of this resource is proven to do
  */
 record ResourceRow(
         int dimension,
@@ -24,25 +25,42 @@ record ResourceRow(
         String usableCapacity,
         BigDecimal requiredHosts,
         String load,
-        boolean binding) {
+        boolean binding,
+        String effect) {
     private static final int MAX_ROW_COUNT = 12;
-    private static final double BINDING_SHARE = 0.95;
 
     /** Returns the most heavily used resources, in the workload's order. */
-    static List<ResourceRow> createRows(Plan plan, int largestGroupSize) {
+    static List<ResourceRow> createRows(Plan plan, int lowerBound, int largestGroupSize) {
         Workload workload = plan.getWorkload();
-        int dimensionCount = workload.getResources().size();
-        double bindingHostCount = BINDING_SHARE
-                * IntStream.range(0, dimensionCount)
-                        .mapToDouble(dimension ->
-                                computeRequiredHosts(workload, dimension).doubleValue())
-                        .reduce(largestGroupSize, Math::max);
-        return IntStream.range(0, dimensionCount)
-                .mapToObj(dimension -> createRow(plan, dimension, bindingHostCount))
-                .sorted(Comparator.comparing(ResourceRow::requiredHosts).reversed())
-                .limit(MAX_ROW_COUNT)
-                .sorted(Comparator.comparingInt(ResourceRow::dimension))
+        List<BigDecimal> requiredHosts = IntStream.range(
+                        0, workload.getResources().size())
+                .mapToObj(dimension -> computeRequiredHosts(workload, dimension))
                 .toList();
+        List<Integer> dimensions = IntStream.range(0, requiredHosts.size())
+                .boxed()
+                .sorted(Comparator.comparing(requiredHosts::get).reversed())
+                .limit(MAX_ROW_COUNT)
+                .toList();
+        return dimensions.stream()
+                .sorted()
+                .map(dimension -> {
+                    int whatIfBound = dimensions.stream()
+                            .mapToInt(other -> computeVolumeBound(workload, other, other.equals(dimension)))
+                            .reduce(Math.max(1, largestGroupSize), Math::max);
+                    boolean binding = whatIfBound < lowerBound
+                            && new CapacityWhatIf(plan, dimension).findPlacementBelow(lowerBound);
+                    String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
+                    return createRow(plan, dimension, binding, binding ? "saves a host" : effect);
+                })
+                .toList();
+    }
+
+    private static int computeVolumeBound(Workload workload, int dimension, boolean enlarged) {
+        long capacity = workload.getInstance().getCapacity(dimension);
+        BigInteger scaledCapacity = BigInteger.valueOf(enlarged ? CapacityWhatIf.enlargeCapacity(capacity) : capacity);
+        return workload.computeTotalDemand(dimension)
+                .divide(workload.getResources().get(dimension).toQuantity(scaledCapacity), 0, RoundingMode.CEILING)
+                .intValueExact();
     }
 
     private static BigDecimal computeRequiredHosts(Workload workload, int dimension) {
@@ -54,7 +72,7 @@ record ResourceRow(
         return resource.toQuantity(BigInteger.valueOf(resource.computeUsableCapacity()));
     }
 
-    private static ResourceRow createRow(Plan plan, int dimension, double bindingHostCount) {
+    private static ResourceRow createRow(Plan plan, int dimension, boolean binding, String effect) {
         Workload workload = plan.getWorkload();
         Resource resource = workload.getResources().get(dimension);
         BigDecimal total = workload.computeTotalDemand(dimension);
@@ -68,6 +86,7 @@ record ResourceRow(
                 resource.formatQuantity(usable),
                 requiredHosts,
                 Formats.formatPercent(total.doubleValue(), usable.doubleValue() * plan.getHostCount()),
-                requiredHosts.signum() > 0 && requiredHosts.doubleValue() >= bindingHostCount);
+                binding,
+                effect);
     }
 }

@@ -1,10 +1,12 @@
 package io.roundpack.report;
 
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Plan;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.search.Estimates;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Everything that a report shows.
@@ -13,7 +15,13 @@ import java.util.List;
  * @param rounds all committed rounds, from round 0
  */
 public record RunReport(
-        String runId, String stopReason, Plan plan, RootBound rootBound, List<Round> rounds, Duration workerTime) {
+        String runId,
+        String stopReason,
+        Plan plan,
+        Optional<MoveSummary> moves,
+        RootBound rootBound,
+        List<Round> rounds,
+        Duration workerTime) {
     /**
      * The bound that was proven without branching.
      *

@@ -3,6 +3,7 @@ package io.roundpack.runtime;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.migration.MigrationProblem;
 import io.roundpack.packing.PackingProblem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +30,8 @@ public final class TaskCode {
     }
 
     public static SearchTaskFunction createTaskFunction() {
-        return new SearchTaskFunction(VERSION, PackingProblem::parse, VerifierChecks::parseProblem);
+        return new SearchTaskFunction(
+                VERSION, PackingProblem::parse, VerifierChecks::parseProblem, MigrationProblem::parse);
     }
 
     private static String computeVersion() {

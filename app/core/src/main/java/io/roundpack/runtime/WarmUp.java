@@ -7,6 +7,8 @@ import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.migration.MigrationRecords;
+import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Plan;
@@ -16,7 +18,6 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.packing.PackingRecords;
-import io.roundpack.planning.Planner;
 import io.roundpack.planning.RunReports;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.rpc.Transport;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
@@ -69,15 +71,16 @@ public final class WarmUp {
             CommittedRun run = solveWorkload(workload, SMALL_BUDGET);
             Plan plan = Plan.fromItemHosts(workload, PackingRecords.toHosts(run.readIncumbent(0)));
             PlanCsv.formatPlacement(plan);
-            ReportHtml.formatReport(
-                    RunReports.createReport("", "", plan, run.readReports(0), run.readRootCertificate(0)));
+            ReportHtml.formatReport(RunReports.createReport(
+                    "", "", plan, Optional.empty(), run.readReports(0), run.readRootCertificate(0)));
         });
     }
 
     private static CommittedRun solveWorkload(Workload workload, long budget) throws IOException, InterruptedException {
         InMemoryRunStore store = new InMemoryRunStore();
         RunOptions options = new RunOptions(
-                Planner.createProblemRecord(workload).toByteString(),
+                MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT)
+                        .toByteString(),
                 0,
                 1,
                 PlanningOptions.DEFAULT.withBudgetRange(budget, budget));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.roundpack.migration.MoveLimits;
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,6 +45,13 @@ class ReportBrowserTest {
 
     @AutoClose("quit")
     private static ChromeDriver browser;
+
+    private static final MoveSummary MOVES = new MoveSummary(
+            MoveLimits.DEFAULT,
+            2,
+            0,
+            1,
+            List.of(new MoveSummary.TradeOff(2, 3, 2, 0, true), new MoveSummary.TradeOff(3, 1, 1, 0, false)));
 
     @TempDir
     private Path directory;
@@ -100,8 +110,14 @@ class ReportBrowserTest {
                                 .setWorkUnits(3_000_000_000L)
                                 .build()),
                         new Estimates(OptionalDouble.of(lowerBound - 0.5), OptionalDouble.empty())));
-        byte[] html =
-                ReportHtml.formatReport(new RunReport("run-1", "deadline", plan, rootBound, rounds, ofSeconds(128)));
+        byte[] html = ReportHtml.formatReport(new RunReport(
+                "run-1",
+                "deadline",
+                plan,
+                Optional.of(MOVES).filter(moves -> plan.getWorkload().hasCurrentHosts()),
+                rootBound,
+                rounds,
+                ofSeconds(128)));
         browser.get(Files.write(directory.resolve(ReportHtml.FILE_NAME), html)
                 .toUri()
                 .toString());
@@ -182,7 +198,7 @@ class ReportBrowserTest {
                         "name,cpu,current_host\n" + markup + ",6,h1\nb,6,h2\nc,1," + markup + "\nd,1,h4\n", 3, 1, 1, 3),
                 new RootBound(2, Argument.PRICES, List.of(1L, 1L, 0L, 0L), 0),
                 2);
-        findElement("#hosts tbody tr:last-child summary").click();
+        findElement("#hosts tbody tr:nth-child(3) summary").click();
 
         assertThat(browser.findElements(By.tagName("img"))).isEmpty();
         assertThat(findElement("#hosts").getText()).contains(markup + ", d");
@@ -192,8 +208,10 @@ class ReportBrowserTest {
                         "power off: 1. " + markup,
                         "1 of the 1 required. h1",
                         markup + " h1 h4",
-                        "not ordered",
-                        "not proven minimal");
+                        "moves at least 2",
+                        "headroom for a time: 1",
+                        "3 1 1 0 --max-moves 1");
+        assertThat(findElement("#hosts tbody tr").getText()).isEqualTo("h1 60.0 1 0.0\n0");
     }
 
     @Test

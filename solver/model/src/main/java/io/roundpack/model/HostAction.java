@@ -1,9 +1,11 @@
 package io.roundpack.model;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,14 +22,16 @@ public record HostAction(String hostName, Kind kind) {
         /** The host stays on without VMs. */
         SPARE,
         POWER_OFF,
+        /** The host is off or does not exist, and is needed only while VMs move. */
+        TEMPORARY,
         /** The host stays off. */
         OFF,
         /** The host is evacuated. */
         MAINTENANCE
     }
 
-    /** Lists {@code usedHosts}, then the other existing hosts, then the spares that do not exist. */
-    static List<HostAction> listActions(Workload workload, List<String> usedHosts) {
+    /** Lists {@code usedHosts}, then the other existing hosts, then the spares and temporary hosts that do not exist. A host among {@code targetHosts} is the first choice for a spare that is not on. */
+    static List<HostAction> listActions(Workload workload, List<String> usedHosts, List<String> targetHosts) {
         Map<String, Host.State> states = new HashMap<>();
         workload.getHosts().forEach(host -> states.put(host.name(), host.state()));
         List<HostAction> actions = new ArrayList<>();
@@ -37,9 +41,12 @@ public record HostAction(String hostName, Kind kind) {
                     name, state == null ? Kind.ADD : state == Host.State.OFF ? Kind.POWER_ON : Kind.KEEP));
         }
         Set<String> usedNames = Set.copyOf(usedHosts);
+        Set<String> temporaryNames = new LinkedHashSet<>(targetHosts);
+        temporaryNames.removeAll(usedNames);
         List<Host> emptyHosts = workload.getHosts().stream()
                 .filter(host -> !usedNames.contains(host.name()))
-                .sorted(Comparator.comparing(Host::state))
+                .sorted(Comparator.comparing(Host::state)
+                        .thenComparing(host -> host.state() == Host.State.OFF && !temporaryNames.contains(host.name())))
                 .toList();
         int missingSpareCount = workload.getSpareHostCount();
         for (Host host : emptyHosts) {
@@ -47,12 +54,16 @@ public record HostAction(String hostName, Kind kind) {
             missingSpareCount -= isSpare ? 1 : 0;
             Kind kind = switch (host.state()) {
                 case ON -> isSpare ? Kind.SPARE : Kind.POWER_OFF;
-                case OFF -> isSpare ? Kind.POWER_ON : Kind.OFF;
+                case OFF -> isSpare ? Kind.POWER_ON : temporaryNames.contains(host.name()) ? Kind.TEMPORARY : Kind.OFF;
                 case MAINTENANCE -> Kind.MAINTENANCE;
             };
             actions.add(new HostAction(host.name(), kind));
         }
-        Iterator<String> newNames = HostLabels.generateNewNames(workload, usedNames);
+        temporaryNames.removeAll(states.keySet());
+        for (String name : temporaryNames) {
+            actions.add(new HostAction(name, missingSpareCount-- > 0 ? Kind.ADD : Kind.TEMPORARY));
+        }
+        Iterator<String> newNames = HostLabels.generateNewNames(workload, Sets.union(usedNames, temporaryNames));
         for (; missingSpareCount > 0; missingSpareCount--) {
             actions.add(new HostAction(newNames.next(), Kind.ADD));
         }

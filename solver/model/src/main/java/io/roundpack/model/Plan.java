@@ -5,11 +5,14 @@ import static io.roundpack.model.BadInputException.quoteText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A feasible placement in the planner's terms: a named host for each VM, and what changes from the current hosts. */
 public final class Plan {
@@ -18,8 +21,19 @@ public final class Plan {
     private final List<String> hostNames;
     private final Placement placement;
 
-    /** One VM that changes host. */
-    public record Migration(String vmName, String fromHost, String toHost) {}
+    /** Null if the moves are not ordered. */
+    private final @Nullable List<Migration> orderedMigrations;
+
+    /** One move of a VM. Moves of one {@code step} may run at once. Steps count from 1, and are 0 without an order. */
+    public record Migration(String vmName, String fromHost, String toHost, int step) {}
+
+    private Plan(Plan plan, List<Migration> orderedMigrations) {
+        this.workload = plan.workload;
+        this.hostByVm = plan.hostByVm;
+        this.hostNames = plan.hostNames;
+        this.placement = plan.placement;
+        this.orderedMigrations = List.copyOf(orderedMigrations);
+    }
 
     /**
      * Creates a plan from the host name of each VM, in file order.
@@ -30,6 +44,7 @@ public final class Plan {
         this.workload = workload;
         this.hostByVm = List.copyOf(hostByVm);
         this.hostNames = List.copyOf(new LinkedHashSet<>(hostByVm));
+        this.orderedMigrations = null;
         checkPinsAndHostStates(workload, hostByVm);
         this.placement = createPlacement(workload, hostByVm);
         placement.findViolation(workload.getInstance()).ifPresent(violation -> {
@@ -37,17 +52,28 @@ public final class Plan {
         });
     }
 
-    /**
-     * Names the hosts of a solution. An index of {@link Workload#getCurrentHostNames()} means that host, unless
-     * a pin or its state forbids that. Other hosts are idle ones, then new-1, new-2 and so on. Without current hosts, the names are 0, 1 and so on.
-     */
+    /** Names the hosts of a solution with {@link #createHostNames}. */
     public static Plan fromItemHosts(Workload workload, int[] hostByItem) {
-        Map<Integer, String> names = HostLabels.assignNames(workload, hostByItem);
+        return fromItemHosts(workload, hostByItem, createHostNames(workload));
+    }
+
+    public static Plan fromItemHosts(Workload workload, int[] hostByItem, IntFunction<String> hostNames) {
         return new Plan(
                 workload,
                 IntStream.range(0, workload.getVms().size())
-                        .mapToObj(vmIndex -> names.get(hostByItem[workload.getItemOfVm(vmIndex)]))
+                        .mapToObj(vmIndex -> hostNames.apply(hostByItem[workload.getItemOfVm(vmIndex)]))
                         .toList());
+    }
+
+    /**
+     * Returns a function that names an index of {@link Workload#getHosts()} as that host, and the other indexes new-1,
+     * new-2 and so on, in the order of the calls. Without current hosts, those names are 0, 1 and so on.
+     */
+    public static IntFunction<String> createHostNames(Workload workload) {
+        Map<Integer, String> names = new HashMap<>();
+        workload.getHosts().forEach(host -> names.put(names.size(), host.name()));
+        Iterator<String> newNames = HostLabels.generateNewNames(workload, Set.of());
+        return index -> names.computeIfAbsent(index, unused -> newNames.next());
     }
 
     private static void checkPinsAndHostStates(Workload workload, List<String> hostByVm) {
@@ -121,13 +147,35 @@ public final class Plan {
         return hostByVm.get(vmIndex);
     }
 
-    /** Returns the moves in file order, which is not an execution order. Starting a new VM is not a move. */
+    /** Returns this plan with moves in execution order. It does not check them. */
+    public Plan withMigrations(List<Migration> migrations) {
+        return new Plan(this, migrations);
+    }
+
+    /** Returns whether {@link #listMigrations} is an execution order, as in every result after version 0.1.0. */
+    public boolean isOrdered() {
+        return orderedMigrations != null;
+    }
+
+    /** Returns the VMs that move. One that waits on another host for room has two moves. */
+    public int countMovedVms() {
+        return (int) listMigrations().stream().map(Migration::vmName).distinct().count();
+    }
+
+    public int countSteps() {
+        return listMigrations().stream().mapToInt(Migration::step).max().orElse(0);
+    }
+
+    /** Returns the moves in execution order, or else in file order. Starting a new VM is not a move. */
     public List<Migration> listMigrations() {
+        if (orderedMigrations != null) {
+            return orderedMigrations;
+        }
         List<Migration> migrations = new ArrayList<>();
         for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
             if (vm.currentHost() != null && !vm.currentHost().equals(hostByVm.get(vmIndex))) {
-                migrations.add(new Migration(vm.name(), vm.currentHost(), hostByVm.get(vmIndex)));
+                migrations.add(new Migration(vm.name(), vm.currentHost(), hostByVm.get(vmIndex), 0));
             }
         }
         return migrations;
@@ -135,7 +183,10 @@ public final class Plan {
 
     /** Returns what happens to each existing host and to each host that must be added. */
     public List<HostAction> listHostActions() {
-        return HostAction.listActions(workload, hostNames);
+        return HostAction.listActions(
+                workload,
+                hostNames,
+                listMigrations().stream().map(Migration::toHost).toList());
     }
 
     /** Returns the names of the hosts with this action. */

@@ -46,6 +46,11 @@ public record Resource(
         return scaleQuantity(computeUsableQuantity()).longValueExact();
     }
 
+    /** Returns hostCapacity * overcommit as a scaled integer: the load that a host may have while VMs move. */
+    public BigInteger computeLoadLimit() {
+        return scaleQuantity(hostCapacity.multiply(overcommit));
+    }
+
     /** Returns floor(quantity * scale). */
     public BigInteger scaleQuantity(BigDecimal quantity) {
         return quantity.multiply(new BigDecimal(scale))

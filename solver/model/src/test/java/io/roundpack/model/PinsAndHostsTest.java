@@ -69,8 +69,7 @@ class PinsAndHostsTest {
                             .filter(hosts -> new Placement(hosts)
                                     .findViolation(workload.getInstance())
                                     .isEmpty())
-                            .map(hosts ->
-                                    (long) Plan.fromItemHosts(workload, hosts).getHostCount())
+                            .map(hosts -> (long) new Placement(hosts).getHostCount())
                             .min(Long::compare))
                     .isEqualTo(expectedOptimum);
         }
@@ -119,7 +118,7 @@ class PinsAndHostsTest {
                         new Host("h2", MAINTENANCE)),
                 List.of(createVm(2, 8, "h1", true), createVm(3, 8, "h2", false), createVm(4, 8, null, false)));
 
-        Plan plan = Plan.fromItemHosts(workload, new int[] {0, 1, 7});
+        Plan plan = new Plan(workload, List.of("h1", "idle", "off1"));
 
         assertThat(PlanCsv.formatHosts(plan))
                 .asString()

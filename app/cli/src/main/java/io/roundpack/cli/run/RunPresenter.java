@@ -12,6 +12,7 @@ import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
+import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanSummary;
 import io.roundpack.report.GapDiagnosis;
 import io.roundpack.report.ReportHtml;
@@ -19,8 +20,10 @@ import io.roundpack.runtime.Logging;
 import io.roundpack.store.AtomicFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Optional;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -119,10 +122,14 @@ final class RunPresenter {
                 Json.toSeconds(result.lastRound().totalWorkerTime())));
         printLine("Placement:    " + directory.resolve(PlanCsv.PLACEMENT_FILE_NAME));
         printLine("Result:       " + directory.resolve(ResultFiles.RESULT_FILE_NAME));
-        printLine("Report:       " + directory.resolve(ReportHtml.FILE_NAME));
+        if (Files.exists(directory.resolve(ReportHtml.FILE_NAME))) {
+            printLine("Report:       " + directory.resolve(ReportHtml.FILE_NAME));
+        } else {
+            Console.printWarning("The result has no report. See " + OutputDirectory.getLogFile(directory) + ".");
+        }
         printLine((StopText.isFinal(result.stop().reason()) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
-        PlanSummary.describePlan(result.plan()).forEach(this::printLine);
+        PlanSummary.describePlan(result.plan(), result.moves()).forEach(this::printLine);
         if (reportProblems(result, directory, "") || reportExcessGap(result.getGap(), directory)) {
             return ExitCode.SOFTWARE;
         }
@@ -135,7 +142,8 @@ final class RunPresenter {
 
     /** Prints the warnings and errors of {@code result} after {@code prefix}, and returns whether it is a failure. */
     boolean reportProblems(RunResult result, Path directory, String prefix) {
-        PlanSummary.listWarnings(result.plan()).forEach(warning -> Console.printWarning(prefix + warning));
+        PlanSummary.listWarnings(result.plan(), result.moves())
+                .forEach(warning -> Console.printWarning(prefix + warning));
         String explanation = prefix + StopText.explainStop(result.stop());
         if (result.stop().reason() == StopReason.FAILED) {
             Console.printError(explanation + " See " + OutputDirectory.getLogFile(directory) + ".");
@@ -147,7 +155,10 @@ final class RunPresenter {
             Console.printWarning(
                     prefix + "A task failed on every attempt: " + result.stop().cause());
         }
-        return false;
+        Optional<String> moveError =
+                result.moves().flatMap(moves -> MoveText.explainExceededLimit(result.plan(), moves));
+        moveError.ifPresent(message -> Console.printError(prefix + message));
+        return moveError.isPresent();
     }
 
     /** Prints an error and returns true if {@code gap} exceeds --max-gap. */
@@ -170,7 +181,7 @@ final class RunPresenter {
     private static String formatRound(RoundReport round) {
         return String.format(
                 Locale.ROOT,
-                "round %3d  %7.1f s  hosts %d  bound %d  gap %d  tasks %d  nodes %d  open subtrees %d%s",
+                "round %3d  %7.1f s  hosts %d  bound %d  gap %d  tasks %d  nodes %d  open subtrees %d%s%s",
                 round.round(),
                 Json.toSeconds(round.totalWallTime()),
                 round.incumbentObjective(),
@@ -179,6 +190,9 @@ final class RunPresenter {
                 round.taskCount(),
                 round.getNodeCount(),
                 round.openSubtreeCount(),
+                round.refinement().getOwnRound()
+                        ? "  moves " + round.refinement().getObjective()
+                        : "",
                 round.cutShort() ? "  (cut short)" : "");
     }
 }

@@ -63,7 +63,7 @@ record RunSummary(
             return active ? "running" : "interrupted";
         }
         return switch (stop.get().reason()) {
-            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED -> "finished";
+            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES -> "finished";
             case CANCELLED -> "cancelled";
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED -> "failed";
             case CLUSTER_UNREACHABLE, DETACHED -> "interrupted";

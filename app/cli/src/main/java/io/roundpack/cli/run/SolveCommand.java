@@ -6,6 +6,7 @@ import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.input.InputOptionsMixin;
+import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
@@ -60,6 +61,18 @@ public final class SolveCommand implements Callable<Integer> {
                             + " 3 proven no, 4 unknown.")
     private @Nullable Integer maxHosts;
 
+    @Option(
+            names = "--max-moves",
+            paramLabel = "N",
+            description = "Find the fewest hosts that N rows of migrations.csv reach. Exit status 1 if no plan does.")
+    private @Nullable Integer maxMoves;
+
+    @Option(
+            names = "--max-parallel-moves",
+            paramLabel = "N",
+            description = "The most moves to or from one host in one step. Default: ${DEFAULT-VALUE}.")
+    private int maxParallelMoves = MoveLimits.DEFAULT_MAX_PARALLEL_MOVES;
+
     @Option(names = "--seed", paramLabel = "S", description = "Equal input, options and seed give equal rounds.")
     private long seed;
 
@@ -88,8 +101,12 @@ public final class SolveCommand implements Callable<Integer> {
                 .setBackend(backend)
                 .setClusterRequired(detach)
                 .setSeed(seed)
+                .setMaxParallelMoves(maxParallelMoves)
                 .setHeuristicsDisabled(planning.heuristicsDisabled)
                 .setPlanningOverride(planning::applyTo);
+        if (maxMoves != null) {
+            options.setMaxMoves(maxMoves);
+        }
         if (maxHosts != null) {
             options.setMaxHosts(maxHosts);
         }

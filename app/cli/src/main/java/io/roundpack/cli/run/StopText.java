@@ -20,6 +20,7 @@ final class StopText {
             case MAX_ROUNDS -> "The round limit was reached.";
             case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
             case TARGET_DECIDED -> "It is known whether --max-hosts hosts suffice.";
+            case MAX_MOVES -> "The fewest hosts are proven, but no plan for them was found within --max-moves.";
             case CANCELLED -> "The run was cancelled. This is the best result so far.";
             case TASKS_FAILED -> "Every task failed in several consecutive rounds: " + stop.cause();
             case FAILED -> "The search failed: " + stop.cause();
@@ -33,13 +34,14 @@ final class StopText {
     static boolean isAbnormal(StopReason reason) {
         return switch (reason) {
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
-            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, CANCELLED, DETACHED -> false;
+            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES, CANCELLED, DETACHED ->
+                false;
         };
     }
 
     /** Returns whether a resumed run would stop at once for the same {@code reason}. */
     static boolean isFinal(StopReason reason) {
-        return reason == StopReason.OPTIMAL || reason == StopReason.TARGET_DECIDED;
+        return reason == StopReason.OPTIMAL || reason == StopReason.TARGET_DECIDED || reason == StopReason.MAX_MOVES;
     }
 
     static String suggestCommand(StopReason reason, boolean deadlinePassed, Path directory) {

@@ -146,6 +146,10 @@ public final class VerifyCommand implements Callable<Integer> {
                 "Checked against the ledger: result.json (round %d), instance.json, rounds.jsonl, root-prices.json%s.",
                 output.manifest().getRound(),
                 plan.getWorkload().hasCurrentHosts() ? ", migrations.csv, hosts.csv" : "");
+        if (plan.isOrdered()) {
+            Console.printLine("Replayed the " + plan.listMigrations().size() + " moves of migrations.csv in "
+                    + plan.countSteps() + " steps: each can be made, and they lead to the placement.");
+        }
     }
 
     private void proveBounds(AuditedRun run, String claims, int lowerBound) throws IOException, InterruptedException {

@@ -27,8 +27,19 @@ public final class FleetFiles {
             List.of(PlanCsv.PLACEMENT_FILE_NAME, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME);
 
     private static final List<String> SUMMED_FIELDS = List.of(
-            "hosts", "lower_bound", "gap", "spare_hosts", "migrations", "hosts_to_add", "nodes", "worker_seconds");
-    private static final List<String> MAXIMIZED_FIELDS = List.of("rounds", "wall_seconds");
+            "hosts",
+            "lower_bound",
+            "gap",
+            "spare_hosts",
+            "migrations",
+            "moved_vms",
+            "migrations_lower_bound",
+            "headroom_moves",
+            "temporary_hosts",
+            "hosts_to_add",
+            "nodes",
+            "worker_seconds");
+    private static final List<String> MAXIMIZED_FIELDS = List.of("migration_steps", "rounds", "wall_seconds");
     private static final List<String> CLUSTER_FIELDS =
             List.of("run_id", "status", "hosts", "lower_bound", "gap", "migrations", "hosts_to_add", "stop_reason");
     private static final JSON CODEC =

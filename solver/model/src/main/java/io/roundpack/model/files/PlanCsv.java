@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
@@ -34,6 +35,7 @@ public final class PlanCsv {
     private static final CSVFormat FORMAT =
             CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
     private static final List<String> PLACEMENT_HEADER = List.of("name", "host");
+    private static final List<String> MIGRATIONS_HEADER = List.of("name", "from_host", "to_host", "step");
     private static final String CELL_START = "(?<![^;\\t\\r\\n])";
     private static final Pattern FORMULA_START = Pattern.compile(CELL_START + "(?=[=+\\-@'])");
     private static final Pattern ESCAPE = Pattern.compile(CELL_START + "'");
@@ -49,12 +51,44 @@ public final class PlanCsv {
                         .toList());
     }
 
+    /** A plan without an order has no step column. */
     public static byte[] formatMigrations(Plan plan) {
+        int columnCount = MIGRATIONS_HEADER.size() - (plan.isOrdered() ? 0 : 1);
         return formatTable(
-                List.of("name", "from_host", "to_host"),
+                MIGRATIONS_HEADER.subList(0, columnCount),
                 plan.listMigrations().stream()
-                        .map(move -> List.of(move.vmName(), move.fromHost(), move.toHost()))
+                        .map(move -> List.of(
+                                        move.vmName(), move.fromHost(), move.toHost(), Integer.toString(move.step()))
+                                .subList(0, columnCount))
                         .toList());
+    }
+
+    /**
+     * Parses the content of migrations.csv.
+     *
+     * @throws BadInputException if it is malformed or has no step column
+     */
+    public static List<Plan.Migration> parseMigrations(byte[] content) {
+        try {
+            List<List<String>> rows = parseTable(content);
+            if (rows.isEmpty() || !rows.get(0).equals(MIGRATIONS_HEADER)) {
+                throw BadInputException.forRow(
+                        1, "the header must be " + quoteText(String.join(",", MIGRATIONS_HEADER)) + ".");
+            }
+            List<Plan.Migration> migrations = new ArrayList<>();
+            for (List<String> row : rows.subList(1, rows.size())) {
+                Integer step = row.size() == MIGRATIONS_HEADER.size() ? Ints.tryParse(row.get(3)) : null;
+                if (step == null || row.contains("")) {
+                    throw BadInputException.forRow(
+                            migrations.size() + 2,
+                            quoteText(String.join(",", row)) + " must be a name, two hosts and a step.");
+                }
+                migrations.add(new Plan.Migration(row.get(0), row.get(1), row.get(2), step));
+            }
+            return migrations;
+        } catch (IOException | UncheckedIOException | BadInputException e) {
+            throw new BadInputException(MIGRATIONS_FILE_NAME + ": " + e.getMessage(), e);
+        }
     }
 
     /** Lists every existing or new host with its action. */

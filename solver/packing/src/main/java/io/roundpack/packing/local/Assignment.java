@@ -69,10 +69,6 @@ final class Assignment {
         return itemsByHost.length;
     }
 
-    int[] copyHosts() {
-        return hostByItem.clone();
-    }
-
     int getHost(int item) {
         return hostByItem[item];
     }

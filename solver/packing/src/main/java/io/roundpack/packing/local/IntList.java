@@ -16,17 +16,6 @@ final class IntList {
         return lists;
     }
 
-    /** Returns, for each key below {@code keyCount}, its indexes in {@code keys}. Negative keys are skipped. */
-    static IntList[] groupIndexes(int[] keys, int keyCount) {
-        IntList[] groups = createLists(keyCount);
-        for (int index = 0; index < keys.length; index++) {
-            if (keys[index] >= 0) {
-                groups[keys[index]].add(index);
-            }
-        }
-        return groups;
-    }
-
     int size() {
         return size;
     }

@@ -77,7 +77,7 @@ public final class LocalSearch {
             return node.countItems() == 0 && hostCount == 0 ? Optional.of(List.of()) : Optional.empty();
         }
         Assignment assignment = new Assignment(new ScaledItems(node, prices), partial, hostCount);
-        return new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, null, random).findFeasible(budget)
+        return new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, random).findFeasible(budget)
                 ? Optional.of(assignment.toPatterns())
                 : Optional.empty();
     }
@@ -119,7 +119,7 @@ public final class LocalSearch {
         while (assignment.getHostCount() > hostCount) {
             assignment.removeCheapestHost(items.squaredNorms);
         }
-        OverloadSearch search = new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, null, random);
+        OverloadSearch search = new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, random);
         while (search.findFeasible(slice)) {
             loads = assignment.toPatterns();
             upperBound = loads.size();

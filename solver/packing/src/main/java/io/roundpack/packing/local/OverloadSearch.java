@@ -3,7 +3,6 @@ package io.roundpack.packing.local;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an assignment feasible on a fixed number of hosts. Each step exchanges a subset of a violated host's items
@@ -27,7 +26,6 @@ final class OverloadSearch {
     private final Assignment assignment;
     private final ScaledItems items;
     private final int dimensionCount;
-    private final @Nullable MigrationCosts migrationCosts;
     private final OverloadObjective objective;
     private final SeededRandom random;
     /** By host, then dimension. One more element weighs the host's conflicts. */
@@ -46,12 +44,7 @@ final class OverloadSearch {
     private int bestOutgoing;
     private int bestIncoming;
 
-    OverloadSearch(
-            Assignment assignment,
-            OverloadObjective objective,
-            @Nullable MigrationCosts migrationCosts,
-            SeededRandom random) {
-        this.migrationCosts = migrationCosts;
+    OverloadSearch(Assignment assignment, OverloadObjective objective, SeededRandom random) {
         this.assignment = assignment;
         this.objective = objective;
         this.random = random;
@@ -86,28 +79,16 @@ final class OverloadSearch {
             assignGreedily(item);
         }
         updateAllHosts();
-        return repairViolations(Long.MAX_VALUE, budget);
+        return repairViolations(budget);
     }
 
-    /** Moves an assigned item, whatever that violates. */
-    void moveItem(int item, int host) {
-        int oldHost = assignment.getHost(item);
-        assignment.moveItem(item, host);
-        assignment.updateExcesses(oldHost);
-        assignment.updateExcesses(host);
-        updateHost(oldHost);
-        updateHost(host);
-    }
-
-    /** Returns whether at most {@code stepLimit} steps made the assignment feasible. */
-    boolean repairViolations(long stepLimit, WorkBudget budget) {
-        long initialStepCount = stepCount;
+    private boolean repairViolations(WorkBudget budget) {
         IntList violatedHosts = new IntList();
         for (collectViolatedHosts(violatedHosts); !violatedHosts.isEmpty(); collectViolatedHosts(violatedHosts)) {
             for (int index = 0; index < violatedHosts.size(); index++) {
                 budget.charge(unchargedWork);
                 unchargedWork = 0;
-                if (budget.isExhausted() || stepCount - initialStepCount > stepLimit) {
+                if (budget.isExhausted()) {
                     return false;
                 }
                 if (assignment.isViolated(violatedHosts.get(index))) {
@@ -154,11 +135,9 @@ final class OverloadSearch {
         bestScore = cost;
         int blockCount = (assignment.getHostCount() * slotsPerHost - 1) / ENTRIES_PER_BLOCK + 1;
         int firstBlock = random.nextInt(blockCount);
-        // Only a return to an origin can score below zero.
-        double lowestScore = migrationCosts == null ? 0 : Double.NEGATIVE_INFINITY;
-        double sufficientScore = lowestScore + (1 - SUFFICIENT_GAIN) * cost;
+        double sufficientScore = (1 - SUFFICIENT_GAIN) * cost;
         for (int offset = 0; offset < blockCount && bestScore > sufficientScore; offset++) {
-            for (int slot = 1; slot < entryCounts[host] && bestScore > lowestScore; slot++) {
+            for (int slot = 1; slot < entryCounts[host] && bestScore > 0; slot++) {
                 scoreExchanges(host * slotsPerHost + slot, (firstBlock + offset) % blockCount);
             }
         }
@@ -185,9 +164,6 @@ final class OverloadSearch {
         int host = outgoingEntry / slotsPerHost;
         ExchangeBlock block = blocks[blockIndex];
         System.arraycopy(block.initialScores, 0, scores, 0, block.initialScores.length);
-        if (migrationCosts != null && !addMigrationCosts(migrationCosts, outgoingEntry, blockIndex)) {
-            return;
-        }
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             int demand = entries.sums[outgoingEntry * dimensionCount + dimension];
             block.addTargetCosts(dimension, demand, scores);
@@ -210,45 +186,6 @@ final class OverloadSearch {
                 }
             }
         }
-    }
-
-    /**
-     * Charges the outgoing items that leave their origin, and credits the items on both sides that return to theirs.
-     * Returns false, leaving the scores incomplete, if the charge is too high for an improvement to be likely.
-     */
-    private boolean addMigrationCosts(MigrationCosts costs, int outgoingEntry, int blockIndex) {
-        int host = outgoingEntry / slotsPerHost;
-        entries.collectMembers(outgoingEntry, assignment.getItems(host), outgoing);
-        float departureCost = objective.migrationPenalty() * costs.computeDepartureCost(outgoing, host);
-        unchargedWork += 20;
-        if (departureCost - objective.migrationPenalty() >= Math.max(0, bestScore)) {
-            return false;
-        }
-        for (int index = 0; index < scores.length; index++) {
-            scores[index] += departureCost;
-        }
-        for (int index = 0; index < outgoing.size(); index++) {
-            int item = outgoing.get(index);
-            int first = costs.getOrigin(item) * slotsPerHost;
-            for (int slot = 0; first >= 0 && first / ENTRIES_PER_BLOCK == blockIndex && slot < slotsPerHost; slot++) {
-                scores[first % ENTRIES_PER_BLOCK + slot] -= objective.migrationPenalty() * costs.getCost(item);
-            }
-        }
-        IntList originalItems = costs.getOriginalItems(host);
-        for (int index = 0; index < originalItems.size(); index++) {
-            int item = originalItems.get(index);
-            int first = assignment.getHost(item) * slotsPerHost;
-            if (assignment.getHost(item) != host && first / ENTRIES_PER_BLOCK == blockIndex) {
-                int position = assignment.getItems(assignment.getHost(item)).indexOf(item);
-                for (int entry = first; entry < first + slotsPerHost; entry++) {
-                    if (entries.hasMember(entry, position)) {
-                        scores[entry % ENTRIES_PER_BLOCK] -= objective.migrationPenalty() * costs.getCost(item);
-                    }
-                }
-            }
-        }
-        unchargedWork += 100 + 5L * originalItems.size();
-        return true;
     }
 
     private float computeConflictCost(int outgoingEntry, int incomingEntry) {
@@ -293,8 +230,8 @@ final class OverloadSearch {
         }
     }
 
-    /** Enumerates and scores the subsets of {@code host} again after its items, weights or migration costs changed. */
-    void updateHost(int host) {
+    /** Enumerates and scores the subsets of {@code host} again after its items or weights changed. */
+    private void updateHost(int host) {
         int first = host * slotsPerHost;
         ExchangeBlock block = blocks[first / ENTRIES_PER_BLOCK];
         int start = first % ENTRIES_PER_BLOCK;
@@ -308,11 +245,6 @@ final class OverloadSearch {
         int count = entries.enumerateSubsets(hostItems, slotsPerHost);
         entryCounts[host] = count;
         Arrays.fill(block.initialScores, start, start + count, -computeCost(host));
-        for (int slot = 0; migrationCosts != null && slot < count; slot++) {
-            entries.collectMembers(first + slot, hostItems, incoming);
-            block.initialScores[start + slot] +=
-                    objective.migrationPenalty() * migrationCosts.computeDepartureCost(incoming, host);
-        }
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             Arrays.fill(block.weights[dimension], start, start + count, weights[host][dimension]);
             int excess = assignment.getExcesses(host)[dimension];

@@ -21,8 +21,6 @@ final class ScaledItems {
 
     final PackingNode node;
     final int itemCount;
-    /** An additional index with zero demands, which stands for the empty side of a move. */
-    final int noItem;
 
     final int resourceCount;
     /** The resources, and the price dimension if there is one. */
@@ -55,7 +53,6 @@ final class ScaledItems {
     ScaledItems(PackingNode node, double @Nullable [] prices) {
         this.node = node;
         itemCount = node.countItems();
-        noItem = itemCount;
         resourceCount = node.getDimensionCount();
         dimensionCount = resourceCount + (prices == null ? 0 : 1);
         types = new int[itemCount];
@@ -72,7 +69,7 @@ final class ScaledItems {
         scales = new double[dimensionCount];
         capacities = new int[dimensionCount];
         roundingErrors = new int[dimensionCount];
-        demands = new int[(itemCount + 1) * dimensionCount];
+        demands = new int[itemCount * dimensionCount];
         volumes = new double[dimensionCount];
         squaredNorms = new double[itemCount];
         for (int dimension = 0; dimension < resourceCount; dimension++) {

@@ -79,11 +79,6 @@ final class SubsetList {
         }
     }
 
-    /** Returns whether {@code subset} has the item at {@code index} of the enumerated list. */
-    boolean hasMember(int subset, int index) {
-        return index < Long.SIZE && (members[subset] >>> index & 1) != 0;
-    }
-
     private long getParentMembers(int subset) {
         return members[subset] & (members[subset] - 1);
     }

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.HostAction;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
@@ -16,13 +15,14 @@ import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.RootPrices;
 import io.roundpack.verifier.ledger.AuditedRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 /**
  * Output files that agree with each other and with a run's ledger.
  *
- * @param plan the content of placement.csv
+ * @param plan the content of placement.csv and migrations.csv
  * @param manifest the round that result.json describes
  */
 public record AuditedOutput(Plan plan, Manifest manifest) {
@@ -60,12 +60,14 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 "placement_sha256", Hashing.sha256().hashBytes(placementCsv).toString());
         output.checkResult(result);
         output.checkDerivedFiles(directory, run);
-        output.checkHostsFile(directory, result);
         checkRoundLog(readText(directory, ROUNDS_FILE_NAME).lines().toList(), run.manifests(), round);
-        return output;
+        RunSpec spec = run.records().readMessage(output.manifest.getSpec(), RunSpec.parser());
+        boolean requiresOrder =
+                !ProblemRecord.parseFrom(spec.getProblem()).getMigration().isEmpty();
+        return new AuditedOutput(PlanAudit.auditFiles(directory, result, output.plan, requiresOrder), output.manifest);
     }
 
-    private static byte[] readFile(Path directory, String fileName) throws IOException {
+    static byte[] readFile(Path directory, String fileName) throws IOException {
         checkCondition(Files.exists(directory.resolve(fileName)), "%s is missing", fileName);
         return Files.readAllBytes(directory.resolve(fileName));
     }
@@ -99,9 +101,9 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
     private void checkResult(JsonRecord result) {
         int hostCount = plan.getHostCount();
         int gap = hostCount - manifest.getLowerBound();
-        // A plan with few migrations is found after the last round, so it need not equal the incumbent.
+        // The migration phase may save a host, and spends hosts only to meet a limit on moves.
         checkCondition(
-                gap >= 0 && hostCount <= manifest.getIncumbentObjective(),
+                gap >= 0 && (hostCount <= manifest.getIncumbentObjective() || result.hasField("max_moves")),
                 "%s uses %d hosts, outside the ledger's range [%d, %d]",
                 PlanCsv.PLACEMENT_FILE_NAME,
                 hostCount,
@@ -112,9 +114,6 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
         checkCommittedState(result, manifest);
         result.checkField("gap", gap);
         result.checkField("spare_hosts", plan.getWorkload().getSpareHostCount());
-        if (plan.getWorkload().hasCurrentHosts()) {
-            result.checkField("migrations", plan.listMigrations().size());
-        }
         result.checkField("status", gap == 0 ? "optimal" : "feasible");
     }
 
@@ -125,27 +124,9 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 directory,
                 RootPrices.FILE_NAME,
                 RootPrices.formatCertificate(run.rules().getInstance(), certificate));
-        if (plan.getWorkload().hasCurrentHosts()) {
-            checkContent(directory, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
-        }
     }
 
-    private void checkHostsFile(Path directory, JsonRecord result) throws IOException {
-        if (!plan.getWorkload().hasCurrentHosts()) {
-            return;
-        }
-        List<HostAction> actions = new ArrayList<>(plan.listHostActions());
-        if (result.fields().containsKey("hosts_to_add")) {
-            result.checkField("hosts_to_add", plan.listNewHosts().size());
-        } else {
-            // Version 0.1.0 wrote neither that field nor a row for a spare that does not exist.
-            actions.subList(plan.getHostCount(), actions.size())
-                    .removeIf(action -> action.kind() == HostAction.Kind.ADD);
-        }
-        checkContent(directory, PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(actions));
-    }
-
-    private static void checkContent(Path directory, String fileName, byte[] expected) throws IOException {
+    static void checkContent(Path directory, String fileName, byte[] expected) throws IOException {
         int offset = Arrays.mismatch(readFile(directory, fileName), expected);
         checkCondition(
                 offset < 0, "%s differs at byte %d from what the ledger and the placement imply", fileName, offset);

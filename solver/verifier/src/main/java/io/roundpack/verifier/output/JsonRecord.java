@@ -36,6 +36,17 @@ record JsonRecord(String location, Map<String, Object> fields) {
         return value instanceof Integer integer ? Long.valueOf(integer) : value;
     }
 
+    boolean hasField(String name) {
+        return fields.containsKey(name);
+    }
+
+    int getCount(String name) {
+        if (fields.get(name) instanceof Integer count && count >= 0) {
+            return count;
+        }
+        throw new VerificationException("%s: %s (%s) must be a non-negative integer", location, name, fields.get(name));
+    }
+
     int getIndex(String name, int size) {
         if (fields.get(name) instanceof Integer index && index >= 0 && index < size) {
             return index;

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PlanningTest {
+    private static final String MIGRATIONS_HEADER = "name,from_host,to_host,step";
+
     @AutoClose
     private final ProcessHarness harness;
 
@@ -55,12 +57,16 @@ class PlanningTest {
                 .expectExit(0);
 
         assertThat(readRows("migrations.csv"))
-                .containsExactly("name,from_host,to_host", "'=queue,esx-3,esx-2", "batch,esx-4,esx-2");
+                .containsExactlyInAnyOrder(MIGRATIONS_HEADER, "'=queue,esx-3,esx-2,1", "batch,esx-4,esx-2,1");
         assertThat(readRows("hosts.csv")).contains("esx-3,spare", "esx-4,power_off");
         assertThat(output.readResult().get("hosts").intValue()).isEqualTo(2);
         assertThat(solve.readStdout())
                 .containsPattern("memory +GiB +14 +10 +9\n")
-                .contains("Unused columns: \"Owner\"", "power off: 1 (\"esx-4\")", "not ordered", "not proven minimal");
+                .contains(
+                        "Unused columns: \"Owner\"",
+                        "power off: 1 (\"esx-4\")",
+                        "2 moves of 2 VMs in 1 steps",
+                        "proven minimal");
         harness.runCommand("verify", output, "--full", "--input=vms.csv");
     }
 
@@ -74,7 +80,35 @@ class PlanningTest {
                 .expectExit(0);
 
         assertThat(output.readResult().get("status").textValue()).isEqualTo("optimal");
-        assertThat(readRows("migrations.csv")).containsExactly("name,from_host,to_host");
+        assertThat(readRows("migrations.csv")).containsExactly(MIGRATIONS_HEADER);
+    }
+
+    @Test
+    void swapGoesThroughATemporaryHostUnlessTheLimitOnMovesForbidsIt() throws IOException {
+        String csv = "name,memory,current_host\na,60,h1\nb,45,h1\nc,55,h2\nd,40,h2\n";
+
+        RoundpackProcess solve = startSolve(csv, "--host=memory=100", "--quiet").expectExit(0);
+
+        assertThat(solve.readStderr()).contains("action temporary");
+        assertThat(readRows("migrations.csv")).hasSize(4);
+        assertThat(readRows("hosts.csv")).contains("new-1,temporary");
+        assertThat(harness.runCommand("verify", output).readStdout()).contains("Replayed the 3 moves");
+
+        RunOutput limited = new RunOutput(harness.resolvePath("limited"));
+        harness.runCommand("solve", "vms.csv", "--host=memory=100", "--workers=1", "--max-moves=2", "-o", limited);
+        assertThat(limited.readResult().toString())
+                .contains(
+                        "\"hosts\":3,\"lower_bound\":2,\"gap\":1", "\"migrations\":1", "\"stop_reason\":\"max_moves\"");
+        harness.runCommand("verify", limited);
+    }
+
+    @Test
+    void limitBelowWhatTheOverloadsNeedFailsAndSaysHowMany() throws IOException {
+        RoundpackProcess solve = startSolve(
+                        "name,cpu,current_host\na,6,x\nb,6,x\nc,6,x\n", "--host=cpu=10", "--max-moves=1")
+                .expectExit(1);
+
+        assertThat(solve.readStderr()).contains("No plan exists within --max-moves (1)", "at least 2 moves");
     }
 
     @Test

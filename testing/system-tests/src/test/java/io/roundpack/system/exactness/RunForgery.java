@@ -48,6 +48,10 @@ final class RunForgery {
         }
     }
 
+    Round getRound(int round) {
+        return rounds.get(round);
+    }
+
     Round getLastRound() {
         return rounds.get(rounds.size() - 1);
     }
@@ -64,8 +68,11 @@ final class RunForgery {
                     .setParentSha256(parentId == null ? ByteString.EMPTY : parentId.bytes())
                     .setLedger(addBlob(round.ledger.build().toByteString(), blobs))
                     .setIncumbent(addBlob(round.incumbent.build().toByteString(), blobs));
-            for (BlobReference unchanged :
-                    List.of(manifest.getSpec(), manifest.getHints(), manifest.getRootCertificate())) {
+            for (BlobReference unchanged : List.of(
+                    manifest.getSpec(),
+                    manifest.getHints(),
+                    manifest.getRootCertificate(),
+                    manifest.getRefinement().getContent())) {
                 blobs.add(Blob.of(records.readBytes(unchanged)));
             }
             Hasher digest = Hashing.sha256().newHasher();
@@ -80,6 +87,7 @@ final class RunForgery {
                                 + open.getSubtrees().getSiblingCountsCount());
                 digest.putBytes(segment.getSha256().asReadOnlyByteBuffer());
             }
+            digest.putBytes(manifest.getRefinement().getContent().getSha256().asReadOnlyByteBuffer());
             manifest.setStateDigest(ByteString.copyFrom(digest.hash().asBytes()));
             BlobId manifestId =
                     new BlobId(addBlob(manifest.build().toByteString(), blobs).getSha256());

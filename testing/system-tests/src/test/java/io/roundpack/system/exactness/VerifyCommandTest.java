@@ -121,14 +121,16 @@ class VerifyCommandTest {
             placement.csv    | idle,h.\\n           | ''               | is missing               | exactly once
             placement.csv    | idle,h.              | idle,h5          | uses 5 hosts             | hosts is 4
             root-prices.json | "bound":4            | "bound":5        | root-prices.json differs | worth more than
-            result.json      | (lower_bound"\\D*)4  | $15              | lower_bound is 5         | gap is 0
+            result.json      | ("lower_bound"\\D*)4 | $15              | lower_bound is 5         | gap is 0
             result.json      | (status"\\W*)optimal | $1feasible       | status is feasible       | status is feasible
             result.json      | "gap"                | "hosts":3,"gap"  | Duplicate field          | hosts is 3
             instance.json    | \\[10,1]             | [11,1]           | differs from the problem |
             rounds.jsonl     | (lower_bound"\\D*)3  | $14              | line 1: lower_bound is 4 |
             rounds.jsonl     | .*\\n\\z             | ''               | committed rounds         |
-            migrations.csv   | idle,.*\\n           | ''               | migrations.csv differs   |
-            hosts.csv        | h4,keep              | h4,power_off     | hosts.csv differs        |
+            migrations.csv   | idle,.*\\n           | ''               | does not take VM         | migrations differs
+            hosts.csv        | h4,keep              | h4,power_off     | hosts.csv differs        | runs VMs
+            result.json      | (s_lower_bound"\\D*)1 | $12              | exceeds the proven bound |
+            migrations.csv   | ,1\\n                 | ,2               | step is 2, expected 1    | step is 2, expected 1
             """)
     void rejectsAnEditedFile(
             String fileName,
@@ -235,9 +237,11 @@ class VerifyCommandTest {
         RunReader run = DirectoryRunStore.openReadOnly(original.resolve("store"));
         int lastRound = run.countCommits() - 1;
         RunForgery forgery = new RunForgery(run, lastRound + 1);
-        for (TaskRecord.Builder task : forgery.getLastRound().ledger().getTasksBuilderList()) {
-            if (task.getClosedBoundsCount() > 0) {
-                task.setClosedBounds(0, 99);
+        for (int round = 0; round <= lastRound; round++) {
+            for (TaskRecord.Builder task : forgery.getRound(round).ledger().getTasksBuilderList()) {
+                if (task.getClosedBoundsCount() > 0) {
+                    task.setClosedBounds(0, 99);
+                }
             }
         }
         RunReader forged = forgery.writeRun(DirectoryRunStore.open(copy.resolve("store")));

@@ -1,0 +1,61 @@
+package io.roundpack.output;
+
+import com.google.common.base.Ascii;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.RunStop;
+import io.roundpack.engine.StopReason;
+import io.roundpack.output.proto.ResultRecord;
+import io.roundpack.store.ChecksummedFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads result.pb, the state from which the result files were written. */
+final class StoredResult {
+    static final String FILE_NAME = "result.pb";
+
+    private StoredResult() {}
+
+    /** Returns nothing unless the result files are complete. The record of a result of version 0.1.0 has no plans. */
+    static Optional<ResultRecord> readRecord(Path directory) throws IOException {
+        Path jsonFile = directory.resolve(ResultFiles.RESULT_FILE_NAME);
+        if (Files.notExists(jsonFile)) {
+            return Optional.empty();
+        }
+        Path file = directory.resolve(FILE_NAME);
+        return Files.exists(file)
+                ? Optional.of(ChecksummedFiles.readMessage(file, ResultRecord.parser()))
+                : convertJson(Json.readObject(jsonFile));
+    }
+
+    /** Returns nothing unless the result files describe {@code lastRound}. */
+    static Optional<ResultRecord> readRecord(Path directory, Optional<RoundReport> lastRound) throws IOException {
+        return readRecord(directory)
+                .filter(record -> lastRound.isPresent()
+                        && record.getRound() == lastRound.get().round());
+    }
+
+    static Stop getStop(ResultRecord record) {
+        return new Stop(record.getStop().getReason(), record.getCause());
+    }
+
+    /** Version 0.1.0 wrote no result.pb. */
+    private static Optional<ResultRecord> convertJson(Map<String, Object> fields) {
+        if (fields.get("rounds") instanceof Integer round
+                && fields.get("hosts") instanceof Integer hostCount
+                && fields.get("stop_reason") instanceof String reason
+                && fields.get("cause") instanceof String cause
+                && fields.get("wall_seconds") instanceof Number seconds) {
+            return Optional.of(ResultRecord.newBuilder()
+                    .setRound(round)
+                    .setHostCount(hostCount)
+                    .setStop(RunStop.newBuilder().setReason(StopReason.valueOf(Ascii.toUpperCase(reason))))
+                    .setCause(cause)
+                    .setWallNanos((long) (seconds.doubleValue() * 1e9))
+                    .build());
+        }
+        return Optional.empty();
+    }
+}

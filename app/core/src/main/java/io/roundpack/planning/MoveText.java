@@ -1,0 +1,51 @@
+package io.roundpack.planning;
+
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.Plan;
+import io.roundpack.model.files.PlanCsv;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** What a command says about the moves of a plan. */
+public final class MoveText {
+    private MoveText() {}
+
+    /** Returns the summary's lines, with the trade-off of hosts against moves. */
+    static List<String> describeMoves(Plan plan, MoveSummary moves) {
+        int moveCount = plan.listMigrations().size();
+        List<String> lines = new ArrayList<>();
+        lines.add("Migrations: " + moveCount + " moves of " + plan.countMovedVms() + " VMs in " + plan.countSteps()
+                + " steps, in " + PlanCsv.MIGRATIONS_FILE_NAME + ". "
+                + (moveCount == moves.lowerBound()
+                        ? "That is proven minimal for " + plan.getHostCount() + " hosts."
+                        : "At least " + moves.lowerBound() + " are needed for " + plan.getHostCount() + " hosts."));
+        if (moves.tradeOffs().size() > 1) {
+            List<List<String>> rows = new ArrayList<>();
+            rows.add(List.of("Hosts", "Moves", "Lower bound", "Temporary hosts", ""));
+            for (MoveSummary.TradeOff row : moves.tradeOffs()) {
+                rows.add(List.of(
+                        Integer.toString(row.hostCount()),
+                        Integer.toString(row.moveCount()),
+                        Integer.toString(row.lowerBound()),
+                        Integer.toString(row.temporaryHostCount()),
+                        row.delivered() ? "this plan" : "--max-moves " + row.moveCount()));
+            }
+            lines.add("");
+            lines.addAll(PlanSummary.alignColumns(rows));
+        }
+        return lines;
+    }
+
+    /** Returns an error message if {@code plan} has more moves than the run allows. */
+    public static Optional<String> explainExceededLimit(Plan plan, MoveSummary moves) {
+        int moveCount = plan.listMigrations().size();
+        int maxMoves = moves.limits().maxMoves().orElse(Integer.MAX_VALUE);
+        if (moveCount <= maxMoves) {
+            return Optional.empty();
+        }
+        return Optional.of((moves.unavoidableMoveCount() > maxMoves ? "No plan exists" : "No plan was found")
+                + " within --max-moves (" + maxMoves + "). The overloads and rules need at least "
+                + moves.unavoidableMoveCount() + " moves, and the plan that was written has " + moveCount + ".");
+    }
+}

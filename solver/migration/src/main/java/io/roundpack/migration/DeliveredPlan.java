@@ -1,0 +1,111 @@
+package io.roundpack.migration;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.search.HeadroomBalancer;
+import io.roundpack.model.Placement;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import io.roundpack.packing.PackingRecords;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.Solution;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntFunction;
+
+/**
+ * The plan that a user gets, with names.
+ *
+ * @param moves present if the plan's moves are ordered
+ */
+public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
+    private static final long BALANCING_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
+
+    /**
+     * Returns the content of the migration phase for a run that has committed none, after a small, fixed amount of work.
+     * Without current hosts it only balances the free capacity, which saves moves in the next run.
+     */
+    public static ByteString computeContent(Workload workload, ProblemRecord stored, Solution incumbent) {
+        if (workload.hasCurrentHosts()) {
+            return new MigrationProblem(completeRecord(workload, stored)).computeFallback(incumbent);
+        }
+        int[] hosts = PackingRecords.toHosts(incumbent);
+        HeadroomBalancer.balanceHosts(new Fleet(stored), hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));
+        if (new Placement(hosts).findViolation(workload.getInstance()).isPresent()) {
+            // The balancer's arithmetic is exact only up to 2^53.
+            hosts = PackingRecords.toHosts(incumbent);
+        }
+        return MigrationState.newBuilder()
+                .addPlans(PlanRecord.newBuilder().addAllHosts(Ints.asList(hosts)))
+                .build()
+                .toByteString();
+    }
+
+    /** Selects the plan to deliver from {@code content}, and names its VMs and hosts. */
+    public static DeliveredPlan fromContent(Workload workload, ProblemRecord stored, ByteString content) {
+        ProblemRecord problem = completeRecord(workload, stored);
+        MigrationRecord record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
+        PlanSet plans = PlanSet.parsePlans(content, record);
+        PlanRecord selected = plans.selectPlan();
+        IntFunction<String> hostNames = Plan.createHostNames(workload);
+        Plan plan = Plan.fromItemHosts(workload, Ints.toArray(selected.getHostsList()), hostNames);
+        return workload.hasCurrentHosts()
+                ? new DeliveredPlan(
+                        plan.withMigrations(listMigrations(workload, selected, hostNames)),
+                        Optional.of(summarizeMoves(record, plans, new MoveBound(new Fleet(problem)))))
+                : new DeliveredPlan(plan, Optional.empty());
+    }
+
+    /** Release 0.1.0 stored no migration phase. */
+    private static ProblemRecord completeRecord(Workload workload, ProblemRecord stored) {
+        return workload.hasCurrentHosts() && stored.getMigration().isEmpty()
+                ? MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT)
+                : stored;
+    }
+
+    private static List<Plan.Migration> listMigrations(
+            Workload workload, PlanRecord plan, IntFunction<String> hostNames) {
+        List<Vm> vms = workload.getVms().stream()
+                .filter(vm -> vm.currentHost() != null)
+                .toList();
+        String[] hosts = vms.stream().map(Vm::currentHost).toArray(String[]::new);
+        List<Plan.Migration> migrations = new ArrayList<>();
+        for (MoveRecord move : plan.getMovesList()) {
+            String target = hostNames.apply(move.getTargetHost());
+            migrations.add(
+                    new Plan.Migration(vms.get(move.getVm()).name(), hosts[move.getVm()], target, move.getStep()));
+            hosts[move.getVm()] = target;
+        }
+        return migrations;
+    }
+
+    private static MoveSummary summarizeMoves(MigrationRecord record, PlanSet plans, MoveBound bound) {
+        PlanRecord selected = plans.selectPlan();
+        return new MoveSummary(
+                new MoveLimits(
+                        record.hasMaxMoves() ? OptionalInt.of(record.getMaxMoves()) : OptionalInt.empty(),
+                        record.getMaxParallelMoves()),
+                bound.computeBound(selected.getHostCount()),
+                bound.computeBound(Integer.MAX_VALUE),
+                selected.getHeadroomMoveCount(),
+                plans.plans().stream()
+                        .map(plan -> new MoveSummary.TradeOff(
+                                plan.getHostCount(),
+                                plan.getMovesCount(),
+                                bound.computeBound(plan.getHostCount()),
+                                plan.getTemporaryHostCount(),
+                                plan.getHostCount() == selected.getHostCount()))
+                        .toList());
+    }
+}

@@ -1,0 +1,126 @@
+package io.roundpack.migration.fleet;
+
+import io.roundpack.migration.proto.HostState;
+import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.PackingRecords;
+import io.roundpack.records.packing.ProblemRecord;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** An instance with its hosts and running VMs. Immutable. Hosts from {@link #getHostCount()} on do not exist. */
+public final class Fleet {
+    public static final int NO_HOST = -1;
+
+    private final Instance instance;
+    private final MigrationRecord record;
+    private final List<RunningVm> vms;
+    private final int[] origins;
+    private final int[] moveCosts;
+    private final BitSet pinnedItems = new BitSet();
+    private final int[][] conflictGroups;
+    /** One bit for each conflict group, modulo 64. */
+    private final long[] groupMasks;
+
+    public Fleet(ProblemRecord problem) {
+        instance = PackingRecords.toInstance(problem);
+        record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
+        vms = IntStream.range(0, record.getVmsCount())
+                .mapToObj(index -> new RunningVm(index, record.getVms(index)))
+                .toList();
+        int itemCount = instance.getItemCount();
+        origins = new int[itemCount];
+        Arrays.setAll(origins, item -> {
+            int host = item < problem.getCurrentHostsCount() ? problem.getCurrentHosts(item) : NO_HOST;
+            return host != NO_HOST && acceptsVms(host) ? host : NO_HOST;
+        });
+        moveCosts = new int[itemCount];
+        vms.forEach(vm -> moveCosts[vm.item] += vm.host == origins[vm.item] ? 1 : 0);
+        record.getPinnedItemsList().forEach(pinnedItems::set);
+        conflictGroups = new int[itemCount][];
+        Arrays.setAll(conflictGroups, instance::copyConflictGroups);
+        groupMasks = new long[itemCount];
+        for (int item = 0; item < itemCount; item++) {
+            for (int group : conflictGroups[item]) {
+                groupMasks[item] |= 1L << group;
+            }
+        }
+    }
+
+    public Instance getInstance() {
+        return instance;
+    }
+
+    public MigrationRecord getRecord() {
+        return record;
+    }
+
+    public int getItemCount() {
+        return origins.length;
+    }
+
+    public List<RunningVm> getVms() {
+        return vms;
+    }
+
+    public int getHostCount() {
+        return record.getHostsCount();
+    }
+
+    public boolean isPoweredOn(int host) {
+        return host < getHostCount() && record.getHosts(host) == HostState.ON;
+    }
+
+    public boolean acceptsVms(int host) {
+        return host >= getHostCount() || record.getHosts(host) != HostState.MAINTENANCE;
+    }
+
+    /** Returns without end the hosts that accept VMs: those that are on, then off, then those that do not exist. */
+    public IntStream streamAvailableHosts() {
+        return IntStream.iterate(0, host -> host + 1).filter(this::acceptsVms);
+    }
+
+    /** Returns the host on which most VMs of {@code item} can stay, or {@link #NO_HOST}. */
+    public int getOrigin(int item) {
+        return origins[item];
+    }
+
+    /** Returns the number of VMs that move if {@code item} leaves its origin. */
+    public int getMoveCost(int item) {
+        return moveCosts[item];
+    }
+
+    /** Returns whether {@code item} must be on its origin. */
+    public boolean isPinned(int item) {
+        return pinnedItems.get(item);
+    }
+
+    public int countConflictGroups(int item) {
+        return conflictGroups[item].length;
+    }
+
+    public boolean hasConflict(int firstItem, int secondItem) {
+        return (groupMasks[firstItem] & groupMasks[secondItem]) != 0
+                && haveCommonGroup(conflictGroups[firstItem], conflictGroups[secondItem]);
+    }
+
+    /** Both arrays must be ascending. */
+    public static boolean haveCommonGroup(int[] firstGroups, int[] secondGroups) {
+        for (int first = 0, second = 0; first < firstGroups.length && second < secondGroups.length; ) {
+            if (firstGroups[first] == secondGroups[second]) {
+                return true;
+            } else if (firstGroups[first] < secondGroups[second]) {
+                first++;
+            } else {
+                second++;
+            }
+        }
+        return false;
+    }
+
+    public int countMovedVms(int[] hostByItem) {
+        return (int) vms.stream().filter(vm -> hostByItem[vm.item] != vm.host).count();
+    }
+}

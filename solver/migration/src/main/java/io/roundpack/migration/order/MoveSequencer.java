@@ -1,0 +1,290 @@
+package io.roundpack.migration.order;
+
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Finds a sequence of valid moves to a placement. It makes every move that fits the usable capacity, and one that needs
+ * headroom only if there is none. If no move is possible, it parks a unit on another host. A unit parks at most once,
+ * and only where it also fits beside the final VMs. So every move is possible at the latest when all units are parked.
+ */
+final class MoveSequencer {
+    private static final int MAX_CANDIDATE_COUNT = 256;
+    /** Once the budget is exhausted. */
+    private static final int MIN_CANDIDATE_COUNT = 8;
+
+    private static final int HOSTS_PER_CANDIDATE = 32;
+    /** What leaving a whole host's volume parked costs, in completed moves. */
+    private static final double PARKED_VOLUME_COST = 10;
+    /** The reward for making room where a parked unit must go. */
+    private static final double RELEASE_REWARD = 0.1;
+
+    private final Fleet fleet;
+    private final SeededRandom random;
+    private final HostLoads loads;
+    /** The running VMs on their final hosts, and the parked ones. */
+    private final HostLoads reservedLoads;
+
+    /** Includes every unit that is neither parked nor done. */
+    private final List<Unit> pendingUnits = new ArrayList<>();
+
+    private final Map<Integer, List<Unit>> unitsByTarget = new LinkedHashMap<>();
+    /** The final hosts, then the others that are on, and then the temporary ones. */
+    private final List<Integer> parkingHosts;
+
+    private final int permanentHostCount;
+    private final List<Transfer> transfers = new ArrayList<>();
+
+    /** The VMs of an affinity group, or a single VM, that are not on their final host. */
+    private static final class Unit {
+        final List<RunningVm> vms = new ArrayList<>();
+        final int target;
+        int parkingHost = Fleet.NO_HOST;
+        boolean done;
+        /** The sum of its VMs' largest shares of a host. */
+        double size;
+
+        Unit(int target) {
+            this.target = target;
+        }
+
+        int getHost(RunningVm vm) {
+            return parkingHost == Fleet.NO_HOST ? vm.host : parkingHost;
+        }
+    }
+
+    private record Candidate(Unit unit, double score) {}
+
+    MoveSequencer(Fleet fleet, int[] hostByItem, SeededRandom random) {
+        this.fleet = fleet;
+        this.random = random;
+        loads = HostLoads.createCurrentLoads(fleet);
+        reservedLoads = new HostLoads(fleet);
+        Map<Integer, Unit> units = new LinkedHashMap<>();
+        for (RunningVm vm : fleet.getVms()) {
+            reservedLoads.addVm(vm, hostByItem[vm.item]);
+            if (hostByItem[vm.item] != vm.host) {
+                Unit unit = units.computeIfAbsent(vm.unit, unused -> new Unit(hostByItem[vm.item]));
+                unit.vms.add(vm);
+                unit.size += IntStream.range(0, vm.demands.length)
+                        .mapToDouble(dimension -> (double) vm.demands[dimension]
+                                / fleet.getInstance().getCapacity(dimension))
+                        .max()
+                        .orElseThrow();
+            }
+        }
+        pendingUnits.addAll(units.values());
+        // A large unit has the fewest chances to fit.
+        pendingUnits.sort(Comparator.comparingDouble(unit -> -unit.size));
+        pendingUnits.forEach(unit -> unitsByTarget
+                .computeIfAbsent(unit.target, unused -> new ArrayList<>())
+                .add(unit));
+        parkingHosts = new ArrayList<>(IntStream.concat(
+                        Arrays.stream(hostByItem),
+                        IntStream.range(0, fleet.getHostCount()).filter(fleet::isPoweredOn))
+                .distinct()
+                .boxed()
+                .toList());
+        permanentHostCount = parkingHosts.size();
+    }
+
+    /** Returns the moves in order. An exhausted {@code budget} only makes the choice of parked units less careful. */
+    List<Transfer> findSequence(WorkBudget budget) {
+        Deque<Integer> changedHosts = new ArrayDeque<>(unitsByTarget.keySet());
+        // Every host with an arrival that fits only with headroom is in here.
+        Set<Integer> headroomHosts = new LinkedHashSet<>();
+        long chargedWork = 0;
+        while (true) {
+            for (Unit unit : completeUnits(changedHosts, false, headroomHosts::add)) {
+                transfers.add(new Transfer(unit.vms, unit.target, false));
+            }
+            if (!moveIntoHeadroom(headroomHosts, changedHosts)) {
+                int candidateCount = budget.isExhausted() ? MIN_CANDIDATE_COUNT : MAX_CANDIDATE_COUNT;
+                List<Unit> units = sampleUnits(candidateCount);
+                if (units.isEmpty()) {
+                    break;
+                }
+                parkUnit(units, HOSTS_PER_CANDIDATE * candidateCount, changedHosts);
+            }
+            long work = loads.getWorkUnits() + reservedLoads.getWorkUnits();
+            budget.charge(work - chargedWork);
+            chargedWork = work;
+        }
+        // All remaining units are parked, so only the rounding of HostLoads has rejected their moves.
+        unitsByTarget.values().stream()
+                .flatMap(List::stream)
+                .filter(unit -> !unit.done)
+                .forEach(unit -> transfers.add(new Transfer(unit.vms, unit.target, true)));
+        return transfers;
+    }
+
+    int countTemporaryHosts() {
+        return parkingHosts.size() - permanentHostCount;
+    }
+
+    /** Moves every unit that fits its target, starting with those of {@code changedHosts}, and returns them in order. */
+    private List<Unit> completeUnits(Deque<Integer> changedHosts, boolean usesHeadroom, IntConsumer hostListener) {
+        List<Unit> completed = new ArrayList<>();
+        while (!changedHosts.isEmpty()) {
+            int host = changedHosts.remove();
+            hostListener.accept(host);
+            for (Unit unit : getArrivals(host)) {
+                if (!unit.done && loads.canReceive(unit.target, unit.vms, usesHeadroom)) {
+                    completeUnit(unit, changedHosts);
+                    completed.add(unit);
+                }
+            }
+        }
+        return completed;
+    }
+
+    private List<Unit> getArrivals(int host) {
+        return unitsByTarget.getOrDefault(host, List.of());
+    }
+
+    private void completeUnit(Unit unit, Deque<Integer> changedHosts) {
+        unit.done = true;
+        for (RunningVm vm : unit.vms) {
+            loads.removeVm(vm, unit.getHost(vm));
+            loads.addVm(vm, unit.target);
+            changedHosts.add(unit.getHost(vm));
+            if (unit.parkingHost != Fleet.NO_HOST) {
+                reservedLoads.removeVm(vm, unit.parkingHost);
+            }
+        }
+    }
+
+    private void undoCompletion(Unit unit) {
+        unit.done = false;
+        for (RunningVm vm : unit.vms) {
+            loads.removeVm(vm, unit.target);
+            loads.addVm(vm, unit.getHost(vm));
+            if (unit.parkingHost != Fleet.NO_HOST) {
+                reservedLoads.addVm(vm, unit.parkingHost);
+            }
+        }
+    }
+
+    private boolean moveIntoHeadroom(Set<Integer> headroomHosts, Deque<Integer> changedHosts) {
+        for (Iterator<Integer> hosts = headroomHosts.iterator(); hosts.hasNext(); hosts.remove()) {
+            for (Unit unit : getArrivals(hosts.next())) {
+                if (!unit.done && loads.canReceive(unit.target, unit.vms, true)) {
+                    completeUnit(unit, changedHosts);
+                    transfers.add(new Transfer(unit.vms, unit.target, true));
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns at most {@code count} random units that are neither parked nor done. */
+    private List<Unit> sampleUnits(int count) {
+        int sampledCount = 0;
+        while (sampledCount < Math.min(count, pendingUnits.size())) {
+            int index = sampledCount + random.nextInt(pendingUnits.size() - sampledCount);
+            Unit unit = pendingUnits.get(index);
+            if (unit.done || unit.parkingHost != Fleet.NO_HOST) {
+                Collections.swap(pendingUnits, index, pendingUnits.size() - 1);
+                pendingUnits.remove(pendingUnits.size() - 1);
+            } else {
+                Collections.swap(pendingUnits, index, sampledCount++);
+            }
+        }
+        return pendingUnits.subList(0, sampledCount);
+    }
+
+    /** Parks the best of {@code units} that has room on a host, or else the best of all on a further host. */
+    private void parkUnit(List<Unit> units, int hostLimit, Deque<Integer> changedHosts) {
+        List<Candidate> candidates = new ArrayList<>();
+        units.forEach(unit -> candidates.add(new Candidate(unit, scoreParking(unit))));
+        candidates.sort(Comparator.comparingDouble(candidate -> -candidate.score()));
+        List<Integer> hosts = sampleParkingHosts(hostLimit);
+        for (Candidate candidate : candidates) {
+            for (boolean usesHeadroom : new boolean[] {false, true}) {
+                for (int host : hosts) {
+                    if (canPark(candidate.unit(), host, usesHeadroom)) {
+                        park(candidate.unit(), host, usesHeadroom, changedHosts);
+                        return;
+                    }
+                }
+            }
+        }
+        int host = fleet.streamAvailableHosts()
+                .filter(available -> !parkingHosts.contains(available))
+                .findFirst()
+                .orElseThrow();
+        parkingHosts.add(host);
+        park(candidates.get(0).unit(), host, false, changedHosts);
+    }
+
+    /** Returns up to {@code limit} consecutive permanent hosts, the last permanent ones, and the temporary ones. */
+    private List<Integer> sampleParkingHosts(int limit) {
+        if (permanentHostCount <= 2 * limit) {
+            return parkingHosts;
+        }
+        int start = random.nextInt(permanentHostCount - 2 * limit);
+        List<Integer> hosts = new ArrayList<>(parkingHosts.subList(start, start + limit));
+        hosts.addAll(parkingHosts.subList(permanentHostCount - limit, parkingHosts.size()));
+        return hosts;
+    }
+
+    /** Simulates the moves that become possible once {@code unit} is out of the way. */
+    private double scoreParking(Unit unit) {
+        Deque<Integer> changedHosts = new ArrayDeque<>();
+        double score = 0;
+        for (RunningVm vm : unit.vms) {
+            loads.removeVm(vm, vm.host);
+            changedHosts.add(vm.host);
+            for (Unit arrival : getArrivals(vm.host)) {
+                score += arrival.done ? 0 : arrival.parkingHost == Fleet.NO_HOST ? 0.01 : RELEASE_REWARD;
+            }
+        }
+        unit.done = true;
+        List<Unit> completed = completeUnits(changedHosts, true, host -> {});
+        if (!loads.canReceive(unit.target, unit.vms, true)) {
+            score -= PARKED_VOLUME_COST * unit.size;
+        }
+        for (Unit other : completed) {
+            score += 1 + (other.parkingHost == Fleet.NO_HOST ? 0 : PARKED_VOLUME_COST * other.size);
+            undoCompletion(other);
+        }
+        unit.done = false;
+        unit.vms.forEach(vm -> loads.addVm(vm, vm.host));
+        return score - unit.vms.size();
+    }
+
+    private boolean canPark(Unit unit, int host, boolean usesHeadroom) {
+        return host != unit.target
+                && loads.canReceive(host, unit.vms, usesHeadroom)
+                && reservedLoads.canReceive(host, unit.vms, true)
+                && unit.vms.stream().noneMatch(vm -> vm.host == host);
+    }
+
+    private void park(Unit unit, int host, boolean usesHeadroom, Deque<Integer> changedHosts) {
+        for (RunningVm vm : unit.vms) {
+            loads.removeVm(vm, vm.host);
+            loads.addVm(vm, host);
+            reservedLoads.addVm(vm, host);
+            changedHosts.add(vm.host);
+        }
+        unit.parkingHost = host;
+        transfers.add(new Transfer(unit.vms, host, usesHeadroom));
+    }
+}

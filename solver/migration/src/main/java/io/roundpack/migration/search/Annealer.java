@@ -1,0 +1,200 @@
+package io.roundpack.migration.search;
+
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Simulated annealing of a {@link Block}'s moves plus its {@link OverloadPenalties}. A step offers one or two items of
+ * a bin in exchange for any one entry, and draws the outcome from the Boltzmann distribution. No step adds a conflict.
+ * See journal/migration-search.md.
+ */
+final class Annealer {
+    /**
+     * The parameters of one run. Rates are per sweep.
+     *
+     * @param initialWeight in moves, for an overload of one mean item
+     * @param decay falls to almost zero during the run, so that it ends feasible
+     */
+    record Schedule(float initialWeight, float growth, float decay, float temperature) {}
+
+    /** From this part of the run on, weights only grow, and faster. */
+    private static final float QUENCH_START = 0.8f;
+
+    private static final float QUENCH_GROWTH_FACTOR = 3;
+    private static final float MIN_DECAY_SHARE = 0.02f;
+    private static final int OVERLOADED_SELECTION_WEIGHT = 3;
+    private static final int MIN_SWEEP_LENGTH = 20;
+    /** An exchange that is worse by this many temperatures is practically never drawn. */
+    private static final int NOISE_RANGE = 6;
+
+    private static final float[] GUMBEL_QUANTILES = new float[1024];
+
+    static {
+        for (int index = 0; index < GUMBEL_QUANTILES.length; index++) {
+            GUMBEL_QUANTILES[index] = (float) -StrictMath.log(-StrictMath.log((index + 0.5) / GUMBEL_QUANTILES.length));
+        }
+    }
+
+    private final Block block;
+    private final Schedule schedule;
+    private final SeededRandom random;
+    private final OverloadPenalties penalties;
+    private final int[] activeEntries;
+    private int @Nullable [] bestBins;
+    private int bestMoveCount = Integer.MAX_VALUE;
+    private long unchargedWork;
+
+    /** Every entry of {@code block} must be assigned, without conflicts. */
+    Annealer(Block block, Schedule schedule, SeededRandom random) {
+        this.block = block;
+        this.schedule = schedule;
+        this.random = random;
+        penalties = new OverloadPenalties(block, schedule.initialWeight());
+        activeEntries = new int[OVERLOADED_SELECTION_WEIGHT * block.entryCount];
+    }
+
+    /**
+     * Writes the best feasible assignment into {@code hostByItem}, the latest among equals, and returns whether there was
+     * one. Stops early at {@code sufficientMoveCount}. {@code budget} must be unused.
+     */
+    boolean run(int[] hostByItem, int sufficientMoveCount, WorkBudget budget) {
+        float totalWork = (float) budget.getRemaining();
+        recordState();
+        while (bestMoveCount > sufficientMoveCount && !budget.isExhausted()) {
+            float progress = (float) budget.getUsed() / totalWork;
+            if (!runSweep(schedule.temperature() * (1 - progress / 2), budget)) {
+                break;
+            }
+            penalties.adaptWeights(
+                    schedule.growth() * (progress > QUENCH_START ? QUENCH_GROWTH_FACTOR : 1),
+                    schedule.decay() * Math.max(MIN_DECAY_SHARE, 1 - progress / QUENCH_START));
+            budget.charge(block.entryCount * (10 + 5L * block.dimensionCount));
+        }
+        if (bestBins != null) {
+            block.writeHosts(bestBins, hostByItem);
+        }
+        return bestBins != null;
+    }
+
+    /** Returns false if no entry has a reason to move. */
+    private boolean runSweep(float temperature, WorkBudget budget) {
+        int activeCount = 0;
+        for (int entry = 0; entry < block.entryCount; entry++) {
+            if (isActive(entry)) {
+                int count = penalties.isOverloaded(block.getBin(entry)) ? OVERLOADED_SELECTION_WEIGHT : 1;
+                Arrays.fill(activeEntries, activeCount, activeCount + count, entry);
+                activeCount += count;
+            }
+        }
+        int stepCount = activeCount == 0 ? 0 : Math.max(MIN_SWEEP_LENGTH, activeCount / 2);
+        for (int step = 0; step < stepCount && unchargedWork <= budget.getRemaining(); step++) {
+            int entry = activeEntries[random.nextInt(activeCount)];
+            if (isActive(entry)) {
+                runStep(entry, selectCompanion(entry), temperature);
+            }
+        }
+        budget.charge(unchargedWork);
+        unchargedWork = 0;
+        return activeCount > 0;
+    }
+
+    private boolean isActive(int entry) {
+        return (block.isDisplaced(entry) || penalties.isOverloaded(block.getBin(entry))) && block.isMovable(entry);
+    }
+
+    /** Returns none in half of the steps, and otherwise another item of the same bin, preferably a displaced one. */
+    private int selectCompanion(int entry) {
+        int bin = block.getBin(entry);
+        int companion = Block.NONE;
+        for (int drawCount = 2 * random.nextInt(2); drawCount > 0; drawCount--) {
+            companion = block.getMembers(bin)[1 + random.nextInt(block.countMembers(bin) - 1)];
+            if (companion != entry && block.isDisplaced(companion)) {
+                break;
+            }
+        }
+        return companion == Block.NONE || companion == entry || block.isPinned(companion) ? Block.NONE : companion;
+    }
+
+    private void runStep(int first, int second, float temperature) {
+        int bin = block.getBin(first);
+        // An entry's own table holds the other items of its origin, and hence most of its returns.
+        ExchangeTable table = penalties.getTable(random.nextInt(3) == 0 ? first : random.nextInt(block.entryCount));
+        penalties.scoreExchanges(table, first, second);
+        float limit = penalties.getPenalty(bin) - addMoveCost(table, first) - addMoveCost(table, second);
+        for (int entry : block.originalEntries[bin]) {
+            table.addToScore(entry, -block.moveCosts[entry]);
+        }
+        table.addToScores(block.getMembers(bin), block.countMembers(bin), Float.POSITIVE_INFINITY);
+        unchargedWork += 100
+                + 6L * block.countMembers(bin)
+                + block.dimensionCount * 25L
+                + table.scores.length * (block.dimensionCount + 1L) * 3 / 10;
+
+        int partner = drawPartner(table, first, second, limit, temperature);
+        if (partner != Block.NONE) {
+            int otherBin = block.getBin(partner);
+            block.moveEntry(first, otherBin);
+            if (second != Block.NONE) {
+                block.moveEntry(second, otherBin);
+            }
+            if (!block.isVacancy(partner)) {
+                block.moveEntry(partner, bin);
+            }
+            penalties.updateBin(bin);
+            penalties.updateBin(otherBin);
+            unchargedWork += 100 + 4L * block.dimensionCount * (block.countMembers(bin) + block.countMembers(otherBin));
+            recordState();
+        }
+        unchargedWork += block.takeConflictWork();
+    }
+
+    /** Credits the exchanges that return {@code entry} to its origin, and returns the cost of leaving its bin. */
+    private int addMoveCost(ExchangeTable table, int entry) {
+        int origin = entry == Block.NONE ? Block.NONE : block.origins[entry];
+        if (origin == Block.NONE) {
+            return 0;
+        } else if (origin == block.getBin(entry)) {
+            return block.moveCosts[entry];
+        }
+        table.addToScores(block.getMembers(origin), block.countMembers(origin), -block.moveCosts[entry]);
+        return 0;
+    }
+
+    /** The lowest score after Gumbel noise is a sample of the Boltzmann distribution. {@code limit} scores no change. */
+    private int drawPartner(ExchangeTable table, int first, int second, float limit, float temperature) {
+        float bestScore = limit - temperature * drawNoise();
+        int partner = Block.NONE;
+        for (int position = table.findScoreBelow(0, bestScore + NOISE_RANGE * temperature);
+                position >= 0;
+                position = table.findScoreBelow(position + 1, bestScore + NOISE_RANGE * temperature)) {
+            float score = table.scores[position] - temperature * drawNoise();
+            unchargedWork += 15;
+            if (score < bestScore && !addsConflict(first, second, table.firstEntry + position)) {
+                bestScore = score;
+                partner = table.firstEntry + position;
+            }
+        }
+        return partner;
+    }
+
+    private float drawNoise() {
+        return GUMBEL_QUANTILES[random.nextInt(GUMBEL_QUANTILES.length)];
+    }
+
+    private boolean addsConflict(int first, int second, int partner) {
+        int otherBin = block.getBin(partner);
+        return block.hasConflict(first, otherBin, partner, Block.NONE)
+                || (second != Block.NONE && block.hasConflict(second, otherBin, partner, Block.NONE))
+                || block.hasConflict(partner, block.getBin(first), first, second);
+    }
+
+    private void recordState() {
+        if (penalties.isFeasible() && block.getMoveCount() <= bestMoveCount) {
+            bestMoveCount = block.getMoveCount();
+            bestBins = block.copyBins();
+            unchargedWork += block.entryCount / 4;
+        }
+    }
+}

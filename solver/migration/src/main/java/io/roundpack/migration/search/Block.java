@@ -1,0 +1,223 @@
+package io.roundpack.migration.search;
+
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.model.Instance;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * A mutable assignment of some items to some hosts, called bins here, which may exceed capacities. An entry is an item
+ * or the vacancy of a bin. A vacancy has no demands and never moves, so a move is an exchange with it. Entries are
+ * sorted by origin. Loads are exact up to 2^53; beyond that, only the check of the finished plan is.
+ */
+final class Block {
+    static final int NONE = -1;
+
+    final int binCount;
+    final int entryCount;
+    final int dimensionCount;
+    /** By entry, the bin on which it needs no move, or {@link #NONE}. */
+    final int[] origins;
+    /** By entry, the moves that it needs outside its origin. */
+    final int[] moveCosts;
+    /** Fractions of a host, indexed by {@code entry * dimensionCount + dimension}. */
+    final float[] demands;
+    /** By bin, the entries whose origin it is. */
+    final int[][] originalEntries;
+
+    private final Fleet fleet;
+    private final int[] hosts;
+    private final int[] items;
+    private final int[] bins;
+    /** By bin. The first member is its vacancy. */
+    private final int[][] members;
+
+    private final int[] memberCounts;
+    private final double[] exactDemands;
+    private final double[] exactExcesses;
+    private final double[] scales;
+    private int moveCount;
+    private long conflictWork;
+
+    /** Assigns each of {@code blockItems} as {@code hostByItem} does. One whose host is not a bin stays unassigned. */
+    Block(Fleet fleet, int[] hosts, int[] blockItems, int[] hostByItem) {
+        this.fleet = fleet;
+        this.hosts = Arrays.stream(hosts).sorted().toArray();
+        Instance instance = fleet.getInstance();
+        binCount = hosts.length;
+        entryCount = binCount + blockItems.length;
+        dimensionCount = instance.getDimensionCount();
+        // A vacancy is written as the complement of its bin.
+        items = IntStream.concat(IntStream.range(0, binCount).map(bin -> ~bin), Arrays.stream(blockItems))
+                .boxed()
+                .sorted(Comparator.comparingInt(item -> findSortKey(item, hostByItem)))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        origins = Arrays.stream(items)
+                .map(item -> item < 0 ? NONE : findBin(fleet.getOrigin(item)))
+                .toArray();
+        moveCosts = new int[entryCount];
+        Arrays.setAll(moveCosts, entry -> origins[entry] == NONE ? 0 : fleet.getMoveCost(items[entry]));
+        originalEntries = Indexes.groupIndexes(origins, binCount);
+        scales = new double[dimensionCount];
+        Arrays.setAll(scales, dimension -> 1.0 / instance.getCapacity(dimension));
+        exactExcesses = new double[binCount * dimensionCount];
+        Arrays.setAll(exactExcesses, index -> -(double) instance.getCapacity(index % dimensionCount));
+        exactDemands = new double[entryCount * dimensionCount];
+        demands = new float[exactDemands.length];
+        for (int index = 0; index < demands.length; index++) {
+            int item = items[index / dimensionCount];
+            exactDemands[index] = item < 0 ? 0 : (double) instance.getDemand(item, index % dimensionCount);
+            demands[index] = (float) (exactDemands[index] * scales[index % dimensionCount]);
+        }
+        bins = new int[entryCount];
+        Arrays.fill(bins, NONE);
+        members = new int[binCount][4];
+        memberCounts = new int[binCount];
+        Arrays.fill(memberCounts, 1);
+        for (int entry = 0; entry < entryCount; entry++) {
+            if (isVacancy(entry)) {
+                bins[entry] = ~items[entry];
+                members[bins[entry]][0] = entry;
+            } else {
+                moveEntry(entry, findBin(hostByItem[items[entry]]));
+            }
+        }
+    }
+
+    /** Returns the block of the items that {@code hostByItem} has on {@code hosts}. */
+    static Block selectHosts(Fleet fleet, int[] hosts, int[] hostByItem) {
+        int[] sortedHosts = Arrays.stream(hosts).sorted().toArray();
+        int[] items = IntStream.range(0, hostByItem.length)
+                .filter(item -> Arrays.binarySearch(sortedHosts, hostByItem[item]) >= 0)
+                .toArray();
+        return new Block(fleet, hosts, items, hostByItem);
+    }
+
+    private int findSortKey(int item, int[] hostByItem) {
+        if (item < 0) {
+            return ~item;
+        }
+        int bin = findBin(fleet.getOrigin(item));
+        bin = bin == NONE ? findBin(hostByItem[item]) : bin;
+        return bin == NONE ? item % binCount : bin;
+    }
+
+    private int findBin(int host) {
+        return Math.max(NONE, Arrays.binarySearch(hosts, host));
+    }
+
+    int getBin(int entry) {
+        return bins[entry];
+    }
+
+    int[] copyBins() {
+        return bins.clone();
+    }
+
+    /** Returns the live array, of which the first {@link #countMembers} elements are valid. */
+    int[] getMembers(int bin) {
+        return members[bin];
+    }
+
+    int countMembers(int bin) {
+        return memberCounts[bin];
+    }
+
+    boolean isVacancy(int entry) {
+        return items[entry] < 0;
+    }
+
+    boolean isPinned(int entry) {
+        return items[entry] >= 0 && fleet.isPinned(items[entry]);
+    }
+
+    boolean isMovable(int entry) {
+        return items[entry] >= 0 && !fleet.isPinned(items[entry]);
+    }
+
+    /** Returns whether a further move of {@code entry} costs nothing. */
+    boolean isDisplaced(int entry) {
+        return items[entry] >= 0 && bins[entry] != origins[entry];
+    }
+
+    /** Returns the sum of the move costs of the assigned entries that are outside their origins. */
+    int getMoveCount() {
+        return moveCount;
+    }
+
+    /** Returns the load minus the capacity, as a fraction of a host. */
+    float getExcess(int bin, int dimension) {
+        return (float) (exactExcesses[bin * dimensionCount + dimension] * scales[dimension]);
+    }
+
+    boolean isOverloaded(int bin) {
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            if (exactExcesses[bin * dimensionCount + dimension] > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@code entry} conflicts with a member of {@code bin} other than itself and the two ignored. */
+    boolean hasConflict(int entry, int bin, int firstIgnored, int secondIgnored) {
+        int groupCount = items[entry] < 0 ? 0 : fleet.countConflictGroups(items[entry]);
+        for (int index = 1; groupCount > 0 && index < memberCounts[bin]; index++) {
+            int member = members[bin][index];
+            conflictWork += 1 + groupCount;
+            if (member != entry
+                    && member != firstIgnored
+                    && member != secondIgnored
+                    && fleet.hasConflict(items[entry], items[member])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the work of {@link #hasConflict} since the last call. */
+    long takeConflictWork() {
+        long work = conflictWork;
+        conflictWork = 0;
+        return work;
+    }
+
+    /** Moves {@code entry} to {@code bin} or {@link #NONE}, whatever that violates. */
+    void moveEntry(int entry, int bin) {
+        int oldBin = bins[entry];
+        if (oldBin != NONE) {
+            int index = 1;
+            while (members[oldBin][index] != entry) {
+                index++;
+            }
+            members[oldBin][index] = members[oldBin][--memberCounts[oldBin]];
+            addLoad(entry, oldBin, -1);
+        }
+        bins[entry] = bin;
+        if (bin != NONE) {
+            if (memberCounts[bin] == members[bin].length) {
+                members[bin] = Arrays.copyOf(members[bin], 2 * memberCounts[bin]);
+            }
+            members[bin][memberCounts[bin]++] = entry;
+            addLoad(entry, bin, 1);
+        }
+    }
+
+    private void addLoad(int entry, int bin, int sign) {
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            exactExcesses[bin * dimensionCount + dimension] += sign * exactDemands[entry * dimensionCount + dimension];
+        }
+        moveCount += origins[entry] == bin ? 0 : sign * moveCosts[entry];
+    }
+
+    /** Writes the hosts of the block's items, given the bin of each entry, into {@code hostByItem}. */
+    void writeHosts(int[] binByEntry, int[] hostByItem) {
+        for (int entry = 0; entry < entryCount; entry++) {
+            if (items[entry] >= 0) {
+                hostByItem[items[entry]] = hosts[binByEntry[entry]];
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.roundpack.migration.search;
+
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/**
+ * Lowers the moves of a feasible placement by annealing a few related hosts at a time. A tight packing that has melted
+ * is rarely found again, and a block loses only its own progress when that happens.
+ */
+public final class BlockSearch {
+    private static final int MIN_BLOCK_ITEM_COUNT = 500;
+    private static final int MAX_BLOCK_ITEM_COUNT = 1200;
+    private static final long WORK_PER_SQUARED_ENTRY = 200;
+    private static final Annealer.Schedule SCHEDULE = new Annealer.Schedule(300, 0.05f, 0.002f, 0.2f);
+
+    private BlockSearch() {}
+
+    /** Returns {@code partCount} disjoint sets of the used hosts, such that many moves stay within one set. */
+    public static int[][] partitionHosts(Fleet fleet, int[] hostByItem, int partCount, SeededRandom random) {
+        int[] usedHosts = Arrays.stream(hostByItem).distinct().toArray();
+        int[] hosts = listRelatedHosts(fleet, hostByItem, usedHosts, hostByItem.length, random);
+        return IntStream.range(0, partCount)
+                .mapToObj(part -> Arrays.copyOfRange(
+                        hosts, part * hosts.length / partCount, (part + 1) * hosts.length / partCount))
+                .toArray(int[][]::new);
+    }
+
+    /** Exchanges items of {@code hostByItem} among {@code hosts} until at most {@code moveBound} VMs move. */
+    public static void improvePlacement(
+            Fleet fleet, int[] hostByItem, int[] hosts, int moveBound, SeededRandom random, WorkBudget budget) {
+        while (hosts.length > 1 && !budget.isExhausted() && fleet.countMovedVms(hostByItem) > moveBound) {
+            int itemCount = MIN_BLOCK_ITEM_COUNT + random.nextInt(MAX_BLOCK_ITEM_COUNT - MIN_BLOCK_ITEM_COUNT);
+            Block block =
+                    Block.selectHosts(fleet, listRelatedHosts(fleet, hostByItem, hosts, itemCount, random), hostByItem);
+            budget.charge(20_000 + 60L * hostByItem.length + 300L * block.entryCount);
+            long work = WORK_PER_SQUARED_ENTRY * block.entryCount * Math.max(block.entryCount, MIN_BLOCK_ITEM_COUNT);
+            var unused = new Annealer(block, SCHEDULE, random).run(hostByItem, 0, budget.createSlice(work));
+        }
+    }
+
+    /**
+     * Returns some of {@code hosts}, at least two, that hold about {@code itemCount} items. It visits them in random
+     * order along the moves, from each displaced item's host to its origin.
+     */
+    private static int[] listRelatedHosts(
+            Fleet fleet, int[] hostByItem, int[] hosts, int itemCount, SeededRandom random) {
+        int[][] itemsByHost = Indexes.groupIndexes(hostByItem, Indexes.findHostLimit(hostByItem, fleet.getHostCount()));
+        BitSet unvisited = new BitSet();
+        Arrays.stream(hosts).filter(host -> host < itemsByHost.length).forEach(unvisited::set);
+        int[] roots = unvisited.stream().toArray();
+        random.shuffle(roots, roots.length);
+        int[] candidates = new int[hostByItem.length];
+        int[] visited = new int[roots.length];
+        int visitedCount = 0;
+        for (int candidateCount = 0, nextRoot = 0, remaining = itemCount;
+                visitedCount < roots.length && (remaining > 0 || visitedCount < 2); ) {
+            int host;
+            if (candidateCount == 0) {
+                host = roots[nextRoot++];
+            } else {
+                int index = random.nextInt(candidateCount);
+                host = candidates[index];
+                candidates[index] = candidates[--candidateCount];
+            }
+            if (unvisited.get(host)) {
+                unvisited.clear(host);
+                visited[visitedCount++] = host;
+                remaining -= itemsByHost[host].length;
+                for (int item : itemsByHost[host]) {
+                    if (fleet.getOrigin(item) != Fleet.NO_HOST && unvisited.get(fleet.getOrigin(item))) {
+                        candidates[candidateCount++] = fleet.getOrigin(item);
+                    }
+                }
+            }
+        }
+        return Arrays.copyOf(visited, visitedCount);
+    }
+}

@@ -1,0 +1,84 @@
+package io.roundpack.migration.search;
+
+/**
+ * Consecutive entries of a {@link Block}, laid out so that one outgoing set is scored against all of them at once. The
+ * loops are element-wise, which the JIT compiler vectorizes with the same result at any vector width.
+ */
+final class ExchangeTable {
+    /** Makes the penalty concave, so that overload concentrates on few hosts and exact fits last. */
+    private static final float ROOT_COEFFICIENT = 0.05f;
+
+    final int firstEntry;
+    /** This and the next three are indexed by dimension, then by position. */
+    final float[][] demands;
+    /** What the entry contributes to the weight of its bin. */
+    final float[][] weights;
+    /** The excess of the entry's bin without the entry. */
+    final float[][] remainingExcesses;
+    /** The weight of the entry's bin without the entry. */
+    final float[][] remainingWeights;
+    /** The entry's cost of leaving its bin minus that bin's penalty, or infinity for a pinned entry. */
+    final float[] initialScores;
+
+    final float[] scores;
+
+    ExchangeTable(int dimensionCount, int firstEntry, int size) {
+        this.firstEntry = firstEntry;
+        demands = new float[dimensionCount][size];
+        weights = new float[dimensionCount][size];
+        remainingExcesses = new float[dimensionCount][size];
+        remainingWeights = new float[dimensionCount][size];
+        initialScores = new float[size];
+        scores = new float[size];
+    }
+
+    /** Returns zero for an excess up to zero. It has no branch: {@code x + |x|} is twice the positive part of x. */
+    static float computePenalty(float excess) {
+        float overload = excess + Math.abs(excess);
+        return overload + ROOT_COEFFICIENT * (float) Math.sqrt(overload);
+    }
+
+    void resetScores() {
+        System.arraycopy(initialScores, 0, scores, 0, scores.length);
+    }
+
+    /** Adds the penalty of each entry's bin once a set of this demand and weight has replaced the entry. */
+    void addTargetPenalties(int dimension, float demand, float weight) {
+        addPenalties(scores, remainingExcesses[dimension], demand, remainingWeights[dimension], weight);
+    }
+
+    /** Adds the penalty of a bin with this excess and weight once it has received each entry. */
+    void addSourcePenalties(int dimension, float excess, float weight) {
+        addPenalties(scores, demands[dimension], excess, weights[dimension], weight);
+    }
+
+    private static void addPenalties(float[] scores, float[] excesses, float excess, float[] weights, float weight) {
+        for (int position = 0; position < scores.length; position++) {
+            scores[position] += (weights[position] + weight) * computePenalty(excesses[position] + excess);
+        }
+    }
+
+    /** Adds {@code change} to the scores of those of the first {@code count} of {@code entries} that are in this table. */
+    void addToScores(int[] entries, int count, float change) {
+        for (int index = 0; index < count; index++) {
+            addToScore(entries[index], change);
+        }
+    }
+
+    void addToScore(int entry, float change) {
+        int position = entry - firstEntry;
+        if (position >= 0 && position < scores.length) {
+            scores[position] += change;
+        }
+    }
+
+    /** Returns the first position from {@code fromPosition} on whose score is below {@code limit}, or -1. */
+    int findScoreBelow(int fromPosition, float limit) {
+        for (int position = fromPosition; position < scores.length; position++) {
+            if (scores[position] < limit) {
+                return position;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,114 @@
+package io.roundpack.migration.search;
+
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Makes the current placement feasible on a given number of hosts, with few moves. */
+public final class PlacementRepair {
+    private static final Annealer.Schedule SCHEDULE = new Annealer.Schedule(1.5f, 0.05f, 0.005f, 0.2f);
+    /** How much the size of a host's items may count against emptying it, relative to their number. */
+    private static final double MAX_SIZE_WEIGHT = 2;
+    /** The search moves an item on at no cost, so its first bin need not be the best. */
+    private static final int MAX_SAMPLED_BIN_COUNT = 256;
+
+    private PlacementRepair() {}
+
+    /**
+     * Returns a host for each item, or nothing if the search found no feasible placement.
+     *
+     * @param moveBound a number of moved VMs that cannot be improved on
+     */
+    public static Optional<int[]> repairPlacement(
+            Fleet fleet, int hostCount, int moveBound, SeededRandom random, WorkBudget budget) {
+        int[] items = IntStream.range(0, fleet.getItemCount()).toArray();
+        int[] hostByItem = Arrays.stream(items).map(fleet::getOrigin).toArray();
+        int[] hosts = selectHosts(fleet, hostCount, MAX_SIZE_WEIGHT * random.nextDouble() * random.nextDouble());
+        Block block = new Block(fleet, hosts, items, hostByItem);
+        if (!assignEntries(block, random, budget)) {
+            return Optional.empty();
+        }
+        block.writeHosts(block.copyBins(), hostByItem);
+        int fixedMoveCount = fleet.countMovedVms(hostByItem) - block.getMoveCount();
+        boolean feasible = new Annealer(block, SCHEDULE, random)
+                .run(hostByItem, Math.max(0, moveBound - fixedMoveCount), budget.createSlice(budget.getRemaining()));
+        return feasible ? Optional.of(hostByItem) : Optional.empty();
+    }
+
+    /** Returns the hosts that are the most expensive to empty. Making room for a large VM may take many moves. */
+    private static int[] selectHosts(Fleet fleet, int hostCount, double sizeWeight) {
+        double[] sizes = new double[fleet.getItemCount()];
+        double totalSize = Double.MIN_NORMAL;
+        for (int item = 0; item < sizes.length; item++) {
+            for (int dimension = 0; dimension < fleet.getInstance().getDimensionCount(); dimension++) {
+                double share = (double) fleet.getInstance().getDemand(item, dimension)
+                        / fleet.getInstance().getCapacity(dimension);
+                sizes[item] += share * share;
+            }
+            totalSize += sizes[item];
+        }
+        double[] costs = new double[fleet.getHostCount() + hostCount];
+        for (int item = 0; item < sizes.length; item++) {
+            if (fleet.getOrigin(item) != Fleet.NO_HOST) {
+                costs[fleet.getOrigin(item)] += fleet.isPinned(item)
+                        ? Double.POSITIVE_INFINITY
+                        : fleet.getMoveCost(item) + sizeWeight * sizes.length * sizes[item] / totalSize;
+            }
+        }
+        return IntStream.range(0, costs.length)
+                .filter(fleet::acceptsVms)
+                .boxed()
+                .sorted(Comparator.comparingDouble(host -> -costs[host]))
+                .limit(hostCount)
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+
+    /** Removes the conflicts and assigns every entry. Returns false if one conflicts with every bin. */
+    private static boolean assignEntries(Block block, SeededRandom random, WorkBudget budget) {
+        int[] entries =
+                IntStream.range(0, block.entryCount).filter(block::isMovable).toArray();
+        random.shuffle(entries, entries.length);
+        for (int entry : entries) {
+            if (block.getBin(entry) != Block.NONE
+                    && block.hasConflict(entry, block.getBin(entry), Block.NONE, Block.NONE)) {
+                block.moveEntry(entry, Block.NONE);
+            }
+        }
+        for (int entry : entries) {
+            if (block.getBin(entry) == Block.NONE) {
+                block.moveEntry(entry, selectBin(block, entry, random.nextInt(block.binCount)));
+                budget.charge(2L * Math.min(MAX_SAMPLED_BIN_COUNT, block.binCount) * block.dimensionCount
+                        + block.takeConflictWork());
+                if (block.getBin(entry) == Block.NONE) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private static int selectBin(Block block, int entry, int firstBin) {
+        int bestBin = Block.NONE;
+        float lowestOverload = Float.POSITIVE_INFINITY;
+        for (int offset = 0;
+                offset < block.binCount && (offset < MAX_SAMPLED_BIN_COUNT || bestBin == Block.NONE);
+                offset++) {
+            int bin = (firstBin + offset) % block.binCount;
+            float overload = 0;
+            for (int dimension = 0; dimension < block.dimensionCount; dimension++) {
+                overload += Math.max(
+                        0, block.getExcess(bin, dimension) + block.demands[entry * block.dimensionCount + dimension]);
+            }
+            if (overload < lowestOverload && !block.hasConflict(entry, bin, Block.NONE, Block.NONE)) {
+                lowestOverload = overload;
+                bestBin = bin;
+            }
+        }
+        return bestBin;
+    }
+}

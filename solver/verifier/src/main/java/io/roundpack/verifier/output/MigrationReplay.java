@@ -1,0 +1,207 @@
+package io.roundpack.verifier.output;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.verifier.VerificationException.checkCondition;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.model.Host;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Plan.Migration;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import io.roundpack.verifier.VerificationException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Executes the rows of migrations.csv by the rules of docs/planning.md. It shares no code with the ordering. */
+public final class MigrationReplay {
+    private static final int MAX_MOVES_PER_VM = 2;
+
+    private final Workload workload;
+    private final int maxParallelMoves;
+    private final Set<String> maintenanceHosts;
+    private final Map<String, Vm> vmsByName = new HashMap<>();
+    private final Map<String, String> hostByVm = new HashMap<>();
+    private final Map<String, Integer> moveCountByVm = new HashMap<>();
+    private final Map<String, BigInteger[]> loads = new HashMap<>();
+    /** By host, the VMs that have an anti-affinity group. */
+    private final SetMultimap<String, String> groupedVms = HashMultimap.create();
+
+    private final SetMultimap<String, String> affinityGroups = HashMultimap.create();
+    private final Map<String, String> finalHosts = new HashMap<>();
+    private int headroomMoveCount;
+
+    private MigrationReplay(Plan plan, int maxParallelMoves) {
+        this.workload = plan.getWorkload();
+        this.maxParallelMoves = maxParallelMoves;
+        maintenanceHosts = workload.getHosts().stream()
+                .filter(host -> host.state() == Host.State.MAINTENANCE)
+                .map(Host::name)
+                .collect(Collectors.toSet());
+        for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
+            Vm vm = workload.getVms().get(vmIndex);
+            if (vm.currentHost() != null) {
+                vmsByName.put(vm.name(), vm);
+                hostByVm.put(vm.name(), vm.currentHost());
+                finalHosts.put(vm.name(), plan.getHostOfVm(vmIndex));
+                changeLoad(vm, vm.currentHost(), true);
+                if (vm.affinityGroup() != null) {
+                    affinityGroups.put(vm.affinityGroup(), vm.name());
+                }
+            }
+        }
+    }
+
+    /**
+     * Replays the migrations of {@code plan}, and returns how many take their target above its usable capacity.
+     *
+     * @throws VerificationException if one cannot be made, or they do not lead to the plan's placement
+     */
+    public static int replayMigrations(Plan plan, int maxParallelMoves) {
+        MigrationReplay replay = new MigrationReplay(plan, maxParallelMoves);
+        List<Migration> migrations = plan.listMigrations();
+        for (int start = 0, end = 0, step = 1; start < migrations.size(); start = end, step++) {
+            while (end < migrations.size() && migrations.get(end).step() == step) {
+                end++;
+            }
+            checkCondition(
+                    end > start,
+                    "migrations.csv, row %d: step is %d, expected %d",
+                    start + 2,
+                    migrations.get(start).step(),
+                    step);
+            try {
+                replay.runStep(migrations.subList(start, end));
+            } catch (VerificationException e) {
+                throw new VerificationException(e, "migrations.csv, step " + step);
+            }
+        }
+        replay.finalHosts.forEach((name, host) -> checkCondition(
+                host.equals(replay.hostByVm.get(name)),
+                "migrations.csv does not take VM %s to its host in placement.csv",
+                quoteText(name)));
+        return replay.headroomMoveCount;
+    }
+
+    /** Every VM of a step occupies both its hosts until the step ends. */
+    private void runStep(List<Migration> migrations) {
+        Set<String> movingVms = new HashSet<>();
+        ListMultimap<String, Vm> vmsByHost =
+                MultimapBuilder.linkedHashKeys().arrayListValues().build();
+        List<Vm> vms = new ArrayList<>();
+        for (Migration migration : migrations) {
+            Vm vm = checkSource(migration);
+            checkCondition(movingVms.add(vm.name()), "VM %s moves twice at once", quoteText(vm.name()));
+            enterHost(vm, migration.toHost());
+            vmsByHost.put(migration.fromHost(), vm);
+            vmsByHost.put(migration.toHost(), vm);
+            vms.add(vm);
+        }
+        for (int index = 0; index < vms.size(); index++) {
+            changeLoad(vms.get(index), migrations.get(index).fromHost(), false);
+            hostByVm.put(vms.get(index).name(), migrations.get(index).toHost());
+        }
+        vmsByHost.keySet().forEach(host -> checkParallelMoves(host, vmsByHost.get(host)));
+        vms.stream().map(Vm::affinityGroup).filter(Objects::nonNull).distinct().forEach(group -> {
+            // Only a group that was split to begin with has members that stay behind, on its final host.
+            Set<String> targets = new HashSet<>();
+            for (String name : affinityGroups.get(group)) {
+                if (movingVms.contains(name) || !Objects.equals(hostByVm.get(name), finalHosts.get(name))) {
+                    targets.add(movingVms.contains(name) ? hostByVm.get(name) : null);
+                }
+            }
+            checkCondition(targets.size() == 1, "affinity_group %s does not move as one", quoteText(group));
+        });
+    }
+
+    private Vm checkSource(Migration migration) {
+        String name = quoteText(migration.vmName());
+        Vm vm = vmsByName.get(migration.vmName());
+        if (vm == null) {
+            throw new VerificationException("VM %s has no current host", name);
+        }
+        checkCondition(
+                migration.fromHost().equals(hostByVm.get(vm.name()))
+                        && !migration.fromHost().equals(migration.toHost()),
+                "VM %s cannot move from %s to %s, because it is on %s",
+                name,
+                quoteText(migration.fromHost()),
+                quoteText(migration.toHost()),
+                quoteText(String.valueOf(hostByVm.get(vm.name()))));
+        checkCondition(!vm.pinned(), "VM %s is pinned", name);
+        checkCondition(
+                moveCountByVm.merge(vm.name(), 1, Integer::sum) <= MAX_MOVES_PER_VM, "VM %s moves a third time", name);
+        return vm;
+    }
+
+    private void enterHost(Vm vm, String host) {
+        checkCondition(!maintenanceHosts.contains(host), "host %s is in maintenance", quoteText(host));
+        Set<String> groups = Set.copyOf(vm.antiAffinityGroups());
+        for (String name : groups.isEmpty() ? Set.<String>of() : groupedVms.get(host)) {
+            checkCondition(
+                    Collections.disjoint(
+                            groups, Objects.requireNonNull(vmsByName.get(name)).antiAffinityGroups()),
+                    "VM %s joins VM %s of the same anti_affinity_group",
+                    quoteText(vm.name()),
+                    quoteText(name));
+        }
+        BigInteger[] load = changeLoad(vm, host, true);
+        boolean usesHeadroom = false;
+        for (int dimension = 0; dimension < load.length; dimension++) {
+            Resource resource = workload.getResources().get(dimension);
+            checkCondition(
+                    load[dimension].compareTo(resource.computeLoadLimit()) <= 0,
+                    "VM %s takes the %s of host %s above capacity x overcommit",
+                    quoteText(vm.name()),
+                    resource.name(),
+                    quoteText(host));
+            usesHeadroom |= load[dimension].compareTo(
+                            BigInteger.valueOf(workload.getInstance().getCapacity(dimension)))
+                    > 0;
+        }
+        headroomMoveCount += usesHeadroom ? 1 : 0;
+    }
+
+    private void checkParallelMoves(String host, List<Vm> vms) {
+        String group = vms.get(0).affinityGroup();
+        checkCondition(
+                vms.size() <= maxParallelMoves
+                        || (group != null && vms.stream().allMatch(vm -> group.equals(vm.affinityGroup()))),
+                "host %s has %d moves at once, above max_parallel_moves (%d)",
+                quoteText(host),
+                vms.size(),
+                maxParallelMoves);
+    }
+
+    @CanIgnoreReturnValue
+    private BigInteger[] changeLoad(Vm vm, String host, boolean enters) {
+        BigInteger[] load = loads.computeIfAbsent(
+                host,
+                unused -> Collections.nCopies(vm.demands().size(), BigInteger.ZERO)
+                        .toArray(BigInteger[]::new));
+        Arrays.setAll(load, dimension -> {
+            long demand = vm.demands().get(dimension);
+            return load[dimension].add(BigInteger.valueOf(enters ? demand : -demand));
+        });
+        if (!enters) {
+            groupedVms.remove(host, vm.name());
+        } else if (!vm.antiAffinityGroups().isEmpty()) {
+            groupedVms.put(host, vm.name());
+        }
+        return load;
+    }
+}

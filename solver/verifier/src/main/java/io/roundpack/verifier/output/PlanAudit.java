@@ -1,0 +1,101 @@
+package io.roundpack.verifier.output;
+
+import static io.roundpack.verifier.VerificationException.checkCondition;
+import static io.roundpack.verifier.output.AuditedOutput.checkContent;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Plan;
+import io.roundpack.model.files.PlanCsv;
+import io.roundpack.verifier.VerificationException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks migrations.csv, hosts.csv and the fields of result.json that describe them. */
+final class PlanAudit {
+    private static final List<String> FIELD_NAMES = List.of(
+            "migrations",
+            "moved_vms",
+            "migrations_lower_bound",
+            "migration_steps",
+            "headroom_moves",
+            "temporary_hosts",
+            "hosts_to_add",
+            "max_moves",
+            "max_parallel_moves",
+            "trade_offs");
+
+    private PlanAudit() {}
+
+    /**
+     * Returns {@code placement} with the migrations of the directory.
+     *
+     * @param requiresOrder false for a run of version 0.1.0, which did not order its migrations
+     */
+    static Plan auditFiles(Path directory, JsonRecord result, Plan placement, boolean requiresOrder)
+            throws IOException {
+        if (!placement.getWorkload().hasCurrentHosts()) {
+            checkNoPlan(directory, result);
+            return placement;
+        }
+        Plan plan = requiresOrder || result.hasField("migration_steps")
+                ? auditOrder(directory, result, placement)
+                : placement;
+        checkContent(directory, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
+        result.checkField("migrations", plan.listMigrations().size());
+        List<HostAction> actions = new ArrayList<>(plan.listHostActions());
+        if (plan.isOrdered() || result.hasField("hosts_to_add")) {
+            result.checkField("hosts_to_add", plan.listNewHosts().size());
+        } else {
+            // Version 0.1.0 wrote neither that field nor a row for a spare that does not exist.
+            actions.subList(plan.getHostCount(), actions.size())
+                    .removeIf(action -> action.kind() == HostAction.Kind.ADD);
+        }
+        checkContent(directory, PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(actions));
+        return plan;
+    }
+
+    private static void checkNoPlan(Path directory, JsonRecord result) {
+        for (String name : List.of(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME)) {
+            checkCondition(
+                    Files.notExists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS),
+                    "%s exists, but the input has no current hosts",
+                    name);
+        }
+        for (String name : FIELD_NAMES) {
+            checkCondition(
+                    !result.hasField(name), "%s has %s, but the input has no current hosts", result.location(), name);
+        }
+    }
+
+    private static Plan auditOrder(Path directory, JsonRecord result, Plan placement) throws IOException {
+        Plan plan;
+        try {
+            plan = placement.withMigrations(
+                    PlanCsv.parseMigrations(AuditedOutput.readFile(directory, PlanCsv.MIGRATIONS_FILE_NAME)));
+        } catch (BadInputException e) {
+            throw new VerificationException(e, "invalid file");
+        }
+        int headroomMoveCount = MigrationReplay.replayMigrations(plan, result.getCount("max_parallel_moves"));
+        checkCondition(
+                result.getCount("headroom_moves") >= headroomMoveCount,
+                "%s: headroom_moves is too low, expected %d",
+                result.location(),
+                headroomMoveCount);
+        result.checkField("moved_vms", plan.countMovedVms());
+        result.checkField("migration_steps", plan.countSteps());
+        result.checkField(
+                "temporary_hosts", plan.listHosts(HostAction.Kind.TEMPORARY).size());
+        long bound = MoveBoundCheck.computeBound(plan.getWorkload(), plan.getHostCount());
+        checkCondition(
+                result.getCount("migrations_lower_bound") <= bound,
+                "%s: migrations_lower_bound exceeds the proven bound (%d)",
+                result.location(),
+                bound);
+        return plan;
+    }
+}
