@@ -42,7 +42,13 @@ final class PackingTask implements SearchTask {
         incumbent = context.incumbent;
         initialHostCount = incumbent.getHostCount();
         root = TreeNode.createRoot(rootTypes.getNode());
-        treeSearch = new PackingTreeSearch(root, context::getRootStart, incumbent, context.random, usesHeuristics);
+        treeSearch = new PackingTreeSearch(
+                root,
+                context::getRootStart,
+                () -> context.getHints().getPoolTree(),
+                incumbent,
+                context.random,
+                usesHeuristics);
     }
 
     @Override
@@ -78,6 +84,7 @@ final class PackingTask implements SearchTask {
 
     @Override
     public ByteString getSummary() {
+        treeSearch.buildPoolSummary().ifPresent(context.summary::setPoolTree);
         return context.buildSummary().toByteString();
     }
 }

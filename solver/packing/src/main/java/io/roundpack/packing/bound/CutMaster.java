@@ -84,7 +84,7 @@ public final class CutMaster {
     }
 
     /** Solves the LP and drops slack cuts and poor columns. Returns false, with no change, if the budget ran out. */
-    boolean solveLp(WorkBudget budget) {
+    public boolean solveLp(WorkBudget budget) {
         int typeCount = prices.length;
         double[] demands = new double[typeCount + cuts.size()];
         double[] center = Arrays.copyOf(prices, demands.length);

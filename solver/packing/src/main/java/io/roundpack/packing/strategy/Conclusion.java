@@ -23,6 +23,8 @@ public final class Conclusion {
     public final SearchHints.Builder hints;
     public final List<BoundTree> openedTrees = new ArrayList<>();
     public final List<BoundTree> abandonedTrees = new ArrayList<>();
+    /** The least LP value of the packing tree's open nodes, or 0. */
+    public double treeEstimate;
 
     Conclusion(
             PackingNode root,

@@ -75,8 +75,9 @@ public final class Strategy {
             next.setSearchRoundCount(hints.getSearchRoundCount() + 1);
         }
         next.setPhase(selectPhase(state, next));
-        OptionalDouble lpEstimate =
-                hasUsableLp(next) ? OptionalDouble.of(next.getRootLp().getObjective()) : OptionalDouble.empty();
+        OptionalDouble lpEstimate = hasUsableLp(next)
+                ? OptionalDouble.of(Math.max(next.getRootLp().getObjective(), conclusion.treeEstimate))
+                : OptionalDouble.empty();
         return new RoundConclusion(
                 next.build().toByteString(),
                 conclusion.openedTrees,

@@ -31,14 +31,15 @@ public final class PackingTreeTasks implements TaskKind {
                     ? 1
                     : 0;
         }
-        if (context.hints().getProof().hasOpenRoundCount()) {
+        if (context.hints().getProof().hasOpenRoundCount() || PoolTreeTasks.hasRoot(context)) {
             return 0;
         }
         int roundCount = context.hints().getSearchRoundCount();
         if (typeCount <= parameters.getMaxSmallTypeCount()) {
             return roundCount == 0 ? 0 : parameters.getSmallPackingTreeWeight();
         }
-        return Math.min(parameters.getLargePackingTreeWeight(), 2.0 * (roundCount - 4) / typeCount);
+        // Each split that is made here before the pool tree starts doubles that tree.
+        return Math.min(parameters.getLargePackingTreeWeight(), 2.0 * (roundCount - 20) / typeCount);
     }
 
     @Override

@@ -15,6 +15,7 @@ public final class TaskKinds {
             new CutProverTasks(),
             new RepairTasks(),
             new RootTreeTasks(),
+            new PoolTreeTasks(),
             new PackingTreeTasks(),
             new OpeningTasks(),
             new RootLpTasks(),

@@ -1,5 +1,6 @@
 package io.roundpack.packing.tree;
 
+import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.Incumbent;
@@ -7,6 +8,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.packing.pool.PoolSolver;
 import io.roundpack.packing.pricing.PriceCertificates;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.BoundTree;
@@ -22,7 +24,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Depth-first branch and price within one task. */
 public final class PackingTreeSearch {
@@ -38,38 +42,51 @@ public final class PackingTreeSearch {
 
     private final TreeNode root;
     private final Supplier<WarmStart> rootStart;
+    private final Supplier<PoolTreeRecord> poolTree;
     private final Incumbent incumbent;
     private final SeededRandom random;
     private final boolean usesHeuristics;
     /** Solved nodes on the path to the latest node, deepest first. They warm-start their descendants. */
     private final Deque<SolvedNode> ancestors = new ArrayDeque<>();
 
+    private @Nullable PoolBrancher pool;
+
     public PackingTreeSearch(
             TreeNode root,
             Supplier<WarmStart> rootStart,
+            Supplier<PoolTreeRecord> poolTree,
             Incumbent incumbent,
             SeededRandom random,
             boolean usesHeuristics) {
         this.root = root;
         this.rootStart = rootStart;
+        this.poolTree = poolTree;
         this.incumbent = incumbent;
         this.random = random;
         this.usesHeuristics = usesHeuristics;
     }
 
     public MainTreeResult search(OpenSubtree input, WorkBudget budget, CertificateSink certificates) {
+        if (pool == null && poolTree.get().hasRoot()) {
+            pool = new PoolBrancher(root.getProblem(), poolTree.get());
+        }
         Traversal traversal = new Traversal(input, budget, certificates);
         long nodeCount = 0;
         do {
             traversal.visitNode(traversal.stack.pop());
             nodeCount++;
-        } while (!traversal.stack.isEmpty() && !budget.isExhausted() && !incumbent.isOptimal());
+        } while (traversal.hasNextNode() && !incumbent.isOptimal());
         if (incumbent.isOptimal()) {
             // The merge closes the root, so the rest of the task's budget has no use.
             budget.charge(budget.getRemaining());
         }
         traversal.waiting.addAll(traversal.stack);
         return new MainTreeResult(traversal.closed, traversal.waiting, traversal.boundTrees, nodeCount);
+    }
+
+    /** Returns the contribution of this task's searches to the pool tree's hints. */
+    public Optional<PoolTreeRecord> buildPoolSummary() {
+        return Optional.ofNullable(pool).map(PoolBrancher::buildSummary);
     }
 
     /** Returns the deepest solved node on {@code path}, and forgets the solved nodes that are not on it. */
@@ -121,7 +138,46 @@ public final class PackingTreeSearch {
             }
         }
 
+        boolean hasNextNode() {
+            return !stack.isEmpty()
+                    && (!budget.isExhausted()
+                            || (pool != null
+                                    && pool.isSmallSubtree(
+                                            stack.getFirst().subtree().path())));
+        }
+
         void visitNode(OpenSubtree open) {
+            if (pool == null || !visitWithPool(pool, open.subtree().path())) {
+                visitWithPricing(open);
+            }
+        }
+
+        /** Returns false if the pool could neither close nor split the node. */
+        private boolean visitWithPool(PoolBrancher brancher, List<Step> path) {
+            if (brancher.getTarget() != incumbent.getHostCount() - 1) {
+                return false;
+            }
+            PoolSolver.Outcome outcome = brancher.solveNode(path, budget);
+            if (outcome instanceof PoolSolver.Closed proven) {
+                closeNode(path, proven.certificate());
+                return true;
+            }
+            if (outcome instanceof PoolSolver.Branched branched) {
+                TypePair pair = brancher.findPair(path, branched);
+                // Steps that the pool ignores may have made the pair infeasible.
+                if (root.followPath(path).getProblem().isFeasible(Pattern.of(pair.first(), pair.second()))) {
+                    brancher.addChildren(path, pair, branched);
+                    pushChildren(path, pair);
+                    return true;
+                }
+            } else if (outcome instanceof PoolSolver.Unsolved unsolved) {
+                incumbent.offer(FirstFitDecreasing.repairPatterns(
+                        root.getProblem(), unsolved.solution().roundColumns()));
+            }
+            return false;
+        }
+
+        private void visitWithPricing(OpenSubtree open) {
             List<Step> path = open.subtree().path();
             SolvedNode ancestor = findAncestor(path);
             TreeNode node = ancestor.node()
@@ -146,7 +202,7 @@ public final class PackingTreeSearch {
                     proofBudget);
             budget.charge(lpBudget.getUsed() + proofBudget.getUsed());
             if (outcome instanceof NodeSolver.Proven proven) {
-                closeNode(node, proven.certificate());
+                closeNode(path, proven.certificate());
             } else if (outcome instanceof NodeSolver.Claimed claimed && mayOpenBoundTree(open)) {
                 BoundCertificate certificate = claimed.certificate();
                 boundTrees.add(new BoundTree(
@@ -166,16 +222,16 @@ public final class PackingTreeSearch {
             double[] prices = new double[problem.getTypeCount()];
             Arrays.fill(prices, 1);
             closeNode(
-                    node,
+                    node.getPath(),
                     problem.countItems() == 1
                             ? VolumeBound.createCertificate(problem)
                             : PriceCertificates.createCertificate(problem, prices, problem.countItems())
                                     .orElseThrow());
         }
 
-        private void closeNode(TreeNode node, BoundCertificate certificate) {
-            certificates.accept(node.getPath(), certificate.getBound(), certificate.toByteString());
-            closed.add(new ClosedSubtree(Subtree.ofNode(node.getPath()), certificate.getBound()));
+        private void closeNode(List<Step> path, BoundCertificate certificate) {
+            certificates.accept(path, certificate.getBound(), certificate.toByteString());
+            closed.add(new ClosedSubtree(Subtree.ofNode(path), certificate.getBound()));
         }
 
         private void branchNode(TreeNode node, WarmStart solution) {
@@ -193,9 +249,7 @@ public final class PackingTreeSearch {
 
         private void pushChildren(List<Step> parentPath, TypePair pair) {
             for (int childIndex : new int[] {TypePair.APART, TypePair.TOGETHER}) {
-                List<Step> childPath = new ArrayList<>(parentPath);
-                childPath.add(pair.toStep(childIndex));
-                stack.push(new OpenSubtree(Subtree.ofNode(childPath), 0));
+                stack.push(new OpenSubtree(Subtree.ofNode(pair.extendPath(parentPath, childIndex)), 0));
             }
         }
     }

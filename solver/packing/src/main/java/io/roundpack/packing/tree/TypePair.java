@@ -1,6 +1,8 @@
 package io.roundpack.packing.tree;
 
+import com.google.common.collect.ImmutableList;
 import io.roundpack.search.Step;
+import java.util.List;
 
 /** The two types that a node branches on, with {@code first <= second}. */
 record TypePair(int first, int second) {
@@ -13,6 +15,13 @@ record TypePair(int first, int second) {
 
     long encodeBranching() {
         return ((long) first << 32) | second;
+    }
+
+    List<Step> extendPath(List<Step> parentPath, int childIndex) {
+        return ImmutableList.<Step>builder()
+                .addAll(parentPath)
+                .add(toStep(childIndex))
+                .build();
     }
 
     Step toStep(int childIndex) {

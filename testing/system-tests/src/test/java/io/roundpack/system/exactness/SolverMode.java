@@ -10,10 +10,14 @@ import io.roundpack.engine.testing.InProcessBackend.Faults;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.PackingRecords;
+import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.packing.tasks.TaskKinds;
 import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.store.RunStore;
 import java.io.IOException;
 import java.util.Random;
+import java.util.Set;
 
 /** Ways to run the real engine and solver in one process. */
 enum SolverMode {
@@ -21,6 +25,8 @@ enum SolverMode {
     WHOLE_SOLVER,
     /** The two trees alone must find and prove the optimum. */
     TREES_ONLY,
+    /** The packing tree runs on pattern pools, with no cut prover and no search for placements beside it. */
+    POOL_TREE,
     /** Budgets of a few work units make every subtree cross many rounds. */
     TINY_BUDGETS,
     TREES_ONLY_WITH_TINY_BUDGETS,
@@ -42,16 +48,40 @@ enum SolverMode {
     }
 
     boolean usesHeuristics() {
-        return this == WHOLE_SOLVER || this == TINY_BUDGETS;
+        return this == WHOLE_SOLVER || this == TINY_BUDGETS || this == POOL_TREE;
+    }
+
+    SolverParameters getParameters() {
+        if (this != POOL_TREE) {
+            return SolverParameters.getDefaultInstance();
+        }
+        return SolverParameters.newBuilder()
+                .addAllDisabledKinds(TaskKinds.ALL.stream()
+                        .map(TaskKind::getName)
+                        .filter(name -> !Set.of(
+                                        "opening", "root_lp", "root_tree", "repair", "pool_tree", "packing_tree")
+                                .contains(name))
+                        .toList())
+                .setOpeningLocalSearchBudget(0)
+                .setRoundingBudget(0)
+                .setMaxTinyTypeCount(0)
+                .setMaxSmallTypeCount(0)
+                .setMaxPoolGap(100)
+                .setMaxPoolPatternSize(100)
+                .setMinPoolSingleTypeShare(0)
+                .setPoolRootDelay(0)
+                .build();
     }
 
     RunOutcome solveInstance(Instance instance, Random random, RunStore store)
             throws IOException, InterruptedException {
         ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
                 .setHeuristicsDisabled(!usesHeuristics())
+                .setParameters(getParameters())
                 .build();
         long budget = this == WHOLE_SOLVER || this == TREES_ONLY ? AMPLE_BUDGET : 1L << random.nextInt(18);
-        PlanningOptions planning = PlanningOptions.DEFAULT.withBudgetRange(budget, budget);
+        PlanningOptions planning =
+                this == POOL_TREE ? PlanningOptions.DEFAULT : PlanningOptions.DEFAULT.withBudgetRange(budget, budget);
         Faults faults = this == FAULTY ? new Faults(random.nextLong(), 0.3, 0.2, 0.2) : Faults.NONE;
         int slotCount = 1 + random.nextInt(4);
         return new InProcessBackend(createTaskFunction(), slotCount, faults)

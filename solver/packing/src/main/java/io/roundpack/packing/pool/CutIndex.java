@@ -1,0 +1,74 @@
+package io.roundpack.packing.pool;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Computes the non-zero coefficients of a pattern in a list of cuts. Not thread-safe. */
+final class CutIndex {
+    private final PatternPool pool;
+    private final int[] denominators;
+    /** For each type, pairs of a cut and the type's numerator in it. */
+    private final int[][] entriesByType;
+
+    private final int[] sums;
+    /** The results of {@link #computeCoefficients}. */
+    final int[] cuts;
+
+    final int[] coefficients;
+    long work;
+
+    /** Indexes the cuts of {@code allCuts} whose index {@code filter} accepts. */
+    CutIndex(PatternPool pool, List<RankOneCut> allCuts, IntPredicate filter) {
+        this.pool = pool;
+        denominators = allCuts.stream().mapToInt(RankOneCut::denominator).toArray();
+        sums = new int[allCuts.size()];
+        cuts = new int[allCuts.size() + 1];
+        coefficients = new int[allCuts.size()];
+        int[] lengths = new int[pool.counts.length];
+        for (int cut = 0; cut < allCuts.size(); cut++) {
+            if (filter.test(cut)) {
+                allCuts.get(cut).types().forEach(type -> lengths[type] += 2);
+            }
+        }
+        entriesByType = new int[lengths.length][];
+        for (int type = 0; type < lengths.length; type++) {
+            entriesByType[type] = new int[lengths[type]];
+        }
+        for (int cut = 0; cut < allCuts.size(); cut++) {
+            List<Integer> types = allCuts.get(cut).types();
+            for (int index = 0; index < types.size() && filter.test(cut); index++) {
+                int type = types.get(index);
+                entriesByType[type][--lengths[type]] =
+                        allCuts.get(cut).numerators().get(index);
+                entriesByType[type][--lengths[type]] = cut;
+            }
+        }
+    }
+
+    /** Fills {@link #cuts} and {@link #coefficients} for {@code pattern}, and returns their length. */
+    int computeCoefficients(int pattern) {
+        int touchedCount = 0;
+        for (int entry = pool.starts[pattern]; entry < pool.starts[pattern + 1]; entry++) {
+            int[] entries = entriesByType[pool.types[entry]];
+            for (int index = 0; index < entries.length; index += 2) {
+                int cut = entries[index];
+                int sum = sums[cut];
+                sums[cut] = sum + entries[index + 1];
+                if (sum < denominators[cut] && sums[cut] >= denominators[cut]) {
+                    cuts[touchedCount++] = cut;
+                }
+            }
+            work += 10 + 2L * entries.length;
+        }
+        for (int index = 0; index < touchedCount; index++) {
+            coefficients[index] = sums[cuts[index]] / denominators[cuts[index]];
+        }
+        for (int entry = pool.starts[pattern]; entry < pool.starts[pattern + 1]; entry++) {
+            int[] entries = entriesByType[pool.types[entry]];
+            for (int index = 0; index < entries.length; index += 2) {
+                sums[entries[index]] = 0;
+            }
+        }
+        return touchedCount;
+    }
+}

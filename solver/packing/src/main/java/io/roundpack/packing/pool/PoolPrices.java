@@ -1,0 +1,104 @@
+package io.roundpack.packing.pool;
+
+import com.google.common.primitives.Longs;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.PoolFilter;
+import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.records.packing.SubsetRowCut;
+import io.roundpack.search.WorkBudget;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Integer duals of a pool's LP. Every decision of the pool tree is made with them; docs/pool.md has the argument.
+ *
+ * @param prices by type, of either sign
+ * @param penalties by cut, non-negative
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
+    static final long HOST_DUAL_VALUE = 1L << 30;
+    /** The units of these prices in one unit of a {@link PriceArgument}. */
+    static final long ARGUMENT_SCALE = HOST_DUAL_VALUE / PriceVector.HOST_DUAL_VALUE;
+
+    private static final double MAX_PRICE = 16;
+
+    /** The reduced cost of each of some patterns, and the most that a pattern of a placement on the target can have. */
+    record Evaluation(long[] reducedCosts, long gap) {}
+
+    static PoolPrices fromFilter(PoolFilter filter) {
+        return new PoolPrices(
+                Longs.toArray(filter.getPricesList()),
+                filter.getCutsList().stream().map(RankOneCut::fromRecord).toList(),
+                Longs.toArray(filter.getPenaltiesList()));
+    }
+
+    static PoolPrices fromArgument(PriceArgument argument) {
+        return new PoolPrices(
+                argument.getPricesList().stream()
+                        .mapToLong(price -> price * ARGUMENT_SCALE)
+                        .toArray(),
+                argument.getCutsList().stream()
+                        .map(cut -> new RankOneCut(cut.getTypesList(), Collections.nCopies(cut.getTypesCount(), 1), 2))
+                        .toList(),
+                argument.getCutsList().stream()
+                        .mapToLong(cut -> cut.getPenalty() * ARGUMENT_SCALE)
+                        .toArray());
+    }
+
+    PoolFilter toFilter() {
+        return PoolFilter.newBuilder()
+                .addAllPrices(Longs.asList(prices))
+                .addAllCuts(cuts.stream().map(RankOneCut::toRecord).toList())
+                .addAllPenalties(Longs.asList(penalties))
+                .build();
+    }
+
+    /** Returns {@code template} with about these prices, for the same priced types, and these subset-row cuts. */
+    PriceArgument toArgument(PriceArgument template) {
+        PriceArgument.Builder argument = template.toBuilder().clearCuts();
+        template.getOrderList().forEach(type -> argument.setPrices(type, Math.max(1, prices[type] / ARGUMENT_SCALE)));
+        for (int cut = 0; cut < penalties.length; cut++) {
+            if (cuts.get(cut).denominator() == 2 && penalties[cut] >= ARGUMENT_SCALE) {
+                argument.addCuts(SubsetRowCut.newBuilder()
+                        .addAllTypes(cuts.get(cut).types())
+                        .setPenalty(penalties[cut] / ARGUMENT_SCALE));
+            }
+        }
+        return argument.build();
+    }
+
+    static long roundPrice(double price) {
+        return Math.round(Math.max(-MAX_PRICE, Math.min(MAX_PRICE, price)) * HOST_DUAL_VALUE);
+    }
+
+    /** Evaluates {@code patterns} for placements of them on at most {@code target} hosts. None exists if the gap is negative. */
+    Evaluation evaluatePatterns(PatternPool pool, int[] patterns, int target, WorkBudget budget) {
+        long gap = target * HOST_DUAL_VALUE;
+        for (int type = 0; type < prices.length; type++) {
+            gap = Math.subtractExact(gap, Math.multiplyExact(prices[type], pool.counts[type]));
+        }
+        for (int cut = 0; cut < penalties.length; cut++) {
+            gap = Math.addExact(
+                    gap, Math.multiplyExact(penalties[cut], cuts.get(cut).computeLimit(pool.counts)));
+        }
+        CutIndex index = new CutIndex(pool, cuts, cut -> penalties[cut] > 0);
+        long[] reducedCosts = new long[patterns.length];
+        for (int position = 0; position < patterns.length; position++) {
+            int pattern = patterns[position];
+            long cost = HOST_DUAL_VALUE;
+            for (int entry = pool.starts[pattern]; entry < pool.starts[pattern + 1]; entry++) {
+                cost -= prices[pool.types[entry]];
+            }
+            for (int entry = cuts.isEmpty() ? -1 : index.computeCoefficients(pattern) - 1; entry >= 0; entry--) {
+                cost = Math.addExact(cost, Math.multiplyExact(penalties[index.cuts[entry]], index.coefficients[entry]));
+            }
+            if (cost < 0) {
+                gap = Math.subtractExact(gap, Math.multiplyExact(cost, pool.computeHostLimit(pattern)));
+            }
+            reducedCosts[position] = cost;
+        }
+        budget.charge(10L * patterns.length + index.work);
+        return new Evaluation(reducedCosts, gap);
+    }
+}

@@ -1,0 +1,124 @@
+package io.roundpack.packing.pool;
+
+import com.google.common.primitives.Ints;
+import io.roundpack.packing.bound.CutMaster;
+import io.roundpack.packing.hints.PoolRootPart;
+import io.roundpack.packing.hints.PoolRootRecord;
+import io.roundpack.packing.hints.PoolTreeRecord;
+import io.roundpack.packing.hints.PseudoCostRecord;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.pricing.CertificateDraft;
+import io.roundpack.packing.pricing.PoolEnumerator;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Solves the root LP with cuts over a core of patterns, and estimates the size of the tree below it. */
+public final class PoolRoot {
+    private static final int CORE_PATTERNS_PER_TYPE = 80;
+    private static final int MIN_CORE_SIZE = 2000;
+    /** A type with a lower price is left out: it would multiply the patterns and add nothing to the bound. */
+    private static final double MIN_PRICE = 1e-4;
+    /** The reduced cost for which the multipliers are chosen. */
+    private static final double TYPICAL_GAP = 0.02;
+
+    private static final double INITIAL_DISCOUNT = 1e-3;
+    private static final int CUT_ROUND_COUNT = 12;
+    private static final int CUTS_PER_ROUND = 100;
+    private static final double MIN_LEVEL_GAIN = 1e-5;
+
+    /** With this factor, the work of a subtree is about 2 to the power of its levels. */
+    private static final double NODE_WORK_PER_TYPE = 300_000;
+
+    private PoolRoot() {}
+
+    /** Returns the work units that a subtree should take whose LP value is {@code gap} hosts below the target. */
+    public static double estimateWork(PoolRootRecord root, double gap) {
+        return NODE_WORK_PER_TYPE * root.getPricing().getPricesCount() * StrictMath.pow(2, gap / root.getLevelGain());
+    }
+
+    /** Solves the root and scores the pairs of {@code part}. The result has no root if the core does not fit {@code budget}. */
+    public static PoolTreeRecord solveRoot(
+            PackingNode root, WarmStart start, PoolRootPart part, SeededRandom random, WorkBudget budget) {
+        int target = part.getTarget();
+        PoolTreeRecord.Builder result = PoolTreeRecord.newBuilder().setAttemptedTarget(target);
+        CutMaster master = new CutMaster(root, start, List.of());
+        if (!master.solveLp(budget)) {
+            return result.build();
+        }
+        double[] prices = Arrays.stream(master.getSolution().copyPrices())
+                .map(price -> price < MIN_PRICE ? 0 : price)
+                .toArray();
+        CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices, List.of()), random);
+        long threshold = (long) ((1 - TYPICAL_GAP) * PriceVector.HOST_DUAL_VALUE);
+        if (draft.selectMultipliers(threshold, budget) > budget.getRemaining()) {
+            return result.build();
+        }
+        PriceArgument pricing = draft.toCertificate(target + 1).getPrices();
+        double gap = target - master.getSolution().computeObjective(root);
+        long initialWork = budget.getUsed();
+        PoolEnumerator.Enumeration core = enumerateCore(root, pricing, gap, budget);
+        long enumerationWork = budget.getUsed() - initialWork;
+        if (!core.isComplete()) {
+            return result.build();
+        }
+        PatternPool pool = new PatternPool(PoolSolver.countPricedCopies(root, pricing), core.patterns());
+        // Slightly lower prices leave the degenerate patterns with a positive reduced cost.
+        long[] initialPrices = Arrays.stream(prices)
+                .mapToLong(price -> PoolPrices.roundPrice(price * (1 - INITIAL_DISCOUNT)))
+                .toArray();
+        LpStart lpStart =
+                new LpStart(pool, IntStream.range(0, pool.size()).toArray(), Basis.createInitial(initialPrices));
+        PoolLp lp = new PoolLp(lpStart, target, PoolSolver.CORE_MARGIN, budget);
+        int roundCount = 0;
+        while (roundCount < CUT_ROUND_COUNT && !budget.isExhausted() && lp.addCuts(CUTS_PER_ROUND, 2, budget)) {
+            roundCount++;
+        }
+        Basis basis = lp.getBasis().replaceSlackCuts(List.of());
+        PoolRootRecord.Builder record = PoolRootRecord.newBuilder()
+                .setTarget(target)
+                .setCore(WarmStartRecords.toPatternList(core.patterns()))
+                .setPricing(pricing)
+                .setDuals(basis.prices().toFilter())
+                .addAllBasis(Ints.asList(basis.variables()))
+                .setCoreGap(Math.max(
+                        PoolSolver.CORE_MARGIN, 1 - (double) core.minDualValue() / PriceVector.HOST_DUAL_VALUE))
+                .setEnumerationWork(enumerationWork)
+                .setGap(lp.getGap());
+        Arrays.stream(basis.weights()).forEach(weight -> record.addBasisWeights((float) weight));
+        StrongBranching branching = new StrongBranching(PseudoCostRecord.getDefaultInstance());
+        IntPredicate isMarker = type -> pool.counts[type] == 1;
+        branching.scorePairs(
+                lp,
+                isMarker,
+                part.getPartIndex(),
+                part.getPartCount(),
+                budget.createSlice(budget.getRemaining() * 3 / 4));
+        double gain = branching
+                .selectBranching(lp, isMarker, lp.getGap() / 6, budget)
+                .map(StrongBranching.Branching::gain)
+                .orElse(0.0);
+        return result.setRoot(record.setLevelGain(Math.max(MIN_LEVEL_GAIN, gain)))
+                .setPseudoCosts(branching.getNewScores())
+                .build();
+    }
+
+    private static PoolEnumerator.Enumeration enumerateCore(
+            PackingNode root, PriceArgument pricing, double gap, WorkBudget budget) {
+        double maxReducedCost = Math.max(0, gap) + PoolSolver.CORE_MARGIN;
+        return PoolEnumerator.enumeratePatterns(
+                root,
+                pricing,
+                Math.max(1, (long) ((1 - maxReducedCost) * PriceVector.HOST_DUAL_VALUE)),
+                Math.max(MIN_CORE_SIZE, CORE_PATTERNS_PER_TYPE * root.getTypeCount()),
+                pattern -> true,
+                budget.createSlice(budget.getRemaining() / 2));
+    }
+}

@@ -1,0 +1,221 @@
+package io.roundpack.packing.pool;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import io.roundpack.packing.hints.PoolRootRecord;
+import io.roundpack.packing.hints.PseudoCostRecord;
+import io.roundpack.packing.lp.WarmStart;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.pricing.PoolEnumerator;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.PoolArgument;
+import io.roundpack.records.packing.PoolDefinition;
+import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.search.WorkBudget;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Solves nodes of the packing tree by branch and cut. Near the root, the LP over a core of patterns only guides the
+ * branching. Once the gap is small enough, a node enumerates the complete pool for its subtree.
+ */
+public final class PoolSolver {
+    /** Covers the perturbation of the costs and the rounding of the duals. */
+    static final double POOL_MARGIN = 1e-4;
+    /** Also covers some patterns outside the core whose reduced cost is negative. */
+    static final double CORE_MARGIN = 0.003;
+
+    /** A node enumerates its pool once its gap is at most this multiple of the core's. */
+    private static final double ENUMERATION_GAP_FACTOR = 1;
+    /** It enumerates this share of the core's gap beyond its own, which patterns outside the core may raise. */
+    private static final double EXTRA_GAP_SHARE = 0.2;
+
+    private static final int MAX_POOL_SIZE = 400_000;
+    private static final int MAX_ENUMERATION_COUNT = 8;
+    /** An enumeration may take this many times the work of the root's. */
+    private static final int ENUMERATION_WORK_FACTOR = 4;
+    /** A filter enters the certificates of a subtree if it leaves at most this share of the patterns. */
+    private static final double MAX_FILTER_SHARE = 0.6;
+
+    private static final double MIN_CUT_LEVEL_COUNT = 2;
+    private static final int MAX_DENOMINATOR = 3;
+    private static final int CUTS_PER_ROUND = 30;
+
+    public sealed interface Outcome {}
+
+    /** The node has no placement on the target. */
+    public record Closed(BoundCertificate certificate) implements Outcome {}
+
+    /**
+     * The node is split on two root types.
+     *
+     * @param gap the target minus the node's LP value
+     */
+    public record Branched(int firstType, int secondType, PoolNode together, PoolNode apart, double gap)
+            implements Outcome {}
+
+    /** No pair is fractional in {@code solution}, which lacks the types without a price. */
+    public record Unsolved(WarmStart solution) implements Outcome {}
+
+    /** An LP, and why its patterns are complete; null if they are a core. */
+    private record NodeLp(PoolLp lp, @Nullable PoolArgument argument) {}
+
+    private final PackingNode root;
+    private final PoolRootRecord record;
+    private final int[] counts;
+    private final StrongBranching branching;
+
+    public PoolSolver(PackingNode root, PoolRootRecord record, PseudoCostRecord pseudoCosts) {
+        this.root = root;
+        this.record = record;
+        counts = countPricedCopies(root, record.getPricing());
+        branching = new StrongBranching(pseudoCosts);
+    }
+
+    static int[] countPricedCopies(PackingNode root, PriceArgument prices) {
+        return IntStream.range(0, root.getTypeCount())
+                .map(type -> prices.getPrices(type) > 0 ? root.getCount(type) : 0)
+                .toArray();
+    }
+
+    public int getTarget() {
+        return record.getTarget();
+    }
+
+    /** Returns whether decisions on the root type {@code type} restrict the patterns. */
+    public boolean isMarker(int type) {
+        return counts[type] == 1;
+    }
+
+    /** Returns the strong branching scores since this solver was created. */
+    public PseudoCostRecord getNewScores() {
+        return branching.getNewScores();
+    }
+
+    public PoolNode createRootNode(WorkBudget budget) {
+        PatternPool core = new PatternPool(counts, WarmStartRecords.toPatterns(record.getCore()));
+        Basis basis = new Basis(
+                PoolPrices.fromFilter(record.getDuals()),
+                Ints.toArray(record.getBasisList()),
+                Doubles.toArray(record.getBasisWeightsList()));
+        budget.charge(100L * core.size());
+        return new PoolNode(List.of(), 0, core, IntStream.range(0, core.size()).toArray(), basis, null);
+    }
+
+    /** Solves one node. It charges {@code budget}, but does not stop when that is exhausted. */
+    public Outcome solveNode(PoolNode node, WorkBudget budget) {
+        budget.charge(node.estimateSelectionWork());
+        NodeLp solved = solveLp(new LpStart(node.pool, node.selectPatterns(), node.basis), node.argument, budget);
+        if (solved.lp().getGap() > MIN_CUT_LEVEL_COUNT * record.getLevelGain()) {
+            // A pool's definition can hold only cuts with denominator 2.
+            solved.lp().addCuts(CUTS_PER_ROUND, solved.argument() == null ? 2 : MAX_DENOMINATOR, budget);
+        }
+        for (int count = 0; needsEnumeration(solved, count); count++) {
+            solved = enumeratePool(solved.lp(), node.decisions, budget);
+        }
+        PoolArgument argument = solved.argument();
+        if (argument != null && solved.lp().isInfeasible()) {
+            return new Closed(BoundCertificate.newBuilder()
+                    .setBound(record.getTarget() + 1)
+                    .setPool(addFilter(argument, solved.lp()))
+                    .build());
+        }
+        return branchNode(node.decisions, solved.lp(), argument, budget);
+    }
+
+    /** A node that is nearly closed tries longer, because branching on a core that is too small would not close it. */
+    private boolean needsEnumeration(NodeLp solved, int attemptCount) {
+        double gap = solved.lp().getGap();
+        return solved.argument() == null
+                && gap <= ENUMERATION_GAP_FACTOR * record.getCoreGap()
+                && attemptCount < (gap > record.getLevelGain() ? 2 : MAX_ENUMERATION_COUNT);
+    }
+
+    /** Enumerates with the duals of {@code lp}, and solves again: over the pool if it is complete, else over a larger core. */
+    private NodeLp enumeratePool(PoolLp lp, List<PairDecision> decisions, WorkBudget budget) {
+        PriceArgument prices = lp.getPrices().toArgument(record.getPricing());
+        PoolEnumerator.Enumeration enumeration = enumeratePatterns(prices, lp.getGap(), decisions, budget);
+        LpStart pool = LpStart.unitePatterns(lp, enumeration.patterns(), new int[0], budget);
+        long gap = PoolPrices.fromArgument(prices)
+                .evaluatePatterns(pool.pool(), pool.patterns(), record.getTarget(), budget)
+                .gap();
+        long maxGap = PoolPrices.ARGUMENT_SCALE * (PriceVector.HOST_DUAL_VALUE - enumeration.minDualValue());
+        if (enumeration.isComplete() && Math.max(0, gap) <= maxGap) {
+            PoolDefinition.Builder definition =
+                    PoolDefinition.newBuilder().setPrices(prices).setMinDualValue(enumeration.minDualValue());
+            return solveLp(
+                    pool, PoolArgument.newBuilder().setDefinition(definition).build(), budget);
+        }
+        int[] keptPatterns = lp.selectPatterns(PoolPrices.roundPrice(2 * record.getCoreGap()));
+        return solveLp(LpStart.unitePatterns(lp, enumeration.patterns(), keptPatterns, budget), null, budget);
+    }
+
+    private NodeLp solveLp(LpStart start, @Nullable PoolArgument argument, WorkBudget budget) {
+        double margin = argument == null ? CORE_MARGIN : POOL_MARGIN;
+        return new NodeLp(new PoolLp(start, record.getTarget(), margin, budget), argument);
+    }
+
+    private PoolEnumerator.Enumeration enumeratePatterns(
+            PriceArgument prices, double gap, List<PairDecision> decisions, WorkBudget budget) {
+        double maxReducedCost = Math.max(0, gap) + EXTRA_GAP_SHARE * record.getCoreGap();
+        WorkBudget slice = new WorkBudget(ENUMERATION_WORK_FACTOR * record.getEnumerationWork() + 100_000_000);
+        PoolEnumerator.Enumeration enumeration = PoolEnumerator.enumeratePatterns(
+                root,
+                prices,
+                Math.max(1, (long) ((1 - maxReducedCost) * PriceVector.HOST_DUAL_VALUE)),
+                MAX_POOL_SIZE,
+                pattern -> admitsPattern(decisions, pattern),
+                slice);
+        budget.charge(slice.getUsed());
+        return enumeration;
+    }
+
+    private static boolean admitsPattern(List<PairDecision> decisions, Pattern pattern) {
+        for (PairDecision decision : decisions) {
+            if (!decision.admitsPattern(pattern)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static PoolArgument addFilter(PoolArgument argument, PoolLp lp) {
+        return argument.toBuilder().addFilters(lp.getPrices().toFilter()).build();
+    }
+
+    private Outcome branchNode(
+            List<PairDecision> decisions, PoolLp lp, @Nullable PoolArgument argument, WorkBudget budget) {
+        BitSet mergedTypes = new BitSet();
+        decisions.stream().filter(PairDecision::isTogether).forEach(pair -> mergedTypes.set(pair.secondType()));
+        StrongBranching.Branching pair = branching
+                .selectBranching(lp, type -> isMarker(type) && !mergedTypes.get(type), record.getLevelGain(), budget)
+                .orElse(null);
+        if (pair == null) {
+            PoolLp.Solution solution = lp.computeSolution();
+            return new Unsolved(new WarmStart(
+                    IntStream.range(0, solution.patterns().length)
+                            .mapToObj(index -> new WarmStart.Column(
+                                    lp.pool.getPattern(solution.patterns()[index]), solution.values()[index]))
+                            .toList(),
+                    new double[counts.length]));
+        }
+        int[] patterns = lp.selectRemainingPatterns();
+        PoolArgument childArgument = argument;
+        if (argument != null && patterns.length <= MAX_FILTER_SHARE * lp.patterns.length) {
+            childArgument = addFilter(argument, lp);
+        } else {
+            patterns = lp.patterns;
+        }
+        return new Branched(
+                pair.firstType(),
+                pair.secondType(),
+                new PoolNode(decisions, 0, lp.pool, patterns, pair.togetherBasis(), childArgument),
+                new PoolNode(decisions, 0, lp.pool, patterns, pair.apartBasis(), childArgument),
+                lp.getGap());
+    }
+}

@@ -1,0 +1,5 @@
+/** Branch and cut over the patterns that a placement on the target host count can use. See docs/pool.md. */
+@NullMarked
+package io.roundpack.packing.pool;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,185 @@
+package io.roundpack.packing.simplex;
+
+import java.util.Arrays;
+
+/** The part of a square sparse matrix that Gaussian elimination has not reached yet. */
+final class ActiveSubmatrix {
+    private static final double MIN_RELATIVE_PIVOT = 0.1;
+    private static final double MIN_PIVOT = 1e-7;
+    private static final int ELIMINATED = Integer.MAX_VALUE;
+    private static final int CANDIDATE_COLUMN_COUNT = 3;
+
+    record Pivot(int row, int column, double value) {}
+
+    private final int[][] columnsByRow;
+    private final double[][] valuesByRow;
+    private final int[] rowLengths;
+    /** May hold eliminated rows. */
+    private final int[][] rowsByColumn;
+
+    private final int[] columnListLengths;
+    private final int[] columnLengths;
+    /** For each column, 1 + its index in the row that is being updated, or 0. */
+    private final int[] entryByColumn;
+
+    long work;
+
+    ActiveSubmatrix(SparseVectors columns, int[] basis) {
+        int size = basis.length;
+        columnsByRow = new int[size][8];
+        valuesByRow = new double[size][8];
+        rowsByColumn = new int[size][8];
+        rowLengths = new int[size];
+        columnListLengths = new int[size];
+        columnLengths = new int[size];
+        entryByColumn = new int[size];
+        for (int column = 0; column < size; column++) {
+            for (int entry = columns.starts[basis[column]]; entry < columns.starts[basis[column] + 1]; entry++) {
+                addEntry(columns.indexes[entry], column, columns.values[entry]);
+            }
+        }
+    }
+
+    /** Returns a stable pivot of low Markowitz cost, or one with row -1 if none costs at most {@code maxCost}. */
+    Pivot selectPivot(long maxCost) {
+        int minColumnLength = ELIMINATED;
+        int singletonRow = -1;
+        for (int index = 0; index < rowLengths.length && minColumnLength > 1; index++) {
+            minColumnLength = Math.min(minColumnLength, columnLengths[index]);
+            singletonRow = rowLengths[index] == 1 ? index : singletonRow;
+        }
+        work += 2L * rowLengths.length;
+        Pivot best = new Pivot(-1, -1, 0);
+        if (singletonRow >= 0) {
+            best = selectInColumn(columnsByRow[singletonRow][0]);
+        }
+        long bestCost = best.row() < 0 ? ELIMINATED : computeCost(best);
+        for (int column = 0, count = 0;
+                column < columnLengths.length && count < CANDIDATE_COLUMN_COUNT && bestCost > 0;
+                column++) {
+            if (columnLengths[column] == minColumnLength && minColumnLength != ELIMINATED) {
+                count++;
+                Pivot candidate = selectInColumn(column);
+                if (candidate.row() >= 0 && computeCost(candidate) < bestCost) {
+                    best = candidate;
+                    bestCost = computeCost(candidate);
+                }
+            }
+        }
+        return bestCost <= maxCost ? best : new Pivot(-1, -1, 0);
+    }
+
+    /** Eliminates the pivot's column. Appends the row multipliers to {@code lower} and the rest of its row to {@code upper}. */
+    void eliminatePivot(Pivot pivot, SparseVectors lower, SparseVectors upper) {
+        removeEntry(pivot.row(), pivot.column());
+        int[] pivotColumns = columnsByRow[pivot.row()];
+        double[] pivotValues = valuesByRow[pivot.row()];
+        int pivotLength = rowLengths[pivot.row()];
+        rowLengths[pivot.row()] = ELIMINATED;
+        columnLengths[pivot.column()] = ELIMINATED;
+        for (int entry = 0; entry < pivotLength; entry++) {
+            upper.addEntry(pivotColumns[entry], pivotValues[entry]);
+            columnLengths[pivotColumns[entry]]--;
+        }
+        for (int index = 0; index < columnListLengths[pivot.column()]; index++) {
+            int row = rowsByColumn[pivot.column()][index];
+            if (rowLengths[row] == ELIMINATED) {
+                continue;
+            }
+            double multiplier = removeEntry(row, pivot.column()) / pivot.value();
+            if (multiplier == 0) {
+                continue;
+            }
+            lower.addEntry(row, multiplier);
+            int length = pivotLength == 0 ? 0 : rowLengths[row];
+            for (int entry = 0; entry < length; entry++) {
+                entryByColumn[columnsByRow[row][entry]] = entry + 1;
+            }
+            for (int entry = 0; entry < pivotLength; entry++) {
+                int target = entryByColumn[pivotColumns[entry]] - 1;
+                if (target < 0) {
+                    addEntry(row, pivotColumns[entry], -multiplier * pivotValues[entry]);
+                } else {
+                    valuesByRow[row][target] -= multiplier * pivotValues[entry];
+                }
+            }
+            for (int entry = 0; entry < length; entry++) {
+                entryByColumn[columnsByRow[row][entry]] = 0;
+            }
+            work += 40 + 3L * length + 10L * pivotLength;
+        }
+        lower.finishVector();
+        upper.finishVector();
+    }
+
+    boolean hasRow(int row) {
+        return rowLengths[row] != ELIMINATED;
+    }
+
+    boolean hasColumn(int column) {
+        return columnLengths[column] != ELIMINATED;
+    }
+
+    /** Writes each entry of {@code row} to {@code target} at the index of its column in {@code indexByColumn}. */
+    void copyRow(int row, int[] indexByColumn, double[] target) {
+        for (int entry = 0; entry < rowLengths[row]; entry++) {
+            target[indexByColumn[columnsByRow[row][entry]]] = valuesByRow[row][entry];
+        }
+    }
+
+    private long computeCost(Pivot pivot) {
+        return (rowLengths[pivot.row()] - 1L) * (columnLengths[pivot.column()] - 1);
+    }
+
+    private Pivot selectInColumn(int column) {
+        double[] values = new double[columnListLengths[column]];
+        double minMagnitude = MIN_PIVOT;
+        for (int index = 0; index < values.length; index++) {
+            int row = rowsByColumn[column][index];
+            values[index] = hasRow(row) ? valuesByRow[row][findEntry(row, column)] : 0;
+            minMagnitude = Math.max(minMagnitude, MIN_RELATIVE_PIVOT * Math.abs(values[index]));
+        }
+        Pivot best = new Pivot(-1, -1, 0);
+        for (int index = 0; index < values.length; index++) {
+            int row = rowsByColumn[column][index];
+            if (Math.abs(values[index]) >= minMagnitude
+                    && (best.row() < 0 || rowLengths[row] < rowLengths[best.row()])) {
+                best = new Pivot(row, column, values[index]);
+            }
+        }
+        work += 20L * values.length;
+        return best;
+    }
+
+    private int findEntry(int row, int column) {
+        int entry = 0;
+        while (columnsByRow[row][entry] != column) {
+            entry++;
+        }
+        return entry;
+    }
+
+    private double removeEntry(int row, int column) {
+        int entry = findEntry(row, column);
+        double value = valuesByRow[row][entry];
+        int last = --rowLengths[row];
+        columnsByRow[row][entry] = columnsByRow[row][last];
+        valuesByRow[row][entry] = valuesByRow[row][last];
+        return value;
+    }
+
+    private void addEntry(int row, int column, double value) {
+        int entry = rowLengths[row]++;
+        if (entry == columnsByRow[row].length) {
+            columnsByRow[row] = Arrays.copyOf(columnsByRow[row], 2 * entry);
+            valuesByRow[row] = Arrays.copyOf(valuesByRow[row], 2 * entry);
+        }
+        columnsByRow[row][entry] = column;
+        valuesByRow[row][entry] = value;
+        if (columnListLengths[column] == rowsByColumn[column].length) {
+            rowsByColumn[column] = Arrays.copyOf(rowsByColumn[column], 2 * columnListLengths[column]);
+        }
+        rowsByColumn[column][columnListLengths[column]++] = row;
+        columnLengths[column]++;
+    }
+}

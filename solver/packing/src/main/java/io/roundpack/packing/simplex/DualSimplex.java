@@ -1,0 +1,328 @@
+package io.roundpack.packing.simplex;
+
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The dual simplex method with steepest-edge pricing, Harris's ratio test and product-form updates. */
+public final class DualSimplex {
+    private static final double PRIMAL_TOLERANCE = 1e-6;
+    private static final double DUAL_TOLERANCE = 2e-9;
+    private static final double MIN_PIVOT = 1e-6;
+    private static final double MIN_WEIGHT = 1e-4;
+    private static final int MAX_UPDATE_COUNT = 100;
+
+    public enum Status {
+        OPTIMAL,
+        /** The duals reached the objective limit. They need not be those of the basis. */
+        ABOVE_LIMIT,
+        /** The iteration limit was reached, or the basis became singular. */
+        UNFINISHED
+    }
+
+    /** The column that replaced a basis position, in terms of the previous basis, with that position's entry apart. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Update(int position, double pivot, double[] column) {}
+
+    private final LinearProgram program;
+    private final int rowCount;
+    private final double[] upperBounds;
+    /** The program's costs, shifted within the tolerance so that no step of the duals is negative. */
+    private final double[] costs;
+
+    private final int[] basis;
+    /** The squared norms of the rows of the basis inverse, by position. */
+    private final double[] weights;
+
+    private final double[] basicValues;
+    private final double[] duals;
+    private final double[] reducedCosts;
+    /** 1 at the lower bound, -1 at the upper bound, and 0 for a basic or fixed column. */
+    private final byte[] directions;
+
+    private final List<Update> updates;
+    private LuFactorization factors;
+    private double objective;
+
+    private final DenseVectors dense = new DenseVectors();
+    private final double[] scratch;
+    private final double[] inverseRow;
+    private final double[] weightTerms;
+    private final double[] pivotRow;
+    private final int[] candidates;
+
+    /** Starts from {@code basis}, or from the unit columns if that is singular. Takes ownership of the arrays. */
+    public DualSimplex(LinearProgram program, int[] basis, double[] weights, WorkBudget budget) {
+        this.program = program;
+        this.basis = basis;
+        this.weights = weights;
+        rowCount = basis.length;
+        upperBounds = program.upperBounds().clone();
+        costs = program.costs().clone();
+        basicValues = DenseVectors.createVector(rowCount);
+        duals = DenseVectors.createVector(rowCount);
+        reducedCosts = new double[upperBounds.length];
+        directions = new byte[upperBounds.length];
+        updates = new ArrayList<>();
+        scratch = DenseVectors.createVector(rowCount);
+        inverseRow = DenseVectors.createVector(rowCount);
+        weightTerms = DenseVectors.createVector(rowCount);
+        pivotRow = new double[upperBounds.length];
+        candidates = new int[upperBounds.length + 1];
+        factors = factorizeBasis(budget);
+        computeSolution(budget);
+    }
+
+    /** Copies {@code source}. The two share work arrays, so only one thread may use them. */
+    public DualSimplex(DualSimplex source) {
+        program = source.program;
+        rowCount = source.rowCount;
+        upperBounds = source.upperBounds.clone();
+        costs = source.costs.clone();
+        basis = source.basis.clone();
+        weights = source.weights.clone();
+        basicValues = source.basicValues.clone();
+        duals = source.duals.clone();
+        reducedCosts = source.reducedCosts.clone();
+        directions = source.directions.clone();
+        updates = new ArrayList<>(source.updates);
+        factors = source.factors;
+        objective = source.objective;
+        scratch = source.scratch;
+        inverseRow = source.inverseRow;
+        weightTerms = source.weightTerms;
+        pivotRow = source.pivotRow;
+        candidates = source.candidates;
+    }
+
+    /** Returns the objective of the duals, which no feasible solution is below. */
+    public double getObjective() {
+        return objective;
+    }
+
+    public double getDual(int row) {
+        return duals[row];
+    }
+
+    public int getBasicColumn(int position) {
+        return basis[position];
+    }
+
+    public double getWeight(int position) {
+        return weights[position];
+    }
+
+    /** Returns the value of every column. They are feasible only after {@link Status#OPTIMAL}. */
+    public double[] computeValues() {
+        double[] values = new double[upperBounds.length];
+        Arrays.setAll(values, column -> directions[column] < 0 ? upperBounds[column] : 0);
+        for (int position = 0; position < rowCount; position++) {
+            values[basis[position]] = basicValues[position];
+        }
+        return values;
+    }
+
+    /** Lowers the upper bound of {@code column} to 0. */
+    public void fixColumn(int column) {
+        if (directions[column] < 0) {
+            DenseVectors.addMultiple(basicValues, solveColumn(column), upperBounds[column], 0);
+            objective -= reducedCosts[column] * upperBounds[column];
+        }
+        upperBounds[column] = 0;
+        directions[column] = 0;
+    }
+
+    /** Factorizes the basis anew, which makes the next iterations of this solver and its copies cheaper. */
+    public void refactorizeBasis(WorkBudget budget) {
+        factors = factorizeBasis(budget);
+        computeSolution(budget);
+    }
+
+    /** Iterates until the basis is optimal or a limit is reached. After {@link Status#ABOVE_LIMIT} it cannot continue. */
+    public Status solveLp(double objectiveLimit, int iterationLimit, WorkBudget budget) {
+        for (int iteration = 0; objective < objectiveLimit; iteration++) {
+            if (updates.size() >= MAX_UPDATE_COUNT) {
+                // This only lets a cancelled attempt end; the caller limits the work.
+                budget.isExhausted();
+                refactorizeBasis(budget);
+            }
+            int position = selectLeavingPosition();
+            if (position < 0) {
+                return Status.OPTIMAL;
+            }
+            if (iteration >= iterationLimit) {
+                return Status.UNFINISHED;
+            }
+            budget.charge(3 * factors.getSolveWork()
+                    + (long) rowCount * (15 + updates.size())
+                    + 3L * pivotRow.length
+                    + program.columns().getEntryCount());
+            if (!runIteration(position, objectiveLimit)) {
+                break;
+            }
+        }
+        return Status.ABOVE_LIMIT;
+    }
+
+    /** Returns false if the duals reached {@code objectiveLimit} before any column could enter. */
+    private boolean runIteration(int position, double objectiveLimit) {
+        int leaving = basis[position];
+        double infeasibility = basicValues[position] - (basicValues[position] < 0 ? 0 : upperBounds[leaving]);
+        double sign = Math.signum(infeasibility);
+        Arrays.fill(scratch, 0);
+        scratch[position] = sign;
+        solveTransposedSystem(inverseRow);
+        int entering = selectEnteringColumn();
+        double maxStep = Math.max(0, objectiveLimit - objective) / Math.abs(infeasibility);
+        double step =
+                entering < 0 ? maxStep : Math.min(maxStep, Math.max(0, reducedCosts[entering] / pivotRow[entering]));
+        DenseVectors.addMultiple(duals, inverseRow, step, 0);
+        objective += step * Math.abs(infeasibility);
+        if (step == maxStep) {
+            return false;
+        }
+        for (int column = 0; column < pivotRow.length; column++) {
+            reducedCosts[column] -= step * pivotRow[column];
+        }
+        double[] column = solveColumn(entering);
+        double pivot = column[position];
+        updateWeights(position, column, sign);
+        double change = infeasibility / pivot;
+        DenseVectors.addMultiple(basicValues, column, -change, 0);
+        basicValues[position] = change + (directions[entering] < 0 ? upperBounds[entering] : 0);
+        costs[entering] -= reducedCosts[entering];
+        reducedCosts[entering] = 0;
+        directions[entering] = 0;
+        reducedCosts[leaving] = -sign * step;
+        directions[leaving] = (byte) (upperBounds[leaving] == 0 ? 0 : -sign);
+        basis[position] = entering;
+        column[position] = 0;
+        updates.add(new Update(position, pivot, column));
+        return true;
+    }
+
+    private int selectLeavingPosition() {
+        int best = -1;
+        double bestScore = 0;
+        for (int position = 0; position < rowCount; position++) {
+            double value = basicValues[position];
+            double excess = value - upperBounds[basis[position]];
+            double infeasibility = value < 0 ? -value : excess;
+            if (infeasibility * Math.abs(infeasibility) > bestScore * weights[position]
+                    && infeasibility > PRIMAL_TOLERANCE) {
+                best = position;
+                bestScore = infeasibility * infeasibility / weights[position];
+            }
+        }
+        return best;
+    }
+
+    /** Fills {@link #pivotRow}, and returns the largest pivot among the columns that block the step first, or -1. */
+    private int selectEnteringColumn() {
+        SparseVectors columns = program.columns();
+        int candidateCount = 0;
+        double maxStep = Double.MAX_VALUE;
+        for (int column = 0; column < pivotRow.length; column++) {
+            int direction = directions[column];
+            double entry = direction == 0 ? 0 : columns.computeDotProduct(column, inverseRow);
+            pivotRow[column] = entry;
+            double rate = entry * direction;
+            double slack = Math.abs(reducedCosts[column]);
+            if (slack < maxStep * rate && rate > MIN_PIVOT) {
+                candidates[candidateCount++] = column;
+                maxStep = Math.min(maxStep, (Math.max(0, reducedCosts[column] * direction) + DUAL_TOLERANCE) / rate);
+            }
+        }
+        int best = -1;
+        for (int index = 0; index < candidateCount; index++) {
+            int column = candidates[index];
+            if (reducedCosts[column] / pivotRow[column] <= maxStep
+                    && (best < 0 || Math.abs(pivotRow[column]) > Math.abs(pivotRow[best]))) {
+                best = column;
+            }
+        }
+        return best;
+    }
+
+    private void updateWeights(int position, double[] column, double sign) {
+        double weight = dense.computeDotProduct(inverseRow, inverseRow, 0);
+        System.arraycopy(inverseRow, 0, scratch, 0, rowCount);
+        solveSystem(weightTerms);
+        double inversePivot = 1 / column[position];
+        for (int other = 0; other < rowCount; other++) {
+            double ratio = column[other] * inversePivot;
+            double updated = weights[other] + ratio * (ratio * weight - 2 * sign * weightTerms[other]);
+            weights[other] = updated > MIN_WEIGHT ? updated : MIN_WEIGHT + ratio * ratio;
+        }
+        weights[position] = Math.max(MIN_WEIGHT, weight * inversePivot * inversePivot);
+    }
+
+    private LuFactorization factorizeBasis(WorkBudget budget) {
+        updates.clear();
+        LuFactorization factorization = new LuFactorization(program.columns(), basis, budget);
+        if (!factorization.isSingular()) {
+            return factorization;
+        }
+        Arrays.setAll(basis, position -> position);
+        Arrays.fill(weights, 1);
+        return new LuFactorization(program.columns(), basis, budget);
+    }
+
+    /** Computes the duals of the basis, moves each other column to the bound that they call for, and solves for the rest. */
+    private void computeSolution(WorkBudget budget) {
+        for (int position = 0; position < rowCount; position++) {
+            scratch[position] = costs[basis[position]];
+        }
+        solveTransposedSystem(duals);
+        for (int column = 0; column < directions.length; column++) {
+            reducedCosts[column] = costs[column] - program.columns().computeDotProduct(column, duals);
+            double threshold = (directions[column] < 0 ? 10 : -10) * DUAL_TOLERANCE;
+            directions[column] = (byte) (upperBounds[column] == 0 ? 0 : reducedCosts[column] < threshold ? -1 : 1);
+        }
+        for (int column : basis) {
+            directions[column] = 0;
+        }
+        System.arraycopy(program.demands(), 0, scratch, 0, rowCount);
+        objective = dense.computeDotProduct(scratch, duals, 0);
+        for (int column = 0; column < directions.length; column++) {
+            if (directions[column] < 0) {
+                program.columns().addMultipleTo(scratch, column, -upperBounds[column]);
+                objective += reducedCosts[column] * upperBounds[column];
+            }
+        }
+        solveSystem(basicValues);
+        budget.charge(2 * factors.getSolveWork() + 4L * program.columns().getEntryCount());
+    }
+
+    private double[] solveColumn(int column) {
+        Arrays.fill(scratch, 0);
+        program.columns().addMultipleTo(scratch, column, 1);
+        double[] solution = new double[scratch.length];
+        solveSystem(solution);
+        return solution;
+    }
+
+    /** Solves B x = {@link #scratch}. */
+    private void solveSystem(double[] solution) {
+        factors.solveSystem(scratch, solution);
+        for (Update update : updates) {
+            double value = solution[update.position()] / update.pivot();
+            if (value != 0) {
+                DenseVectors.addMultiple(solution, update.column(), -value, 0);
+                solution[update.position()] = value;
+            }
+        }
+    }
+
+    /** Solves y B = {@link #scratch}. */
+    private void solveTransposedSystem(double[] solution) {
+        for (int index = updates.size() - 1; index >= 0; index--) {
+            Update update = updates.get(index);
+            scratch[update.position()] =
+                    (scratch[update.position()] - dense.computeDotProduct(update.column(), scratch, 0))
+                            / update.pivot();
+        }
+        factors.solveTransposedSystem(scratch, solution);
+    }
+}

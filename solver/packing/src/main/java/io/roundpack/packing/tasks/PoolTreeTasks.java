@@ -1,0 +1,187 @@
+package io.roundpack.packing.tasks;
+
+import io.roundpack.packing.hints.OpenGapRecord;
+import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.hints.PoolRootPart;
+import io.roundpack.packing.hints.PoolRootRecord;
+import io.roundpack.packing.hints.PoolTreeRecord;
+import io.roundpack.packing.hints.TaskInput;
+import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.pool.OpenGaps;
+import io.roundpack.packing.pool.PoolRoot;
+import io.roundpack.packing.pool.PseudoCosts;
+import io.roundpack.packing.strategy.Conclusion;
+import io.roundpack.packing.strategy.PlanningContext;
+import io.roundpack.packing.strategy.RoundDraft;
+import io.roundpack.packing.strategy.TaskContext;
+import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds or excludes a placement on one host fewer than the incumbent, where the LP is just below that count. One round
+ * solves the root and scores its pairs, and the later ones search the packing tree over pattern pools. See docs/pool.md.
+ */
+final class PoolTreeTasks implements TaskKind {
+    /** A higher LP estimate is the root provers' case. */
+    private static final double MAX_ESTIMATE_ABOVE_TARGET = 0.05;
+
+    /** Returns whether the main tree's slots are this kind's to plan. */
+    static boolean hasRoot(PlanningContext context) {
+        return context.hints().getPoolTree().hasRoot();
+    }
+
+    @Override
+    public String getName() {
+        return "pool_tree";
+    }
+
+    @Override
+    public double getWeight(PlanningContext context) {
+        SolverParameters parameters = context.parameters();
+        if (context.getPhase() != Phase.SEARCH || context.hints().getProof().hasOpenRoundCount()) {
+            return 0;
+        }
+        if (!hasRoot(context)) {
+            return needsRoot(context) ? parameters.getProofWeight() : 0;
+        }
+        return isPromising(context) ? parameters.getPoolTreeWeight() : parameters.getLargePackingTreeWeight();
+    }
+
+    @Override
+    public long getMinBudget(PlanningContext context) {
+        SolverParameters parameters = context.parameters();
+        if (!hasRoot(context)) {
+            return context.scaleBudget(parameters.getPoolRootBudget());
+        }
+        if (!isPromising(context)) {
+            return 0;
+        }
+        // Each task first solves the LP of its subtree from the root's basis, so rounds are long unless slots would
+        // idle.
+        int slotCount = context.limits().slotCount();
+        long longBudget = context.scaleBudget(parameters.getPoolTreeBudget());
+        return context.frontier().mainSubtreeCount() < slotCount
+                ? longBudget / 6
+                : (long) Math.max(longBudget / 6.0, Math.min(longBudget, estimateWork(context) / slotCount / 2));
+    }
+
+    @Override
+    public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
+        if (hasRoot(context)) {
+            RoundRequest request = PackingTreeTasks.planAlone(context.frontier(), slotCount, context.limits());
+            round.addMainTreeSlots(request.mainTreeSlotCount());
+            round.addBoundTreeSlots(request.boundTreeSlotCount());
+            return;
+        }
+        int partCount = Math.min(slotCount, context.parameters().getMaxPoolRootTaskCount());
+        for (int partIndex = 0; partIndex < partCount; partIndex++) {
+            PoolRootPart.Builder part = PoolRootPart.newBuilder()
+                    .setTarget(context.getHostCount() - 1)
+                    .setPartIndex(partIndex)
+                    .setPartCount(partCount);
+            round.addTasks(TaskInput.newBuilder().setPoolTree(part), 1);
+        }
+    }
+
+    @Override
+    public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
+        task.summary.setPoolTree(
+                PoolRoot.solveRoot(task.root, task.getRootStart(), input.getPoolTree(), task.random, budget));
+    }
+
+    @Override
+    public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
+        List<PoolTreeRecord> records = summaries.stream()
+                .filter(TaskSummary::hasPoolTree)
+                .map(TaskSummary::getPoolTree)
+                .toList();
+        if (!records.isEmpty()) {
+            combined.setPoolTree(combineRecords(records));
+        }
+    }
+
+    @Override
+    public void concludeRound(TaskSummary summary, Conclusion conclusion) {
+        PoolTreeRecord previous = conclusion.hints.getPoolTree();
+        if (summary.hasPoolTree()) {
+            PoolTreeRecord.Builder next = combineRecords(List.of(previous, summary.getPoolTree()));
+            next.getOpenGapsBuilder().clearRemovedNodes();
+            if (summary.getPoolTree().getAttemptedTarget() > 0) {
+                next.setAttemptRound(conclusion.hints.getSearchRoundCount());
+            }
+            conclusion.hints.setPoolTree(next);
+        }
+        PoolTreeRecord tree = conclusion.hints.getPoolTree();
+        if (tree.getAttemptedTarget() != conclusion.state.incumbent().objective() - 1) {
+            conclusion.hints.clearPoolTree();
+        } else if (tree.hasRoot()) {
+            double maxGap = tree.getOpenGaps().getGapsList().stream()
+                    .max(Comparator.naturalOrder())
+                    .orElse((float) tree.getRoot().getGap());
+            conclusion.treeEstimate = tree.getAttemptedTarget() - maxGap;
+        }
+    }
+
+    private static PoolTreeRecord.Builder combineRecords(List<PoolTreeRecord> records) {
+        PoolTreeRecord.Builder combined = PoolTreeRecord.newBuilder()
+                .setPseudoCosts(PseudoCosts.combineRecords(
+                        records.stream().map(PoolTreeRecord::getPseudoCosts).toList()))
+                .setOpenGaps(OpenGaps.combineRecords(
+                        records.stream().map(PoolTreeRecord::getOpenGaps).toList()));
+        for (PoolTreeRecord record : records) {
+            combined.setAttemptedTarget(Math.max(combined.getAttemptedTarget(), record.getAttemptedTarget()));
+            if (record.hasRoot()
+                    && (!combined.hasRoot()
+                            || record.getRoot().getLevelGain()
+                                    > combined.getRoot().getLevelGain())) {
+                combined.setRoot(record.getRoot());
+            }
+        }
+        return combined;
+    }
+
+    private static boolean needsRoot(PlanningContext context) {
+        SolverParameters parameters = context.parameters();
+        PackingNode root = context.root();
+        PoolTreeRecord tree = context.hints().getPoolTree();
+        // An attempt can fail because the root LP is still rough, so it is repeated ever more rarely.
+        int dueRound = tree.getAttemptedTarget() == 0
+                ? parameters.getPoolRootDelay()
+                : 4 * tree.getAttemptRound() + parameters.getRetryPeriod();
+        double gap = context.getHostCount() - 1 - context.getLpEstimate();
+        long singleTypeCount =
+                Arrays.stream(root.copyCounts()).filter(count -> count == 1).count();
+        return context.hints().getSearchRoundCount() >= dueRound
+                && gap > -MAX_ESTIMATE_ABOVE_TARGET
+                && gap <= parameters.getMaxPoolGap()
+                && context.getPatternSize() <= parameters.getMaxPoolPatternSize()
+                && root.getTypeCount() > parameters.getMaxSmallTypeCount()
+                && root.getTypeCount() <= parameters.getMaxCutLpTypeCount()
+                && singleTypeCount >= parameters.getMinPoolSingleTypeShare() * root.getTypeCount();
+    }
+
+    private static boolean isPromising(PlanningContext context) {
+        return estimateWork(context) / context.limits().slotCount()
+                <= context.parameters().getMaxPoolTreeSeconds() * WorkBudget.UNITS_PER_SECOND;
+    }
+
+    /** Returns the work units that the open subtrees should take. */
+    private static double estimateWork(PlanningContext context) {
+        PoolRootRecord root = context.hints().getPoolTree().getRoot();
+        OpenGapRecord openGaps = context.hints().getPoolTree().getOpenGaps();
+        if (openGaps.getGapsCount() == 0) {
+            return PoolRoot.estimateWork(root, root.getGap());
+        }
+        double work = 0;
+        for (float parentGap : openGaps.getGapsList()) {
+            work += PoolRoot.estimateWork(root, parentGap) / 2;
+        }
+        return work;
+    }
+}

@@ -1,0 +1,115 @@
+package io.roundpack.packing.tree;
+
+import io.roundpack.packing.hints.PoolTreeRecord;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.pool.OpenGaps;
+import io.roundpack.packing.pool.PairDecision;
+import io.roundpack.packing.pool.PoolNode;
+import io.roundpack.packing.pool.PoolSolver;
+import io.roundpack.search.Step;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link PoolSolver} on nodes of the packing tree, whose steps it translates by the markers of docs/pool.md. */
+final class PoolBrancher {
+    private static final int NO_MARKER = -1;
+    /** Starting a subtree in another task costs about as much as searching one of this many levels. */
+    private static final double MAX_SMALL_LEVEL_COUNT = 2.5;
+
+    /** The start of an open node whose parent this task has solved. */
+    private record Start(PoolNode node, double parentGap) {}
+
+    private final int rootTypeCount;
+    private final double levelGain;
+    private final PoolSolver solver;
+    private final Map<List<Step>, Start> startsByPath = new HashMap<>();
+    private final OpenGaps gapChanges = new OpenGaps();
+    private @Nullable PoolNode rootNode;
+
+    PoolBrancher(PackingNode root, PoolTreeRecord record) {
+        rootTypeCount = root.getTypeCount();
+        levelGain = record.getRoot().getLevelGain();
+        solver = new PoolSolver(root, record.getRoot(), record.getPseudoCosts());
+    }
+
+    int getTarget() {
+        return solver.getTarget();
+    }
+
+    /** Returns what this task has learned. */
+    PoolTreeRecord buildSummary() {
+        return PoolTreeRecord.newBuilder()
+                .setPseudoCosts(solver.getNewScores())
+                .setOpenGaps(gapChanges.toRecord())
+                .build();
+    }
+
+    /** Returns whether the open node at {@code path} is cheaper to search now than to return. */
+    boolean isSmallSubtree(List<Step> path) {
+        Start start = startsByPath.get(path);
+        return start != null && start.node().hasCompletePool() && start.parentGap() < MAX_SMALL_LEVEL_COUNT * levelGain;
+    }
+
+    PoolSolver.Outcome solveNode(List<Step> path, WorkBudget budget) {
+        gapChanges.removeNode(path);
+        Start start = startsByPath.remove(path);
+        if (start != null) {
+            return solver.solveNode(start.node(), budget);
+        }
+        if (rootNode == null) {
+            rootNode = solver.createRootNode(budget);
+        }
+        List<Integer> markers = computeMarkers(path);
+        List<PairDecision> decisions = path.stream()
+                .map(step -> toDecision(step, markers))
+                .filter(decision -> decision.firstType() != NO_MARKER && decision.secondType() != NO_MARKER)
+                .toList();
+        return solver.solveNode(rootNode.addDecisions(decisions), budget);
+    }
+
+    /** Returns the node's types that hold the two root types of {@code branched}. */
+    TypePair findPair(List<Step> path, PoolSolver.Branched branched) {
+        // A composite has a higher id than its members, and the marker of one of them.
+        List<Integer> markers = computeMarkers(path);
+        int first = markers.lastIndexOf(branched.firstType());
+        int second = markers.lastIndexOf(branched.secondType());
+        return new TypePair(Math.min(first, second), Math.max(first, second));
+    }
+
+    /** Keeps the starts of both children of the node at {@code path}, which is split on {@code pair}. */
+    void addChildren(List<Step> path, TypePair pair, PoolSolver.Branched branched) {
+        List<Integer> markers = computeMarkers(path);
+        for (int childIndex : new int[] {TypePair.TOGETHER, TypePair.APART}) {
+            PairDecision decision = toDecision(pair.toStep(childIndex), markers);
+            PoolNode child = decision.isTogether() ? branched.together() : branched.apart();
+            List<Step> childPath = pair.extendPath(path, childIndex);
+            startsByPath.put(childPath, new Start(child.addDecisions(List.of(decision)), branched.gap()));
+            gapChanges.addNode(childPath, branched.gap());
+        }
+    }
+
+    private static PairDecision toDecision(Step step, List<Integer> markers) {
+        TypePair pair = TypePair.decodeBranching(step.branching());
+        return new PairDecision(
+                markers.get(pair.first()), markers.get(pair.second()), step.childIndex() == TypePair.TOGETHER);
+    }
+
+    /** Returns the marker of each type of the node at {@code path}. */
+    private List<Integer> computeMarkers(List<Step> path) {
+        List<Integer> markers = new ArrayList<>();
+        for (int type = 0; type < rootTypeCount; type++) {
+            markers.add(solver.isMarker(type) ? type : NO_MARKER);
+        }
+        for (Step step : path) {
+            PairDecision decision = toDecision(step, markers);
+            if (decision.isTogether()) {
+                markers.add(decision.firstType() != NO_MARKER ? decision.firstType() : decision.secondType());
+            }
+        }
+        return markers;
+    }
+}

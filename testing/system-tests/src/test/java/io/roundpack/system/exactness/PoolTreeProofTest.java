@@ -1,0 +1,73 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.RunOutcome;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.InProcessBackend;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.packing.PackingRecords;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.runtime.SolverCountTree;
+import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.ledger.ProofChecker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Runs whose pool trees span several rounds reach a proven optimum, which the verifier proves again. */
+class PoolTreeProofTest {
+    private static final int SEED_COUNT = Integer.getInteger("roundpack.exactness.seeds", 100) / 50;
+    private static final int SLOT_COUNT = 3;
+
+    @Test
+    void verifierAcceptsTreesOverInstancesTooLargeForBruteForce() throws Exception {
+        List<NodeCertificate> stream = new ArrayList<>();
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            Random random = new Random(seed);
+            long[][] demands = new long[110][];
+            Arrays.setAll(demands, item -> random.longs(5, 100, 501).toArray());
+            ProblemRecord problem =
+                    PackingRecords.toRecord(new Instance(new long[] {1000, 1000, 1000, 1000, 1000}, demands))
+                            .toBuilder()
+                            .setParameters(SolverMode.POOL_TREE.getParameters().toBuilder()
+                                    .setMaxBudget(1)
+                                    .setPoolRootBudget(2)
+                                    .setPoolTreeBudget(1))
+                            .build();
+            SearchTaskFunction function = new SearchTaskFunction("test", PackingProblem::parse);
+            InMemoryRunStore store = new InMemoryRunStore();
+            PlanningOptions planning = PlanningOptions.DEFAULT;
+
+            RunOutcome outcome = new InProcessBackend(function, SLOT_COUNT, InProcessBackend.Faults.NONE)
+                    .createDriver(store)
+                    .startRun(
+                            new RunOptions(problem.toByteString(), seed, SLOT_COUNT, planning),
+                            RunLimits.NONE.withMaxRound(200),
+                            report -> {});
+
+            assertThat(outcome.lastRound().lowerBound())
+                    .isEqualTo(outcome.lastRound().incumbentObjective());
+            AuditedRun run = LedgerAudit.auditRun(store);
+            ProofChecker.CertificateProducer producer =
+                    (parent, task, blobs, sink) -> function.replayTask(parent, task, blobs, sink.andThen(stream::add));
+            ProofChecker checker = new ProofChecker(run.rules(), store, producer, SolverCountTree::new);
+            run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
+        }
+        assertThat(stream)
+                .filteredOn(leaf -> leaf.getNodeCount() > 1
+                        && PackingRecords.parseMessage(BoundCertificate.parser(), leaf.getCertificate())
+                                .hasPool())
+                .isNotEmpty();
+    }
+}
