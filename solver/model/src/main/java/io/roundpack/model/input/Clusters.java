@@ -5,6 +5,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import io.roundpack.model.Host;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,10 @@ final class Clusters {
             }
         }
         List<String> knownClusters = listKnownClusters(clusters);
+        if (knownClusters.isEmpty()) {
+            clusterByRow.addAll(clusters);
+            return;
+        }
         // An inventory of one cluster needs no column in the other file.
         Optional<String> onlyCluster = knownClusters.size() == 1 ? Optional.of(knownClusters.get(0)) : Optional.empty();
         boolean hasClusterValues = clusters.stream().anyMatch(Optional::isPresent);
@@ -51,7 +56,7 @@ final class Clusters {
             Optional<String> cluster = clusters.get(index)
                     .or(() -> hostCluster)
                     .or(() -> hasClusterValues ? Optional.empty() : onlyCluster);
-            if (cluster.isEmpty() && !knownClusters.isEmpty()) {
+            if (cluster.isEmpty()) {
                 errors.addError(names.get(index)
                         .createError("has no cluster, and no current host whose cluster is known."
                                 + " Fill in its cluster, or pass --ignore-column cluster to solve all VMs together."));
@@ -89,10 +94,16 @@ final class Clusters {
     }
 
     private List<String> listKnownClusters(List<Optional<String>> clusters) {
-        List<String> names = new ArrayList<>();
-        clusters.forEach(cluster -> cluster.ifPresent(names::add));
-        membershipByHost.values().forEach(membership -> names.add(membership.cluster));
-        return List.copyOf(Set.copyOf(names));
+        Set<String> names = new HashSet<>();
+        for (Optional<String> cluster : clusters) {
+            if (cluster.isPresent()) {
+                names.add(cluster.get());
+            }
+        }
+        for (Membership membership : membershipByHost.values()) {
+            names.add(membership.cluster);
+        }
+        return List.copyOf(names);
     }
 
     /** Returns the cluster of each row. All are empty if the input names no cluster. */

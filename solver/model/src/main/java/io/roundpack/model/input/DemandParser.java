@@ -6,7 +6,7 @@ import com.google.common.base.Splitter;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Resource;
 import java.math.BigDecimal;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -18,6 +18,8 @@ final class DemandParser {
     /** Memory is allocated in multiples of this many MiB, so "4,096" in such a column is not 4.096. */
     private static final int MEBIBYTE_STEP = 128;
 
+    private static final int MAX_LONG_DIGITS = 18;
+
     private final Resource resource;
     private final Unit hostUnit;
     private final Unit columnUnit;
@@ -26,8 +28,8 @@ final class DemandParser {
     private final ReadOptions options;
     private final boolean readsBlankAsZero;
 
-    /** An exact division costs more than parsing a cell. */
-    private final Map<Unit, Optional<BigDecimal>> conversionFactors = new HashMap<>();
+    /** An exact division costs more than parsing a cell. Units are interned, and a record's hashCode is slow to link. */
+    private final Map<Unit, Optional<BigDecimal>> conversionFactors = new IdentityHashMap<>();
 
     /** A plain number has {@code columnUnit}. */
     DemandParser(
@@ -43,16 +45,17 @@ final class DemandParser {
         this.numbers = numbers;
         this.lists = lists;
         this.options = options;
-        readsBlankAsZero = options.blankAsZero().stream()
-                .map(OptionValues::normalizeName)
-                .anyMatch(OptionValues.normalizeName(resource.name())::equals);
+        readsBlankAsZero = OptionValues.containsName(options.blankAsZero(), resource.name());
     }
 
     BigDecimal parseDemand(Cell cell) {
+        if (NumberParser.isInteger(cell.text()) && cell.text().length() <= MAX_LONG_DIGITS) {
+            return convertAmount(cell, BigDecimal.valueOf(Long.parseLong(cell.text())), columnUnit);
+        }
         if (cell.text().equals(LabelChecker.KUBERNETES_NONE)) {
             return BigDecimal.ZERO;
         }
-        if (LabelChecker.isEmpty(cell.text(), options) && !Flags.isFalse(cell.text())) {
+        if (LabelChecker.isEmpty(cell.text(), options)) {
             if (!readsBlankAsZero) {
                 throw cell.createError("is missing. Write 0 for no demand, pass --blank-as-zero " + resource.name()
                         + ", or remove the row with --exclude.");
@@ -88,11 +91,16 @@ final class DemandParser {
         if (ownUnit == null) {
             throw cell.createError("has an unknown unit (" + quoteText(text.unit()) + "). " + Unit.EXAMPLES);
         }
+        return convertAmount(cell, amount, unit);
+    }
+
+    private BigDecimal convertAmount(Cell cell, BigDecimal amount, Unit statedUnit) {
+        Unit unit = statedUnit;
         // Zero is the same quantity in every unit.
         if (amount.signum() == 0) {
             return BigDecimal.ZERO;
         }
-        if (unit.equals(Unit.MILLICORES) && hostUnit.kind() == Unit.Kind.SIZE) {
+        if (hostUnit.kind() == Unit.Kind.SIZE && unit.symbol().equals(Unit.MILLIBYTES.symbol())) {
             if (amount.compareTo(MIN_MILLIBYTES) < 0) {
                 throw cell.createError("is ambiguous: m means thousandths of a byte in Kubernetes and MiB elsewhere."
                         + " Write Mi or M.");
@@ -102,8 +110,11 @@ final class DemandParser {
         if (unit.kind() != hostUnit.kind()) {
             throw cell.createError(describeUnitMismatch(unit));
         }
-        Optional<BigDecimal> factor =
-                conversionFactors.computeIfAbsent(unit, key -> key.computeFactorTo(hostUnit, options.kilobyte()));
+        Optional<BigDecimal> factor = conversionFactors.get(unit);
+        if (factor == null) {
+            factor = unit.computeFactorTo(hostUnit, options.kilobyte());
+            conversionFactors.put(unit, factor);
+        }
         if (factor.isEmpty()) {
             throw cell.createError(unit.describeAmbiguity(hostUnit));
         }

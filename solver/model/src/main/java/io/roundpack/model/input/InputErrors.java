@@ -61,6 +61,9 @@ final class InputErrors {
     }
 
     void throwIfAny() {
+        if (columnErrors.isEmpty() && kinds.isEmpty()) {
+            return;
+        }
         List<String> lines = new ArrayList<>(columnErrors);
         kinds.values().stream()
                 .sorted(Comparator.comparingInt(kind -> kind.firstError.row))

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
+import com.google.common.io.Files;
 import io.roundpack.model.BadInputException;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -31,8 +31,8 @@ final class InputFile {
     private final byte[] content;
     private final @Nullable String encoding;
 
-    private InputFile(Path path, byte[] content, @Nullable String encoding) {
-        this.extension = Ascii.toLowerCase(MoreFiles.getFileExtension(path));
+    InputFile(Path path, byte[] content, @Nullable String encoding) {
+        this.extension = Ascii.toLowerCase(Files.getFileExtension(path.toString()));
         this.content = content;
         this.encoding = encoding;
     }

@@ -107,7 +107,7 @@ final class NumberParser {
                         : "");
     }
 
-    private static boolean isInteger(String text) {
+    static boolean isInteger(String text) {
         return !text.isEmpty() && DIGITS.matchesAllOf(text);
     }
 }

@@ -33,6 +33,15 @@ final class OptionValues {
         return WORD_SEPARATORS.removeFrom(name).toLowerCase(Locale.ROOT);
     }
 
+    static boolean containsName(List<String> names, String name) {
+        for (String candidate : names) {
+            if (normalizeName(candidate).equals(normalizeName(name))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     @Nullable
     String findValue(String name) {
         Map.Entry<String, String> entry = entries.get(normalizeName(name));

@@ -4,15 +4,16 @@ import io.roundpack.model.Resource;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One resource's demands in the host's unit.
+ * One resource's demands, as scaled integers.
  *
  * @param resource has the smallest scale that makes the host capacity and every demand an integer, unless rounded
  * @param isRounded whether that scale would exceed 63 bits, so that the demands are rounded up instead
  */
-record ResourceColumn(Resource resource, List<BigDecimal> quantities, boolean isRounded) {
+record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded) {
     /** A rounded resource's capacity has this many digits. It fits 31 bits, and a demand grows by under 1e-8 of it. */
     private static final int ROUNDED_CAPACITY_DIGITS = 9;
 
@@ -29,14 +30,19 @@ record ResourceColumn(Resource resource, List<BigDecimal> quantities, boolean is
             int integerDigitCount = usableQuantity.precision() - usableQuantity.scale();
             scale = BigInteger.TEN.pow(Math.max(0, ROUNDED_CAPACITY_DIGITS - integerDigitCount));
         }
-        ResourceColumn column = new ResourceColumn(unscaled.withScale(scale), quantities, isRounded);
-        BigInteger capacity = column.resource.scaleQuantity(usableQuantity);
-        for (int index = 0; index < cells.size(); index++) {
-            if (column.scaleDemand(index).compareTo(capacity) > 0) {
-                errors.addError(CapacityPolicy.createOversizeError(cells.get(index), unscaled));
+        Resource resource = unscaled.withScale(scale);
+        BigDecimal factor = new BigDecimal(scale);
+        BigDecimal capacity = new BigDecimal(resource.scaleQuantity(usableQuantity));
+        List<Long> demands = new ArrayList<>(quantities.size());
+        for (BigDecimal quantity : quantities) {
+            BigDecimal demand = quantity.multiply(factor).setScale(0, RoundingMode.CEILING);
+            if (demand.compareTo(capacity) > 0) {
+                errors.addError(CapacityPolicy.createOversizeError(cells.get(demands.size()), unscaled));
             }
+            // A demand beyond the range of long has just been reported.
+            demands.add(demand.longValue());
         }
-        return column;
+        return new ResourceColumn(resource, demands, isRounded);
     }
 
     /** Returns the least common multiple of {@code scale} and the denominator of {@code quantity}. */
@@ -50,16 +56,10 @@ record ResourceColumn(Resource resource, List<BigDecimal> quantities, boolean is
     }
 
     boolean isSumOfOtherRows(int index) {
-        BigDecimal quantity = quantities.get(index);
-        return quantities.stream().reduce(quantity.negate(), BigDecimal::add).compareTo(quantity) == 0;
-    }
-
-    /** Returns ceil(quantity * scale), which is exact unless the column is rounded. */
-    BigInteger scaleDemand(int index) {
-        return quantities
-                .get(index)
-                .multiply(new BigDecimal(resource.scale()))
-                .setScale(0, RoundingMode.CEILING)
-                .toBigInteger();
+        BigInteger demand = BigInteger.valueOf(demands.get(index));
+        return demands.stream()
+                .map(BigInteger::valueOf)
+                .reduce(demand.negate(), BigInteger::add)
+                .equals(demand);
     }
 }

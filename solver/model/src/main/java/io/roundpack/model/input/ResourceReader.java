@@ -5,7 +5,6 @@ import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Iterables;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.Resource;
@@ -42,7 +41,15 @@ final class ResourceReader {
         List<List<Cell>> cells = resourceNames.stream()
                 .map(name -> table.readColumn(headers.getHeader(name), name))
                 .toList();
-        Iterable<Cell> textCells = Iterables.filter(Iterables.concat(cells), cell -> !cell.isNumeric());
+        // Only these cells can be ambiguous, or show how the others are meant.
+        List<Cell> textCells = new ArrayList<>();
+        for (List<Cell> column : cells) {
+            for (Cell cell : column) {
+                if (!cell.isNumeric() && !NumberParser.isInteger(cell.text())) {
+                    textCells.add(cell);
+                }
+            }
+        }
         ContainerLists lists = ContainerLists.classifyFile(textCells, table.getDelimiter(), options);
         NumberParser numbers = new NumberParser(selectDecimalMark(textCells, table.getDelimiter(), lists));
         List<ResourceColumn> columns = new ArrayList<>();

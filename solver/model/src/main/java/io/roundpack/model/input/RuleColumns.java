@@ -14,10 +14,10 @@ import java.util.regex.Pattern;
 
 /** Refuses an unused column whose header suggests a rule or a count and whose values would change the result. */
 final class RuleColumns {
-    private static final Pattern INACTIVE_STATE = Pattern.compile(
+    private static final String INACTIVE_STATE =
             "(vm|powerstate)?(off|(power|powered|shut|turned)(off|down)|stopped.*|halted|suspended|saved|deallocated"
                     + "|shelved.*|deleted|terminated|decommissioned|retired|offline|orphaned|succeeded|completed|failed"
-                    + "|evicted)");
+                    + "|evicted)";
 
     /** The kinds of column. {@code HEADER} and {@code VALUE} in a remedy stand for the offending cell's. */
     private enum Kind {
@@ -90,9 +90,7 @@ final class RuleColumns {
     }
 
     static boolean isIgnored(String header, ReadOptions options) {
-        return options.ignoredColumns().stream()
-                .map(OptionValues::normalizeName)
-                .anyMatch(OptionValues.normalizeName(header)::equals);
+        return OptionValues.containsName(options.ignoredColumns(), header);
     }
 
     private static void checkColumns(
@@ -134,7 +132,7 @@ final class RuleColumns {
             case PIN, GROUP -> Flags.isTrue(text) || !(Flags.isFalse(text) || LabelChecker.isPlaceholder(text));
             case MOBILITY -> Flags.isFalse(text);
             case CLUSTER -> !text.equals(firstTextOfCluster);
-            case STATE -> INACTIVE_STATE.matcher(normalizeText(text)).matches();
+            case STATE -> normalizeText(text).matches(INACTIVE_STATE);
             case TEMPLATE -> Flags.isTrue(text);
             case COUNT -> Character.isDigit(text.charAt(0)) && !text.matches("1([.,]0{1,2})?");
             case OWNER -> normalizeText(text).startsWith("daemonset");

@@ -63,7 +63,7 @@ final class TableWorkloadParser {
         for (int index = 0; index < names.size(); index++) {
             List<Long> demands = new ArrayList<>();
             for (ResourceColumn column : columns) {
-                demands.add(column.scaleDemand(index).longValueExact());
+                demands.add(column.demands().get(index));
             }
             RuleReader.RowRules rule = rules.get(index);
             for (long copy = 1; copy <= counts.get(index); copy++) {

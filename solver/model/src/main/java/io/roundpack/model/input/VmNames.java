@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,11 +21,15 @@ final class VmNames {
     /** Returns the name of each row. A name that repeats within a cluster becomes NAMESPACE/NAME. */
     static List<String> assignNames(
             List<Cell> cells, List<Optional<String>> clusters, Table table, ColumnHeaders headers, InputErrors errors) {
+        List<String> texts = cells.stream().map(Cell::text).toList();
+        if (new HashSet<>(texts).size() == texts.size()) {
+            return texts;
+        }
         List<ClusterName> keys = new ArrayList<>();
         cells.forEach(cell -> keys.add(new ClusterName(clusters.get(keys.size()), cell.text())));
         Multiset<ClusterName> useCounts = HashMultiset.create(keys);
         if (useCounts.elementSet().size() == keys.size()) {
-            return cells.stream().map(Cell::text).toList();
+            return texts;
         }
         Optional<List<Cell>> namespaces = headers.readOptionalColumn(table, ColumnHeaders.NAMESPACE);
         String remedy = describeRemedy(table);

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.roundpack.model.BadInputException;
@@ -11,6 +12,7 @@ import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** The entry point for input files. A name that ends in .vbp or .xlsx selects that format; any other file is CSV. */
@@ -52,6 +54,13 @@ public final class WorkloadReader {
                     + "). Select one with a row filter, or use readWorkloads and FleetRun.");
         }
         return workloads.get(0);
+    }
+
+    /** Parses a small table in memory, so that a later read finds its classes loaded. */
+    public static void warmUp() {
+        byte[] table = "name,cpu,current_host,anti_affinity_group,note\na,1.5,h,g,\n".getBytes(UTF_8);
+        InputFile file = new InputFile(Path.of("warm-up.csv"), table, null);
+        TableWorkloadParser.parseWorkloads(file, List.of(), InputOptions.forHost(Map.of("cpu", "2")));
     }
 
     /**
