@@ -81,6 +81,9 @@ public final class Main {
     /** Guesses from the unparsed arguments what the command will need, because parsing them is itself slow. */
     private static void startWarmUp(List<String> arguments) {
         boolean usesCluster = arguments.stream().anyMatch(argument -> argument.startsWith("--cluster"));
+        if (arguments.indexOf("solve") == 0) {
+            WarmUp.startInput();
+        }
         if (!arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0))) {
             WarmUp.startOutput();
             WarmUp.startTransport(usesCluster);

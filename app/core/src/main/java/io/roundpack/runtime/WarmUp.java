@@ -17,6 +17,7 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.model.files.PlanCsv;
+import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.packing.PackingRecords;
 import io.roundpack.planning.RunReports;
 import io.roundpack.report.ReportHtml;
@@ -61,6 +62,11 @@ public final class WarmUp {
     /** Loads and compiles the driver and the task code, for a node's first run and for a follower that becomes the leader. */
     public static void startSearch() {
         startThread("search", () -> solveWorkload(createWorkload(LARGE_VM_COUNT), LARGE_BUDGET));
+    }
+
+    /** Loads the reader of input files. */
+    public static void startInput() {
+        startThread("input", WorkloadReader::warmUp);
     }
 
     /** Loads the driver and the writers of the output directory. */
