@@ -18,14 +18,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.dhatim.fastexcel.reader.CellType;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
 import org.dhatim.fastexcel.reader.ReadingOptions;
 import org.dhatim.fastexcel.reader.Sheet;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one sheet. Only this class uses the workbook library, so reading CSV never loads it. */
-record XlsxRows(Sheet sheet) implements RowSource {
+/** The rows of one sheet. Reading CSV never loads this class or the workbook library. */
+record XlsxRows(Sheet sheet, MergedCells mergedCells, boolean hasUncalculatedFormulas) implements RowSource {
     /** A spreadsheet shows 15 digits, and stores 4.1 as 4.0999999999999996. */
     private static final MathContext DISPLAY_PRECISION = new MathContext(15);
 
@@ -37,7 +38,10 @@ record XlsxRows(Sheet sheet) implements RowSource {
         List<Sheet> sheets = openSheets(content);
         List<HeaderMatch> matches = sheets.stream()
                 .filter(sheet -> sheetName == null || sheet.getName().equalsIgnoreCase(sheetName))
-                .flatMap(sheet -> HeaderMatch.findHeader(new XlsxRows(sheet), requiredColumns).stream())
+                .flatMap(sheet ->
+                        HeaderMatch.findHeader(
+                                new XlsxRows(sheet, new MergedCells(List.of(), 0), false), requiredColumns)
+                                .stream())
                 .toList();
         if (matches.isEmpty()) {
             throw new BadInputException(
@@ -52,7 +56,19 @@ record XlsxRows(Sheet sheet) implements RowSource {
             throw new BadInputException("the sheets " + joinNames(completeSheets)
                     + " all have the required columns. Select one with --sheet.");
         }
-        return Collections.min(matches, HeaderMatch.BEST_FIRST);
+        HeaderMatch best = Collections.min(matches, HeaderMatch.BEST_FIRST);
+        Sheet sheet = ((XlsxRows) best.source()).sheet;
+        try {
+            WorkbookParts parts = new WorkbookParts(content);
+            MergedCells mergedCells =
+                    new MergedCells(parts.listMergedRanges(sheet), best.header().number());
+            return new HeaderMatch(
+                    new XlsxRows(sheet, mergedCells, parts.hasUncalculatedFormulas()),
+                    best.header(),
+                    best.missingColumns());
+        } catch (IOException | XMLStreamException | RuntimeException e) {
+            throw createDamageError(e);
+        }
     }
 
     private static List<Sheet> openSheets(byte[] content) {
@@ -95,7 +111,7 @@ record XlsxRows(Sheet sheet) implements RowSource {
                         row.fields().stream().mapToLong(String::length).sum();
                 size += textLength + row.fields().size();
                 SizeLimits.checkFileSize("the sheet's text", size);
-                if (textLength > 0 && !visitor.test(row)) {
+                if (textLength > 0 && !visitor.test(mergedCells.fillRow(row))) {
                     return;
                 }
             }
@@ -106,18 +122,18 @@ record XlsxRows(Sheet sheet) implements RowSource {
         }
     }
 
-    private static Row convertRow(org.dhatim.fastexcel.reader.Row row) {
+    private Row convertRow(org.dhatim.fastexcel.reader.Row row) {
         List<String> fields = new ArrayList<>(row.getCellCount());
         BitSet numericFields = new BitSet();
         for (org.dhatim.fastexcel.reader.Cell cell : row) {
             if (cell == null) {
                 fields.add("");
+            } else if (cell.getType() == CellType.FORMULA && (hasUncalculatedFormulas || cell.getRawValue() == null)) {
+                // Its value is unknown, not empty. Every column refuses the text of an error.
+                fields.add("#UNCALCULATED!");
             } else if (cell.getValue() instanceof BigDecimal number && Math.abs(number.scale()) < MAX_EXPONENT) {
                 numericFields.set(fields.size());
                 fields.add(Resource.formatNumber(number.round(DISPLAY_PRECISION)));
-            } else if (cell.getType() == CellType.FORMULA && cell.getValue() == null) {
-                // Its value is unknown, not empty. Every column refuses the text of an error.
-                fields.add("#UNCALCULATED!");
             } else {
                 fields.add(CharMatcher.whitespace().trimFrom(cell.getText()));
             }

@@ -14,6 +14,8 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -54,7 +56,7 @@ class FleetInputTest {
                 writeFile("vms.csv", vms), createOptions("cpu=8", reading -> reading.setHostsFile(hostsFile)));
     }
 
-    /** Writes each semicolon-delimited text as a sheet, with numbers and booleans in their own cell types. */
+    /** Writes each semicolon-delimited text as a sheet, with numbers and booleans in their own cell types. A cell ^ is merged with the one above. */
     private Path writeWorkbook(Map<String, String> sheets) throws IOException {
         Path file = directory.resolve("export.xlsx");
         try (OutputStream stream = Files.newOutputStream(file);
@@ -69,6 +71,8 @@ class FleetInputTest {
                             sheet.value(row, column, Double.valueOf(fields[column].replace(",", "")));
                         } else if (fields[column].matches("True|False")) {
                             sheet.value(row, column, Boolean.valueOf(fields[column]));
+                        } else if (fields[column].equals("^")) {
+                            sheet.range(row - 1, column, row, column).merge();
                         } else if (fields[column].startsWith("=")) {
                             sheet.formula(row, column, fields[column].substring(1));
                         } else if (!fields[column].isEmpty()) {
@@ -142,6 +146,40 @@ class FleetInputTest {
                         new Host("p1", Host.State.ON),
                         new Host("p2", Host.State.MAINTENANCE),
                         new Host("p3", Host.State.ON));
+    }
+
+    @Test
+    void mergedCellAppliesToAllItsRows() throws IOException {
+        Path file = writeWorkbook(
+                Map.of("VMs", "name;cpu;anti_affinity_group\n^;^;^\na;1;db\nb;1;^\nc;1;\nd;1;web\ne;1;^"));
+
+        assertThat(WorkloadReader.readWorkload(file, createOptions("cpu=8")).getVms())
+                .extracting(vm -> String.join("", vm.antiAffinityGroups()))
+                .containsExactly("db", "db", "", "web", "web");
+    }
+
+    @Test
+    void formulaHasItsSavedValueUnlessTheWorkbookAsksForACalculation() throws IOException {
+        Path file = writeWorkbook(Map.of("VMs", "name;cpu;anti_affinity_group\na;=X1;=X2"));
+        editPart(
+                file,
+                "xl/worksheets/sheet1.xml",
+                "<c r=\"B2\".*?</row>",
+                "<c r=\"B2\"><f>X1</f><v>3</v></c><c r=\"C2\" t=\"str\"><f>X2</f><v></v></c></row>");
+
+        assertThat(WorkloadReader.readWorkload(file, createOptions("cpu=8")).getVms())
+                .extracting(Vm::demands, Vm::antiAffinityGroups)
+                .containsExactly(tuple(List.of(3L), List.of()));
+        editPart(file, "xl/workbook.xml", "</workbook>", "<calcPr fullCalcOnLoad=\"1\"/></workbook>");
+        assertThatThrownBy(() -> WorkloadReader.readWorkload(file, createOptions("cpu=8")))
+                .hasMessageContaining("row 2: cpu \"#UNCALCULATED!\"");
+    }
+
+    private static void editPart(Path workbook, String part, String pattern, String replacement) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(workbook)) {
+            Path path = archive.getPath(part);
+            Files.writeString(path, Files.readString(path).replaceFirst(pattern, replacement));
+        }
     }
 
     @Test

@@ -1,0 +1,53 @@
+package io.roundpack.model.input;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dhatim.fastexcel.reader.CellRangeAddress;
+
+/**
+ * The cells of a sheet that span several rows. A workbook stores such a value only in its first row, so a group name
+ * beside three VMs would apply to one.
+ */
+final class MergedCells {
+    /** By column index, the first row of the merged cell that covers a row. */
+    private final Map<Integer, RangeMap<Integer, Integer>> firstRows = new HashMap<>();
+
+    /** By column index, the first cell of the latest merged cell. */
+    private final Map<Integer, Cell> firstCells = new HashMap<>();
+
+    /** Keeps the {@code ranges} that start below {@code headerRow}. */
+    MergedCells(List<CellRangeAddress> ranges, int headerRow) {
+        for (CellRangeAddress range : ranges) {
+            int firstRow = range.getFirstRow() + 1;
+            if (firstRow > headerRow) {
+                firstRows
+                        .computeIfAbsent(range.getFirstColumn(), column -> TreeRangeMap.create())
+                        .put(Range.closed(firstRow, range.getLastRow() + 1), firstRow);
+            }
+        }
+    }
+
+    /** Returns {@code row} with the value of each merged cell that covers it. Call it in row order. */
+    Row fillRow(Row row) {
+        List<String> fields = new ArrayList<>(row.fields());
+        firstRows.forEach((column, ranges) -> {
+            Integer firstRow = ranges.get(row.number());
+            Cell firstCell = firstCells.get(column);
+            if (firstRow != null && firstRow == row.number()) {
+                firstCells.put(column, row.getCell(column, ""));
+            } else if (firstRow != null && firstCell != null && firstCell.row() == firstRow) {
+                while (fields.size() <= column) {
+                    fields.add("");
+                }
+                fields.set(column, firstCell.text());
+                row.numericFields().set(column, firstCell.isNumeric());
+            }
+        });
+        return new Row(row.number(), fields, row.numericFields());
+    }
+}
