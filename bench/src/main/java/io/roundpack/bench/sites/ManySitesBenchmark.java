@@ -71,6 +71,11 @@ public final class ManySitesBenchmark implements Callable<Integer> {
     @Option(names = "--workers", description = "What each run is planned for. Default: the cluster's workers.")
     private int workerCount;
 
+    @Option(
+            names = "--max-budget-millis",
+            description = "Shortens the rounds, so that few workers can load the leader.")
+    private long maxBudgetMillis;
+
     private record Night(String group, String name, Workload workload) {}
 
     /** {@code endSeconds} counts from the first submission, and {@code seconds} from the night's own. */
@@ -156,6 +161,10 @@ public final class ManySitesBenchmark implements Callable<Integer> {
                         new Backend.Cluster(Lists.transform(masters, HostAndPort::fromString), credentialsDirectory));
         if (workerCount > 0) {
             options.setWorkerCount(workerCount);
+        }
+        if (maxBudgetMillis > 0) {
+            long budget = TimeUnit.MILLISECONDS.toNanos(maxBudgetMillis);
+            options.setPlanningOverride(planning -> planning.withBudgetRange(budget, budget));
         }
         try (Run run = Run.create(night.workload(), outputDirectory.resolve(night.name()), options)) {
             RunResult result = run.solve(round -> {});
