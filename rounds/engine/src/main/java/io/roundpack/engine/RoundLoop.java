@@ -82,7 +82,7 @@ final class RoundLoop {
         SearchTaskFunction function = environment.function();
         Blob specBlob = Blob.of(options.toSpec(function.getCodeVersion()).toByteString());
         this.spec = specBlob;
-        this.problem = function.loadProblem(specBlob.id().bytes(), id -> specBlob.content());
+        this.problem = function.createProblem(options.problem());
         this.checker = function.createChecker(options.problem());
         this.refinementRounds = function.loadRefinement(specBlob.id().bytes(), id -> specBlob.content())
                 .map(refinement -> new RefinementRounds(refinement, options));

@@ -85,8 +85,6 @@ public final class SearchTaskFunction implements TaskFunction {
         return CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumSize(maxSize)
-                // A large run that has ended must not keep the heap from the next one.
-                .softValues()
                 .build();
     }
 
@@ -158,7 +156,12 @@ public final class SearchTaskFunction implements TaskFunction {
         return checkerFactory.apply(definition);
     }
 
-    SearchProblem loadProblem(ByteString specSha256, BlobReader blobs) throws IOException {
+    /** Bypasses the cache, in which a master would keep the problems of runs that have ended. */
+    SearchProblem createProblem(ByteString definition) {
+        return problemFactory.apply(definition);
+    }
+
+    private SearchProblem loadProblem(ByteString specSha256, BlobReader blobs) throws IOException {
         return loadCached(problems, specSha256, () -> {
             RunSpec spec = RunSpec.parseFrom(blobs.readBlob(new BlobId(specSha256)));
             return problemFactory.apply(spec.getProblem());

@@ -1,29 +1,22 @@
 package io.roundpack.service.master;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.sun.management.ThreadMXBean;
 import io.grpc.Deadline;
 import java.io.Closeable;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.SoftReference;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides which run is exhausting the master's heap, since any thread may get the {@link OutOfMemoryError}. It is the
  * run whose driver has allocated the most in its current or previous round. See journal/driver-memory.md.
  */
 final class HeapAccounts implements Closeable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(HeapAccounts.class);
     private static final long POLL_MILLIS = 20;
     /** Above the half that a trial allows one run, and below where collections follow each other without a gap. */
     private static final double MAX_LIVE_FRACTION = 0.65;
@@ -36,15 +29,12 @@ final class HeapAccounts implements Closeable {
     /** Outlives the drivers, because the garbage collector's pauses may cost this master its leadership. */
     private final Set<String> exhaustedRunIds = new HashSet<>();
 
-    private final ScheduledExecutorService watchdog =
-            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-                    .setNameFormat("heap-watchdog")
-                    .setDaemon(true)
-                    .build());
+    private final Thread watchdog = new Thread(this::watchHeap, "heap-watchdog");
     private Deadline incidentEnd = Deadline.after(0, SECONDS);
 
     HeapAccounts() {
-        var unused = watchdog.scheduleWithFixedDelay(this::checkHeap, POLL_MILLIS, POLL_MILLIS, MILLISECONDS);
+        watchdog.setDaemon(true);
+        watchdog.start();
     }
 
     /** The allocations of one driver thread. */
@@ -111,7 +101,25 @@ final class HeapAccounts implements Closeable {
 
     @Override
     public void close() {
-        watchdog.shutdownNow();
+        watchdog.interrupt();
+    }
+
+    /**
+     * Ends with an uncaught error once any thread has run out of heap, so that the node exits. Libraries swallow that
+     * error, and may be left deadlocked.
+     */
+    private void watchHeap() {
+        // The JVM clears a soft reference that is in use only just before it throws OutOfMemoryError.
+        SoftReference<Object> sentinel = new SoftReference<>(new Object());
+        try {
+            while (sentinel.get() != null) {
+                checkHeap();
+                Thread.sleep(POLL_MILLIS);
+            }
+        } catch (InterruptedException e) {
+            return;
+        }
+        throw new OutOfMemoryError("The master's heap has been exhausted");
     }
 
     /**
@@ -119,20 +127,18 @@ final class HeapAccounts implements Closeable {
      * leadership, and the next leader would start the run again.
      */
     private void checkHeap() {
-        Runtime runtime = Runtime.getRuntime();
-        BooleanSupplier isNearlyFull =
-                () -> runtime.totalMemory() - runtime.freeMemory() > MAX_LIVE_FRACTION * (double) runtime.maxMemory();
-        try {
-            if (isNearlyFull.getAsBoolean() && takeUncheckedAllocation(runtime.maxMemory() / CHECKS_PER_HEAP)) {
-                // Only a full collection tells live data from garbage.
-                System.gc();
-                if (isNearlyFull.getAsBoolean()) {
-                    handleOutOfMemory();
-                }
+        if (isNearlyFull() && takeUncheckedAllocation(Runtime.getRuntime().maxMemory() / CHECKS_PER_HEAP)) {
+            // Only a full collection tells live data from garbage.
+            System.gc();
+            if (isNearlyFull()) {
+                handleOutOfMemory();
             }
-        } catch (OutOfMemoryError e) {
-            LOGGER.error("The heap is exhausted", e);
         }
+    }
+
+    private static boolean isNearlyFull() {
+        Runtime runtime = Runtime.getRuntime();
+        return runtime.totalMemory() - runtime.freeMemory() > MAX_LIVE_FRACTION * (double) runtime.maxMemory();
     }
 
     /** Returns whether a driver has allocated {@code minBytes} in its current round and since it was last checked. */
