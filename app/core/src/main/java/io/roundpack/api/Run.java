@@ -115,15 +115,13 @@ public final class Run implements Closeable {
             RunFile runFile = null;
             if (client != null) {
                 // Before the directory exists, so that wrong credentials or a refused run leave nothing behind.
-                Deadline timeout = RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
+                Deadline search = RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
                         .search();
+                Deadline timeout = options.clusterRequired
+                        ? search
+                        : ClusterExecution.selectFallbackTime(search).minimum(ClusterExecution.createProbeDeadline());
                 try {
-                    runFile = newRun.planForCluster(
-                            (Backend.Cluster) backend,
-                            client,
-                            options.clusterRequired
-                                    ? timeout
-                                    : timeout.minimum(ClusterExecution.createProbeDeadline()));
+                    runFile = newRun.planForCluster((Backend.Cluster) backend, client, timeout);
                 } catch (ClusterUnreachableException e) {
                     if (options.clusterRequired) {
                         throw e;
