@@ -19,8 +19,10 @@ public final class CountProver {
 
     private static final double DISCOUNT_SHARE = 0.4;
 
-    /** The first pass aims at most this share below the LP, and each further one a quarter as far. */
-    private static final double MAX_SHORTFALL_SHARE = 0.01;
+    /** The first pass aims this share below the LP. The next one aims closer or, after a failure, further by the factor. */
+    private static final double FIRST_SHORTFALL_SHARE = 0.0015;
+
+    private static final int SHORTFALL_FACTOR = 3;
 
     private final PackingNode root;
     private int bound;
@@ -47,27 +49,42 @@ public final class CountProver {
         if (target <= bound) {
             return true;
         }
-        List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();
-        CountRepair repair = new CountRepair(prices, budget);
-        // A looser threshold has a far smaller tree, so it secures a bound cheaply.
-        int shortfall = Math.min(target - bound - 1, (int) (MAX_SHORTFALL_SHARE * target));
-        for (; target > bound; shortfall /= 4) {
-            int passBound = target - shortfall;
-            double slack = (double) (prices.computeTotal() - (passBound - 1L) * HOST_DUAL_VALUE);
-            long threshold = HOST_DUAL_VALUE + (long) (THRESHOLD_SHARE * slack / (passBound - 1));
-            columns.forEach(column -> prices.repairPrices(column.pattern(), threshold));
-            budget.charge(100L * columns.size());
-            WorkBudget pass = budget.createSlice(Long.MAX_VALUE);
-            if (!repair.repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn)) {
+        int shortfall = Math.min(target - bound - 1, (int) (FIRST_SHORTFALL_SHARE * target));
+        int fallback = Math.max(bound + 1, target - SHORTFALL_FACTOR * shortfall - 1);
+        boolean hasFallback = fallback < target - shortfall;
+        long firstWork = hasFallback ? budget.getRemaining() * 3 / 4 : budget.getRemaining();
+        if (!searchTree(lp, prices.copy(), target - shortfall, budget.createSlice(firstWork))) {
+            if (hasFallback) {
+                searchTree(lp, prices, fallback, budget);
+            }
+            return false;
+        }
+        while (shortfall > 0 && bound < target) {
+            shortfall = Math.min(shortfall / SHORTFALL_FACTOR, target - bound - 1);
+            if (!searchTree(lp, prices.copy(), target - shortfall, budget)) {
                 return false;
             }
-            if (prices.computeBound(threshold) > bound) {
-                bound = Math.min(maxBound, prices.computeBound(threshold));
-                provenPrices = prices.copy();
-                provenWork = pass.getUsed();
-            }
-            target = shortfall == 0 ? bound : Math.min(target, prices.computeBound(RootProver.PRICING_THRESHOLD));
-            shortfall = Math.min(shortfall, 4 * (target - bound - 1));
+        }
+        return true;
+    }
+
+    /** Repairs {@code prices} for a proof of {@code target}, and returns whether the search finished. */
+    private boolean searchTree(ColumnGeneration lp, PriceVector prices, int target, WorkBudget budget) {
+        WorkBudget pass = budget.createSlice(Long.MAX_VALUE);
+        double slack = (double) (prices.computeTotal() - (target - 1L) * HOST_DUAL_VALUE);
+        long threshold = HOST_DUAL_VALUE + (long) (THRESHOLD_SHARE * slack / (target - 1));
+        List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();
+        columns.forEach(column -> prices.repairPrices(column.pattern(), threshold));
+        budget.charge(200L * columns.size());
+        if (!new CountRepair(prices, pass)
+                .repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn)) {
+            return false;
+        }
+        int provenBound = prices.computeBound(threshold);
+        if (provenBound > bound) {
+            bound = provenBound;
+            provenPrices = prices;
+            provenWork = pass.getUsed();
         }
         return true;
     }

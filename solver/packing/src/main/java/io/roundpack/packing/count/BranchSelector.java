@@ -163,7 +163,11 @@ final class BranchSelector {
         }
         int fractionalCount = 0;
         for (int index = 0; index < count; index++) {
-            if (LpSolution.isFractional(partialCounts[candidates[index]])) {
+            int candidate = candidates[index];
+            // The weights multiply the errors of the values.
+            int weight = candidate < model.listedRowCount ? model.getListedRow(candidate).maxWeight : 1;
+            double distance = Math.abs(partialCounts[candidate] - Math.rint(partialCounts[candidate]));
+            if (distance > LpSolution.INTEGER_TOLERANCE * weight) {
                 candidates[fractionalCount++] = candidates[index];
             } else {
                 partialCounts[candidates[index]] = 0;

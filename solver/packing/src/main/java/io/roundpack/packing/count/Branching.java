@@ -16,6 +16,16 @@ record Branching(int index, int limit) {
         return ((long) index << 32) | limit;
     }
 
+    /** Returns whether each child has tighter bounds than {@code lp}. A rounding error can suggest a split that does not. */
+    boolean narrowsBothChildren(CountModel model, NodeLp lp) {
+        if (index < model.listedRowCount) {
+            int row = lp.findRow(model.dimensionCount + index);
+            return row == lp.rowCount || (lp.rowLowerBounds[row] <= limit && limit < lp.rowUpperBounds[row]);
+        }
+        int column = lp.columns.findColumn(index - model.listedRowCount);
+        return column >= 0 && lp.lowerBounds[column] <= limit && limit < lp.upperBounds[column];
+    }
+
     /** Restricts {@code lp} to one child, and returns false if that leaves a count no value. */
     boolean applyChild(CountModel model, NodeLp lp, int childIndex) {
         if (index < model.listedRowCount) {

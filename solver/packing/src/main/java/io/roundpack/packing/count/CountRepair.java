@@ -1,5 +1,7 @@
 package io.roundpack.packing.count;
 
+import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
+
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceVector;
@@ -15,8 +17,15 @@ import java.util.function.Consumer;
  */
 public final class CountRepair {
     private static final int UNDISCOUNTED_NODE_COUNT = 50;
-    private static final int NODES_PER_DISCOUNT = 20;
-    private static final int MAX_DISCOUNT_COUNT = 100;
+    private static final int NODES_PER_DISCOUNT = 12;
+
+    /** A discount reaches a few dozen types, so more types need more and smaller ones. */
+    private static final int TYPES_PER_DISCOUNT = 8;
+
+    private static final int MIN_DISCOUNT_COUNT = 100;
+
+    /** A deeper tree is out of reach, and its path would take too much memory. */
+    private static final int MAX_DEPTH = 400;
 
     private final PriceVector prices;
     private final CountSearch search;
@@ -37,19 +46,22 @@ public final class CountRepair {
     public boolean repairPrices(
             long threshold, long maxDiscount, WorkBudget budget, Consumer<Pattern> violatedPatterns) {
         long nextDiscountNode = search.nodeCount + UNDISCOUNTED_NODE_COUNT;
+        int maxDiscountCount = Math.max(MIN_DISCOUNT_COUNT, search.model.size() / TYPES_PER_DISCOUNT);
         int discountCount = 0;
+        // A pattern left exactly at the threshold would keep the nodes of all similar ones open.
+        long repairedValue = threshold - Math.max(0, threshold - HOST_DUAL_VALUE) / 2;
         search.moveToRoot(threshold);
         boolean isOpen = true;
-        while (isOpen && !budget.isExhausted()) {
+        while (isOpen && search.depth < MAX_DEPTH && !budget.isExhausted()) {
             CountSearch.Outcome outcome = search.evaluateNode();
             if (outcome == CountSearch.Outcome.REFUTED) {
                 violatedPatterns.accept(search.counterexample);
-                prices.repairPrices(search.counterexample, threshold);
+                prices.repairPrices(search.counterexample, repairedValue);
                 search.model.priceVersion++;
             } else if (outcome == CountSearch.Outcome.BRANCHED
                     && search.nodeCount >= nextDiscountNode
-                    && discountCount < MAX_DISCOUNT_COUNT) {
-                applyDiscount((double) maxDiscount / MAX_DISCOUNT_COUNT);
+                    && discountCount < maxDiscountCount) {
+                applyDiscount((double) maxDiscount / maxDiscountCount);
                 discountCount++;
                 nextDiscountNode = search.nodeCount + NODES_PER_DISCOUNT;
             } else {

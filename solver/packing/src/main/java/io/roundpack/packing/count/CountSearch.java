@@ -28,7 +28,10 @@ final class CountSearch {
 
     /** One node of the current path. */
     static final class Frame {
-        final NodeLp lp;
+        /** Valid until the last child is entered, which takes it over. */
+        NodeLp lp;
+
+        double objective;
         Branching branching = new Branching(0, 0);
         int childIndex;
 
@@ -36,6 +39,7 @@ final class CountSearch {
         BranchSelector.@Nullable Choice choice;
 
         boolean isEmpty;
+        int pendingCount;
 
         private Frame(NodeLp lp) {
             this.lp = lp;
@@ -50,6 +54,7 @@ final class CountSearch {
     final LpSolution solution;
     private final NodeLp root;
     private final List<Frame> frames = new ArrayList<>();
+    private final List<NodeLp> lps = new ArrayList<>();
     private long threshold;
     private double cutoff;
     int depth;
@@ -74,9 +79,17 @@ final class CountSearch {
         return new NodeLp(model, allColumns, ratioTest);
     }
 
+    /** Returns the LP for a node with {@code pendingCount} ancestors whose last child is still to come. */
+    private NodeLp getLp(int pendingCount) {
+        if (pendingCount == lps.size()) {
+            lps.add(createLp());
+        }
+        return lps.get(pendingCount);
+    }
+
     Frame getFrame(int frameDepth) {
         if (frameDepth == frames.size()) {
-            frames.add(new Frame(createLp()));
+            frames.add(new Frame(getLp(0)));
         }
         return frames.get(frameDepth);
     }
@@ -96,7 +109,12 @@ final class CountSearch {
         Frame child = getFrame(++depth);
         parent.childIndex = childIndex;
         parent.lp.updatePrices();
-        child.lp.copyFrom(parent.lp);
+        parent.objective = parent.lp.objective;
+        child.pendingCount = parent.pendingCount + (childIndex == 0 ? 1 : 0);
+        child.lp = getLp(child.pendingCount);
+        if (childIndex == 0) {
+            child.lp.copyFrom(parent.lp);
+        }
         child.isEmpty = !parent.branching.applyChild(model, child.lp, childIndex);
     }
 
@@ -139,7 +157,7 @@ final class CountSearch {
         Frame parent = getFrame(Math.max(0, depth - 1));
         if (depth > 0 && parent.choice != null) {
             double objective = outcome == Outcome.CLOSED ? cutoff : frame.lp.objective;
-            selector.recordGain(parent.choice, parent.childIndex, parent.lp.objective - objective);
+            selector.recordGain(parent.choice, parent.childIndex, parent.objective - objective);
         }
         if (outcome != Outcome.REFUTED) {
             emitStep(frame, outcome == Outcome.CLOSED);
@@ -186,10 +204,11 @@ final class CountSearch {
 
     private Outcome branchNode(Frame frame) {
         frame.choice = selector.selectBranching(frame.lp, solution, cutoff);
-        if (frame.choice != null) {
+        if (frame.choice != null && frame.choice.branching().narrowsBothChildren(model, frame.lp)) {
             frame.branching = frame.choice.branching();
             return Outcome.BRANCHED;
         }
+        frame.choice = null;
         return findCounterexample() ? Outcome.REFUTED : branchOnColumn(frame);
     }
 

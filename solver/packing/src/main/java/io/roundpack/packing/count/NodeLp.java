@@ -128,10 +128,7 @@ final class NodeLp {
      * {@link Long#MAX_VALUE} stands for no upper bound.
      */
     boolean restrictRow(int rowId, long lowerBound, long upperBound) {
-        int row = 0;
-        while (row < rowCount && rowIds[row] != rowId) {
-            row++;
-        }
+        int row = findRow(rowId);
         if (row == rowCount) {
             addRow(rowId, lowerBound, upperBound);
             return true;
@@ -143,6 +140,15 @@ final class NodeLp {
         nonbasicSums[row] -= change;
         objective += duals[row] * change;
         return rowLowerBounds[row] <= rowUpperBounds[row];
+    }
+
+    /** Returns the index of the row {@code rowId}, or {@link #rowCount} if the node does not bound it. */
+    int findRow(int rowId) {
+        int row = 0;
+        while (row < rowCount && rowIds[row] != rowId) {
+            row++;
+        }
+        return row;
     }
 
     private void addRow(int rowId, long lowerBound, long upperBound) {

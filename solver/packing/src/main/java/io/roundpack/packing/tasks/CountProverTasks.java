@@ -1,9 +1,10 @@
 package io.roundpack.packing.tasks;
 
 import io.roundpack.packing.bound.CountProver;
+import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.CountProverRecord;
-import io.roundpack.packing.hints.NoInput;
 import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.hints.ProofGoal;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.PackingNode;
@@ -14,13 +15,17 @@ import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
+import java.util.Optional;
 
 /** Alternates the root LP with exact pricing by a count tree, and proposes the highest bound whose tree it has searched. */
 final class CountProverTasks implements TaskKind {
-    /** Each LP gets this many times the work of the one before, and its proof this share of it. */
+    /** Each LP of a task gets this many times the work of the one before. */
     private static final double LP_GROWTH = 1.3;
 
-    private static final double PROOF_SHARE = 0.8;
+    /** A task that starts from the shared LP spends this share of its budget on its first LP, and more on the proof. */
+    private static final double FIRST_LP_SHARE = 0.2;
+
+    private static final double PROOF_WORK_RATIO = 2;
 
     @Override
     public String getName() {
@@ -29,68 +34,89 @@ final class CountProverTasks implements TaskKind {
 
     @Override
     public double getWeight(PlanningContext context) {
-        CountProverRecord history = context.hints().getCountProver();
         // Longer rounds and better prices may still make a tree fit.
-        boolean isPromising = !history.getHasUnfinishedTree() || history.getRoundCount() < 3 || context.isRetryRound();
-        boolean hasWork = RootTreeTasks.needsProposal(context)
-                && (context.getPhase() == Phase.RELAXATION || context.isBoundShort());
+        boolean isPromising = context.hints().getCountProver().getFailedRoundCount()
+                        < context.parameters().getMaxFailedCountRoundCount()
+                || context.isRetryRound();
+        boolean hasWork = context.getPhase() == Phase.RELAXATION
+                || (context.getPhase() == Phase.SEARCH && context.getLpEstimate() > selectMinBound(context) - 1);
         return hasWork && isPromising ? context.parameters().getProofWeight() : 0;
+    }
+
+    /** A searched count tree may replace a large open tree of the same bound. */
+    private static int selectMinBound(PlanningContext context) {
+        return context.getClaimedBound() + (RootTreeTasks.needsProposal(context) ? 1 : 0);
     }
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        int maxCount = context.hints().getCountProver().getRoundCount() > 1
+        int maxCount = context.hints().getCountProver().getFailedRoundCount() > 1
                 ? 1
-                : context.parameters().getMaxCountProverCount();
+                : Math.max(context.parameters().getMinCountProverCount(), slotCount / 4);
         round.addTasks(
-                TaskInput.newBuilder().setCountProver(NoInput.getDefaultInstance()), Math.min(slotCount, maxCount));
+                TaskInput.newBuilder().setCountProver(ProofGoal.newBuilder().setMinBound(selectMinBound(context))),
+                Math.min(slotCount, maxCount));
     }
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
-        proveBound(task, budget.getRemaining() / 4, budget);
+        proveBound(
+                task,
+                input.getCountProver().getMinBound(),
+                FIRST_LP_SHARE * budget.getRemaining(),
+                PROOF_WORK_RATIO,
+                budget);
     }
 
     /**
      * Improves the root LP, rounds it and proves its bound, until placement and bound meet. Unconverged prices have huge
-     * trees, so each attempt gets less work than the LP before it.
+     * trees, so an attempt gets only {@code proofWorkRatio} times the work of the LP before it.
      */
-    static void proveBound(TaskContext task, long firstLpWork, WorkBudget budget) {
+    static void proveBound(
+            TaskContext task, int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
         RootLpSolver solver = new RootLpSolver(task);
-        CountProver prover = new CountProver(
-                task.root,
-                Math.max(
-                        task.incumbent.getLowerBound(),
-                        task.getHints().getProof().getCertificate().getBound()));
+        CountProver prover = new CountProver(task.root, minBound - 1);
         boolean isFinished;
         boolean isLast;
-        double lpWork = (double) firstLpWork;
+        double lpWork = firstLpWork;
         do {
             solver.improveSolution(budget.createSlice((long) Math.min(lpWork, 0.6 * budget.getRemaining())));
             solver.roundSolution(budget);
-            long proofWork = (long) (PROOF_SHARE * lpWork);
+            long proofWork = (long) (proofWorkRatio * lpWork);
             lpWork *= LP_GROWTH;
-            isLast = budget.getRemaining() < proofWork + lpWork;
+            isLast = budget.getRemaining() < proofWork + 1.5 * lpWork;
             isFinished = prover.attemptProof(
                     solver.lp, task.incumbent.getHostCount(), isLast ? budget : budget.createSlice(proofWork));
         } while (!isLast && !budget.isExhausted() && prover.getBound() < task.incumbent.getHostCount());
         solver.reportSolution();
-        task.summary.getCountProverBuilder().setRoundCount(1).setHasUnfinishedTree(!isFinished);
-        prover.createProposal(budget).ifPresent(proposal -> RootTreeTasks.reportProposal(task, proposal));
+        Optional<Proposal> proposal = prover.createProposal(budget);
+        proposal.ifPresent(found -> RootTreeTasks.reportProposal(task, found));
+        task.summary
+                .getCountProverBuilder()
+                .setHasUnfinishedTree(!isFinished)
+                .setFailedRoundCount(proposal.isPresent() ? 0 : 1);
     }
 
     @Override
     public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
         summaries.stream()
                 .filter(TaskSummary::hasCountProver)
-                .forEach(summary -> combined.mergeCountProver(summary.getCountProver()));
+                .map(TaskSummary::getCountProver)
+                .reduce((first, second) -> first.toBuilder()
+                        .setHasUnfinishedTree(first.getHasUnfinishedTree() || second.getHasUnfinishedTree())
+                        .setFailedRoundCount(Math.min(first.getFailedRoundCount(), second.getFailedRoundCount()))
+                        .build())
+                .ifPresent(combined::setCountProver);
     }
 
     @Override
     public void concludeRound(TaskSummary summary, Conclusion conclusion) {
         if (summary.hasCountProver()) {
-            int roundCount = conclusion.hints.getCountProver().getRoundCount() + 1;
-            conclusion.hints.setCountProver(summary.getCountProver().toBuilder().setRoundCount(roundCount));
+            CountProverRecord.Builder history = conclusion.hints.getCountProverBuilder();
+            history.setRoundCount(history.getRoundCount() + 1)
+                    .setHasUnfinishedTree(summary.getCountProver().getHasUnfinishedTree())
+                    .setFailedRoundCount(
+                            summary.getCountProver().getFailedRoundCount() * (history.getFailedRoundCount() + 1));
         }
     }
 }

@@ -11,6 +11,8 @@ import io.roundpack.search.WorkBudget;
 
 /** Round 1. Each task tries the whole night, cheapest step first: local search, the root LP, its rounding and its proof. */
 final class OpeningTasks implements TaskKind {
+    private static final double PROOF_WORK_RATIO = 0.8;
+
     @Override
     public String getName() {
         return "opening";
@@ -31,7 +33,12 @@ final class OpeningTasks implements TaskKind {
         LocalSearchTasks.reduceHosts(
                 task, budget.createSlice(task.scaleBudget(task.parameters.getOpeningLocalSearchBudget())));
         if (!task.incumbent.isOptimal()) {
-            CountProverTasks.proveBound(task, task.scaleLpBudget(task.parameters.getOpeningLpBudget()), budget);
+            CountProverTasks.proveBound(
+                    task,
+                    task.incumbent.getLowerBound() + 1,
+                    (double) task.scaleLpBudget(task.parameters.getOpeningLpBudget()),
+                    PROOF_WORK_RATIO,
+                    budget);
         }
     }
 }

@@ -1,0 +1,42 @@
+package io.roundpack.packing;
+
+import com.google.protobuf.TextFormat;
+import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.packing.tasks.TaskKinds;
+import io.roundpack.records.packing.SolverParameters;
+import java.util.List;
+
+/** Reads the solver's parameters from a command line. */
+public final class ParameterParser {
+    private ParameterParser() {}
+
+    /**
+     * Returns the defaults, changed by {@code assignments} of the form {@code name=value}.
+     *
+     * @throws IllegalArgumentException if a name or a task kind is unknown, or a number is negative or not finite
+     */
+    public static SolverParameters parseAssignments(List<String> assignments) {
+        SolverParameters.Builder parameters = SolverParameters.newBuilder();
+        for (String assignment : assignments) {
+            try {
+                TextFormat.merge(assignment.replaceFirst("=([a-z_]+)$", "='$1'").replace('=', ':'), parameters);
+            } catch (TextFormat.ParseException e) {
+                throw new IllegalArgumentException(
+                        "The solver parameter (" + assignment + ") is invalid: " + e.getMessage(), e);
+            }
+        }
+        parameters.getAllFields().forEach((field, value) -> {
+            if (value instanceof Number number
+                    && !(number.doubleValue() >= 0 && Double.isFinite(number.doubleValue()))) {
+                throw new IllegalArgumentException(
+                        field.getName() + " (" + value + ") must be finite and not negative.");
+            }
+        });
+        List<String> names = TaskKinds.ALL.stream().map(TaskKind::getName).toList();
+        if (!names.containsAll(parameters.getDisabledKindsList())) {
+            throw new IllegalArgumentException(
+                    "disabled_kinds (" + parameters.getDisabledKindsList() + ") must be among " + names + ".");
+        }
+        return parameters.build();
+    }
+}
