@@ -36,6 +36,14 @@ A filter's result depends on the node's path, so results cannot be cached by fil
 is sound but useless for a filter from a deep node, whose gap at the root is huge. Each filter keeps the reduced costs of the
 patterns of the previous certificate instead.
 
+| Run (4 workers, 120 s) | Certificates | Worker-seconds | `verify --full`, CPU s | Wall s |
+|---|---|---|---|---|
+| `new_class3_1000_5_13` | 1,239 | 411 | 380 | 38 |
+| `panigrahy_class6_1000_5_23` | 2,959 | 375 | 306 | 25 |
+
+In a profile of the first, the solver's replay has 75% of the samples and the enumeration of pools 25%. The filters have
+less than 1%, so the guess that they would dominate was wrong; the gain of reusing reduced costs was not measured by itself.
+
 ## Do the tests find a wrong checker?
 
 20 one-line mutations, mostly off-by-one errors in a rule, ran against `CountProofTest` and `PoolCheckerTest`. Five
