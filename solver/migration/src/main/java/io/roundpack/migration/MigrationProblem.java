@@ -29,9 +29,9 @@ public final class MigrationProblem implements Refinement {
     /** From this launch cost on, a round fewer saves more time than the round's tasks take. */
     private static final long SLOW_LAUNCH_BUDGET = 2 * WorkBudget.UNITS_PER_SECOND;
 
-    private static final long BUDGET_PER_ITEM = 1_000_000;
+    private static final long BUDGET_PER_ITEM = 800_000;
     private static final long MIN_BUDGET = WorkBudget.UNITS_PER_SECOND / 50;
-    private static final long MAX_BUDGET = 6 * WorkBudget.UNITS_PER_SECOND;
+    private static final long MAX_BUDGET = 5 * WorkBudget.UNITS_PER_SECOND;
     private static final int MIN_TASK_COUNT = 3;
     /** Further independent attempts gain almost nothing. */
     private static final int MAX_TASK_COUNT = 32;

@@ -19,10 +19,9 @@ final class Annealer {
      */
     record Schedule(float initialWeight, float growth, float decay, float temperature) {}
 
-    /** From this part of the run on, weights only grow, and faster. */
+    /** From this part of the run on, weights hardly decay. */
     private static final float QUENCH_START = 0.8f;
 
-    private static final float QUENCH_GROWTH_FACTOR = 3;
     private static final float MIN_DECAY_SHARE = 0.02f;
     private static final int OVERLOADED_SELECTION_WEIGHT = 3;
     private static final int MIN_SWEEP_LENGTH = 20;
@@ -68,8 +67,7 @@ final class Annealer {
                 break;
             }
             penalties.adaptWeights(
-                    schedule.growth() * (progress > QUENCH_START ? QUENCH_GROWTH_FACTOR : 1),
-                    schedule.decay() * Math.max(MIN_DECAY_SHARE, 1 - progress / QUENCH_START));
+                    schedule.growth(), schedule.decay() * Math.max(MIN_DECAY_SHARE, 1 - progress / QUENCH_START));
             budget.charge(block.entryCount * (10 + 5L * block.dimensionCount));
         }
         if (bestBins != null) {

@@ -5,17 +5,19 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Lowers the moves of a feasible placement by annealing a few related hosts at a time. A tight packing that has melted
- * is rarely found again, and a block loses only its own progress when that happens.
+ * Lowers the moves of a feasible placement by annealing a block of related hosts at a time. The weights start high,
+ * because a tight packing is rarely found again once it is lost.
  */
 public final class BlockSearch {
-    private static final int MIN_BLOCK_ITEM_COUNT = 500;
-    private static final int MAX_BLOCK_ITEM_COUNT = 1200;
-    private static final long WORK_PER_SQUARED_ENTRY = 200;
-    private static final Annealer.Schedule SCHEDULE = new Annealer.Schedule(300, 0.05f, 0.002f, 0.2f);
+    private static final int BLOCK_ITEM_COUNT = 1300;
+    private static final long WORK_PER_SQUARED_ENTRY = 500;
+    /** The first passes through small overloads. The second allows almost none, which suits the tightest packings. */
+    private static final List<Annealer.Schedule> SCHEDULES =
+            List.of(new Annealer.Schedule(300, 0.05f, 0.002f, 0.2f), new Annealer.Schedule(100_000, 0.05f, 0, 0.25f));
 
     private BlockSearch() {}
 
@@ -33,12 +35,12 @@ public final class BlockSearch {
     public static void improvePlacement(
             Fleet fleet, int[] hostByItem, int[] hosts, int moveBound, SeededRandom random, WorkBudget budget) {
         while (hosts.length > 1 && !budget.isExhausted() && fleet.countMovedVms(hostByItem) > moveBound) {
-            int itemCount = MIN_BLOCK_ITEM_COUNT + random.nextInt(MAX_BLOCK_ITEM_COUNT - MIN_BLOCK_ITEM_COUNT);
-            Block block =
-                    Block.selectHosts(fleet, listRelatedHosts(fleet, hostByItem, hosts, itemCount, random), hostByItem);
+            Block block = Block.selectHosts(
+                    fleet, listRelatedHosts(fleet, hostByItem, hosts, BLOCK_ITEM_COUNT, random), hostByItem);
             budget.charge(20_000 + 60L * hostByItem.length + 300L * block.entryCount);
-            long work = WORK_PER_SQUARED_ENTRY * block.entryCount * Math.max(block.entryCount, MIN_BLOCK_ITEM_COUNT);
-            var unused = new Annealer(block, SCHEDULE, random).run(hostByItem, 0, budget.createSlice(work));
+            long work = WORK_PER_SQUARED_ENTRY * block.entryCount * block.entryCount;
+            Annealer.Schedule schedule = SCHEDULES.get(random.nextInt(SCHEDULES.size()));
+            var unused = new Annealer(block, schedule, random).run(hostByItem, 0, budget.createSlice(work));
         }
     }
 
