@@ -84,9 +84,7 @@ public final class RoundLog {
         fields.put("hosts", report.incumbentObjective());
         fields.put("lower_bound", report.lowerBound());
         putEstimates(report.estimates(), fields);
-        if (report.refinement().getOwnRound()) {
-            fields.put("migrations", report.refinement().getObjective());
-        }
+        report.findRefinementObjective().ifPresent(moveCount -> fields.put("migrations", moveCount));
         fields.put("tasks", report.taskCount());
         fields.put("task_kinds", describeTaskKinds(report.taskKinds()));
         fields.put("attempts", report.attempts().total());

@@ -32,7 +32,7 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
     }
 
     int countRounds() {
-        return refinement.countRounds(options.planning().minBudget());
+        return refinement.countRounds();
     }
 
     RoundRequest requestRound(RoundState state, ByteString content, int completedRoundCount) {

@@ -11,6 +11,7 @@ import io.roundpack.store.BlobId;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
@@ -118,6 +119,13 @@ public record RoundReport(
         return new Estimates(
                 record.hasRelaxationValue() ? OptionalDouble.of(record.getRelaxationValue()) : OptionalDouble.empty(),
                 record.hasFractionalBound() ? OptionalDouble.of(record.getFractionalBound()) : OptionalDouble.empty());
+    }
+
+    /** Returns nothing for a round of the search, or until a task of the refinement has completed. */
+    public OptionalInt findRefinementObjective() {
+        return refinement.getOwnRound() && refinement.getContent().getSize() > 0
+                ? OptionalInt.of(refinement.getObjective())
+                : OptionalInt.empty();
     }
 
     public boolean isOptimal() {

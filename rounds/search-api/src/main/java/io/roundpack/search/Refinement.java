@@ -10,8 +10,8 @@ import java.util.List;
  * code version must read it.
  */
 public interface Refinement {
-    /** Returns the greatest number of rounds, given {@link RoundLimits#minBudget()}. */
-    int countRounds(long minBudget);
+    /** Returns the greatest number of rounds. */
+    int countRounds();
 
     /**
      * Plans a round of heuristics. A request without any ends the refinement.

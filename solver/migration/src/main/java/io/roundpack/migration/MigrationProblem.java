@@ -25,21 +25,22 @@ import java.util.Optional;
 
 /** Finds executable plans with few moves, on the incumbent's host count and above. See journal/migration-phase.md. */
 public final class MigrationProblem implements Refinement {
-    private static final int ROUND_COUNT = 3;
-    /** From this launch cost on, a round fewer saves more time than the round's tasks take. */
-    private static final long SLOW_LAUNCH_BUDGET = 2 * WorkBudget.UNITS_PER_SECOND;
+    /** A tight packing needs long attempts more than many. */
+    private static final int ROUND_COUNT = 2;
+    /** A limit on moves needs further rounds to narrow down the host count. */
+    private static final int LIMITED_ROUND_COUNT = 5;
 
-    private static final long BUDGET_PER_ITEM = 800_000;
+    private static final long BUDGET_PER_ITEM = 1_200_000;
     private static final long MIN_BUDGET = WorkBudget.UNITS_PER_SECOND / 50;
-    private static final long MAX_BUDGET = 5 * WorkBudget.UNITS_PER_SECOND;
+    private static final long MAX_BUDGET = 7 * WorkBudget.UNITS_PER_SECOND;
     private static final int MIN_TASK_COUNT = 3;
     /** Further independent attempts gain almost nothing. */
     private static final int MAX_TASK_COUNT = 32;
 
     /** The driver's work for ordering the moves of merged parts. */
-    private static final long MERGE_BUDGET = WorkBudget.UNITS_PER_SECOND / 2;
+    private static final long MERGE_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
     /** The client's work if no round has run. */
-    private static final long FALLBACK_BUDGET = WorkBudget.UNITS_PER_SECOND / 10;
+    private static final long FALLBACK_BUDGET_PER_ITEM = 20_000;
 
     private final Fleet fleet;
     private final MoveBound bound;
@@ -57,9 +58,8 @@ public final class MigrationProblem implements Refinement {
     }
 
     @Override
-    public int countRounds(long minBudget) {
-        int roundCount = minBudget < SLOW_LAUNCH_BUDGET ? ROUND_COUNT : ROUND_COUNT - 1;
-        return fleet.getRecord().hasMaxMoves() ? 2 * roundCount : roundCount;
+    public int countRounds() {
+        return fleet.getRecord().hasMaxMoves() ? LIMITED_ROUND_COUNT : ROUND_COUNT;
     }
 
     @Override
@@ -117,28 +117,28 @@ public final class MigrationProblem implements Refinement {
         PlanSet plans = runner.plans().addPlans(newPlans);
         int hostCount = state.incumbent().objective();
         if (plans.findPlan(hostCount).isEmpty()) {
-            // The task that starts from the incumbent did not complete.
+            // The task that starts from the incumbent did not run.
             plans = plans.addPlans(List.of(MoveOrder.createPlan(
                     fleet, runner.findPlacement(hostCount), runner.random(), new WorkBudget(MERGE_BUDGET))));
         }
         return new Solution(plans.selectPlan().getMovesCount(), plans.toByteString());
     }
 
-    /** Returns the content of a very short first round, which the caller's thread runs. It depends on no clock. */
+    /** Returns the content after very short repairs, which the caller's thread runs. It depends on no clock. */
     public ByteString computeFallback(Solution incumbent) {
         SearchState state = new SearchState(incumbent, 0, ByteString.EMPTY);
-        List<MigrationTask> tasks = selectTasks(state, 1, MIN_TASK_COUNT).stream()
-                .filter(task -> fleet.getRecord().hasMaxMoves()
-                        || task.getRepairedHostCountsList().stream().allMatch(count -> count <= incumbent.objective()))
-                .toList();
-        TaskRunner runner = createRunner(state, 0);
-        long budget = Math.min(FALLBACK_BUDGET, BUDGET_PER_ITEM * fleet.getItemCount()) / tasks.size();
+        MigrationTask.Builder task = MigrationTask.newBuilder();
+        for (MigrationTask selected : selectTasks(state, 1, MIN_TASK_COUNT)) {
+            selected.getRepairedHostCountsList().stream()
+                    .filter(hostCount -> fleet.getRecord().hasMaxMoves() || hostCount == incumbent.objective())
+                    .forEach(task::addRepairedHostCounts);
+        }
+        WorkBudget budget = new WorkBudget(MIN_BUDGET + FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount());
         return mergeResults(
                         state,
-                        tasks.stream()
-                                .map(task -> runner.runTask(task, new WorkBudget(budget))
-                                        .toByteString())
-                                .toList())
+                        List.of(createRunner(state, 0)
+                                .runTask(task.build(), budget)
+                                .toByteString()))
                 .content();
     }
 

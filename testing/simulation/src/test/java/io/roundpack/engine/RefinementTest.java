@@ -27,7 +27,7 @@ class RefinementTest {
     /** Appends one byte of each task's seed to the content. */
     private static final class SeedRecorder implements Refinement {
         @Override
-        public int countRounds(long minBudget) {
+        public int countRounds() {
             return ROUND_COUNT;
         }
 

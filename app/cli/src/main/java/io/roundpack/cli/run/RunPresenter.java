@@ -190,9 +190,10 @@ final class RunPresenter {
                 round.taskCount(),
                 round.getNodeCount(),
                 round.openSubtreeCount(),
-                round.refinement().getOwnRound()
-                        ? "  moves " + round.refinement().getObjective()
-                        : "",
+                round.findRefinementObjective().stream()
+                        .mapToObj(count -> "  moves " + count)
+                        .findFirst()
+                        .orElse(""),
                 round.cutShort() ? "  (cut short)" : "");
     }
 }

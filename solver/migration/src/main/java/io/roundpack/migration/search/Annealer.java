@@ -2,7 +2,6 @@ package io.roundpack.migration.search;
 
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +14,25 @@ final class Annealer {
      * The parameters of one run. Rates are per sweep.
      *
      * @param initialWeight in moves, for an overload of one mean item
-     * @param decay falls to almost zero during the run, so that it ends feasible
+     * @param decay falls to zero during the run, so that it ends feasible
      */
     record Schedule(float initialWeight, float growth, float decay, float temperature) {}
 
-    /** From this part of the run on, weights hardly decay. */
-    private static final float QUENCH_START = 0.8f;
+    /** From this part of the run on, weights only grow. */
+    private static final float QUENCH_START = 0.7f;
 
-    private static final float MIN_DECAY_SHARE = 0.02f;
+    /** Until the run has been feasible, the quench multiplies all weights by up to e to this power. */
+    private static final float QUENCH_EXPONENT = 7;
+
     private static final int OVERLOADED_SELECTION_WEIGHT = 3;
+    private static final double MIN_OVERLOADED_SHARE = 0.2;
+    /** The weights need about this many sweeps to adapt, so a small budget shortens the sweeps. */
+    private static final int MIN_SWEEP_COUNT = 300;
+
+    /** Adapting the weights takes at most the inverse of this part of the work. With fewer sweeps, they adapt faster. */
+    private static final int MIN_SWEEP_WORK_FACTOR = 3;
+
+    private static final float MAX_RATE_FACTOR = 40;
     private static final int MIN_SWEEP_LENGTH = 20;
     /** An exchange that is worse by this many temperatures is practically never drawn. */
     private static final int NOISE_RANGE = 6;
@@ -51,7 +60,7 @@ final class Annealer {
         this.schedule = schedule;
         this.random = random;
         penalties = new OverloadPenalties(block, schedule.initialWeight());
-        activeEntries = new int[OVERLOADED_SELECTION_WEIGHT * block.entryCount];
+        activeEntries = new int[block.entryCount];
     }
 
     /**
@@ -60,15 +69,24 @@ final class Annealer {
      */
     boolean run(int[] hostByItem, int sufficientMoveCount, WorkBudget budget) {
         float totalWork = (float) budget.getRemaining();
+        long adaptationWork = block.entryCount * (10 + 5L * block.dimensionCount);
+        long sweepWork = Math.max(budget.getRemaining() / MIN_SWEEP_COUNT, MIN_SWEEP_WORK_FACTOR * adaptationWork);
+        float rateFactor = Math.min(MAX_RATE_FACTOR, Math.max(1, (float) sweepWork * MIN_SWEEP_COUNT / totalWork));
         recordState();
         while (bestMoveCount > sufficientMoveCount && !budget.isExhausted()) {
             float progress = (float) budget.getUsed() / totalWork;
-            if (!runSweep(schedule.temperature() * (1 - progress / 2), budget)) {
+            if (!runSweep(schedule.temperature() * (1 - progress / 2), budget.createSlice(sweepWork))) {
                 break;
             }
-            penalties.adaptWeights(
-                    schedule.growth(), schedule.decay() * Math.max(MIN_DECAY_SHARE, 1 - progress / QUENCH_START));
-            budget.charge(block.entryCount * (10 + 5L * block.dimensionCount));
+            float decay = schedule.decay() * Math.max(0, 1 - progress / QUENCH_START);
+            // Otherwise the last overloads of a large block move on, for ever, to bins whose weights are still low.
+            float commonGrowth = progress > QUENCH_START && bestBins == null
+                    ? QUENCH_EXPONENT
+                            / (1 - QUENCH_START)
+                            * ((float) (budget.getUsed() + adaptationWork) / totalWork - progress)
+                    : 0;
+            penalties.adaptWeights(rateFactor * schedule.growth() + commonGrowth, 1 - decay + commonGrowth);
+            budget.charge(adaptationWork);
         }
         if (bestBins != null) {
             block.writeHosts(bestBins, hostByItem);
@@ -78,17 +96,24 @@ final class Annealer {
 
     /** Returns false if no entry has a reason to move. */
     private boolean runSweep(float temperature, WorkBudget budget) {
-        int activeCount = 0;
+        // Entries of overloaded bins fill the array from the start, and the other active ones from the end.
+        int overloadedCount = 0;
+        int displacedCount = 0;
         for (int entry = 0; entry < block.entryCount; entry++) {
             if (isActive(entry)) {
-                int count = penalties.isOverloaded(block.getBin(entry)) ? OVERLOADED_SELECTION_WEIGHT : 1;
-                Arrays.fill(activeEntries, activeCount, activeCount + count, entry);
-                activeCount += count;
+                boolean overloaded = penalties.isOverloaded(block.getBin(entry));
+                activeEntries[overloaded ? overloadedCount++ : activeEntries.length - ++displacedCount] = entry;
             }
         }
+        int activeCount = OVERLOADED_SELECTION_WEIGHT * overloadedCount + displacedCount;
+        int overloadedDraws = overloadedCount == 0
+                ? 0
+                : Math.max(OVERLOADED_SELECTION_WEIGHT * overloadedCount, (int) (MIN_OVERLOADED_SHARE * activeCount));
         int stepCount = activeCount == 0 ? 0 : Math.max(MIN_SWEEP_LENGTH, activeCount / 2);
         for (int step = 0; step < stepCount && unchargedWork <= budget.getRemaining(); step++) {
-            int entry = activeEntries[random.nextInt(activeCount)];
+            int entry = random.nextInt(activeCount) < overloadedDraws
+                    ? activeEntries[random.nextInt(overloadedCount)]
+                    : activeEntries[activeEntries.length - 1 - random.nextInt(displacedCount)];
             if (isActive(entry)) {
                 runStep(entry, selectCompanion(entry), temperature);
             }

@@ -92,13 +92,13 @@ final class OverloadPenalties {
         }
     }
 
-    /** Raises each violated constraint's weight by the fraction {@code growth}, and lowers the others by {@code decay}. */
-    void adaptWeights(float growth, float decay) {
+    /** Raises each violated constraint's weight by the fraction {@code growth}, and multiplies the others by {@code factor}. */
+    void adaptWeights(float growth, float factor) {
         for (int bin = 0; bin < block.binCount; bin++) {
             for (int dimension = 0; dimension < dimensionCount; dimension++) {
                 float weight = binWeights[bin * dimensionCount + dimension];
                 if (block.getExcess(bin, dimension) <= 0) {
-                    lowerWeight(bin, dimension, 1 - decay);
+                    scaleWeight(bin, dimension, weight < MAX_WEIGHT ? factor : Math.min(1, factor));
                 } else if (weight < MAX_WEIGHT) {
                     raiseWeight(bin, dimension, growth * weight);
                 }
@@ -107,14 +107,14 @@ final class OverloadPenalties {
         }
     }
 
-    private void lowerWeight(int bin, int dimension, float factor) {
+    private void scaleWeight(int bin, int dimension, float factor) {
         int[] members = block.getMembers(bin);
         for (int member = 0; member < block.countMembers(bin); member++) {
             int index = members[member] * dimensionCount + dimension;
             // The constant keeps a weight out of the subnormal range, where arithmetic is slow.
             float floor = MIN_WEIGHT * itemsPerBin * block.demands[index] + 1e-9f;
-            float lowered = factor * entryWeights[index];
-            entryWeights[index] = lowered > floor ? lowered : floor;
+            float scaled = factor * entryWeights[index];
+            entryWeights[index] = scaled > floor ? scaled : floor;
         }
     }
 
