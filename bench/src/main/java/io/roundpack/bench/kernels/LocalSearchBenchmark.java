@@ -36,7 +36,7 @@ public class LocalSearchBenchmark {
     private final Random random = new Random(1);
     private final DominanceIndex index = createIndex();
     private final int[] queries = drawRows(QUERY_COUNT, 0.9);
-    private final ExchangeBlock block = new ExchangeBlock(DIMENSION_COUNT, BLOCK_SIZE, 16);
+    private final ExchangeBlock block = new ExchangeBlock(DIMENSION_COUNT, BLOCK_SIZE);
     private final float[] scores = new float[BLOCK_SIZE];
 
     /** One operation tests a query against 512 entries. */

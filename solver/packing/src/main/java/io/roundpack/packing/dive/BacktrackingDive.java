@@ -22,6 +22,11 @@ public final class BacktrackingDive {
 
     private static final double ESTIMATE_ERROR_PER_ITEM = 0.0002;
     private static final int STEP_WORK = 20_000;
+    private static final double INITIAL_STEP_WORK_PER_TYPE = 60_000;
+    /** A dive plans to end within this share of the remaining budget. */
+    private static final double DIVE_BUDGET_SHARE = 0.35;
+
+    private static final double MAX_COARSENESS = 4;
 
     private BacktrackingDive() {}
 
@@ -39,13 +44,15 @@ public final class BacktrackingDive {
             return;
         }
         int target = Math.min(start.computeTarget(incumbent), incumbent.getHostCount() - 1);
+        double stepWorkPerType = INITIAL_STEP_WORK_PER_TYPE;
         Deque<DiveNode> path = new ArrayDeque<>(List.of(start));
         while (!budget.isExhausted() && incumbent.getHostCount() > target) {
             long stepStart = budget.getUsed();
             budget.charge(STEP_WORK);
-            DiveNode node = path.getFirst()
-                    .fixBestColumns(FIXED_SHARE, random)
-                    .solveLp(MAX_STEP_SIZE, ITERATION_COUNT, random, budget);
+            DiveNode parent = path.getFirst();
+            double coarseness = computeCoarseness(stepWorkPerType * parent.residual.getTypeCount(), budget);
+            DiveNode node = parent.fixBestColumns(FIXED_SHARE * coarseness, random)
+                    .solveLp(MAX_STEP_SIZE, (int) Math.round(ITERATION_COUNT / coarseness), random, budget);
             int itemCount = node.residual.countItems();
             double optimisticEstimate =
                     node.estimateHostCount() - MIN_ESTIMATE_ERROR - ESTIMATE_ERROR_PER_ITEM * itemCount;
@@ -54,6 +61,7 @@ public final class BacktrackingDive {
                 long work = (long) (ROUNDING_WORK_RATIO * (budget.getUsed() - stepStart));
                 node.completeByRounding(hostCount, incumbent, random, budget.createSlice(work));
             }
+            stepWorkPerType = coarseness * (budget.getUsed() - stepStart) / parent.residual.getTypeCount();
             if (hostCount < incumbent.getHostCount() && itemCount > 0) {
                 path.push(node);
                 continue;
@@ -69,5 +77,16 @@ public final class BacktrackingDive {
             path.push(path.pop().solveLp(MAX_STEP_SIZE, BACKTRACK_ITERATION_COUNT, random, budget));
         }
         path.getFirst().completeByFirstFit(path.getFirst().solution.roundColumns(), incumbent);
+    }
+
+    /**
+     * Returns the factor by which a step fixes more hosts and runs fewer iterations, so that the dive ends within {@code
+     * budget}. It is highest in the early steps, which cost the most and lose the least.
+     *
+     * @param stepWork the estimated work of the next step at coarseness 1
+     */
+    private static double computeCoarseness(double stepWork, WorkBudget budget) {
+        double speedup = stepWork / FIXED_SHARE / (1 + DIVE_BUDGET_SHARE * budget.getRemaining());
+        return Math.min(MAX_COARSENESS, Math.sqrt(Math.max(1, speedup)));
     }
 }

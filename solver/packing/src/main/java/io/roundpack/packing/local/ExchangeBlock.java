@@ -8,6 +8,10 @@ import java.util.Arrays;
  * Vector API, they are also fast enough before they are compiled.
  */
 public final class ExchangeBlock {
+    /** Makes the overload penalty concave, so that the search concentrates overload on few hosts. */
+    private static final float SURCHARGE_SLOPE = 16;
+
+    private static final float SURCHARGE_RANGE = ScaledItems.CAPACITY / 2048f;
 
     /** By dimension, then entry. */
     final float[][] demands;
@@ -18,15 +22,19 @@ public final class ExchangeBlock {
     /** The negated current cost of the entry's host, or infinity for an unused entry. */
     final float[] initialScores;
 
-    private final float surchargeSlope;
-
-    public ExchangeBlock(int dimensionCount, int entryCount, float surchargeSlope) {
-        this.surchargeSlope = surchargeSlope;
+    public ExchangeBlock(int dimensionCount, int entryCount) {
         demands = new float[dimensionCount][entryCount];
         remainingExcesses = new float[dimensionCount][entryCount];
         weights = new float[dimensionCount][entryCount];
         initialScores = new float[entryCount];
         Arrays.fill(initialScores, Float.POSITIVE_INFINITY);
+    }
+
+    /** Returns zero for an excess up to zero. It has no branch: {@code x + |x|} is twice the positive part of x. */
+    static float computePenalty(float excess) {
+        float beyondRange = excess - SURCHARGE_RANGE;
+        return (1 + SURCHARGE_SLOPE) * (excess + Math.abs(excess))
+                - SURCHARGE_SLOPE * (beyondRange + Math.abs(beyondRange));
     }
 
     /** Adds to each score the cost of the entry's host in {@code dimension} after it receives {@code demand}. */
@@ -35,7 +43,7 @@ public final class ExchangeBlock {
         float[] entryWeights = weights[dimension];
         for (int entry = 0; entry < excesses.length; entry++) {
             scores[entry] +=
-                    entryWeights[entry] * OverloadObjective.computePenalty(excesses[entry] + demand, surchargeSlope);
+                    entryWeights[entry] * computePenalty(excesses[entry] + demand);
         }
     }
 
@@ -43,7 +51,7 @@ public final class ExchangeBlock {
     public void addSourceCosts(int dimension, float excess, float weight, float[] scores) {
         float[] entryDemands = demands[dimension];
         for (int entry = 0; entry < entryDemands.length; entry++) {
-            scores[entry] += weight * OverloadObjective.computePenalty(entryDemands[entry] + excess, surchargeSlope);
+            scores[entry] += weight * computePenalty(entryDemands[entry] + excess);
         }
     }
 

@@ -23,14 +23,14 @@ public final class LocalSearch {
     private final SeededRandom random;
     private final WorkBudget budget;
     /** The best feasible placement found, or the start before there is one. */
-    private List<Pattern> loads;
+    private List<Pattern> hosts;
     /** Only a placement with fewer hosts is of interest. */
     private int upperBound;
 
     private LocalSearch(
             PackingNode node, List<Pattern> start, int lowerBound, int upperBound, long seed, WorkBudget budget) {
         items = new ScaledItems(node);
-        loads = start;
+        hosts = start;
         this.lowerBound = Math.max(1, lowerBound);
         this.upperBound = upperBound;
         random = new SeededRandom(seed);
@@ -49,8 +49,8 @@ public final class LocalSearch {
     /**
      * Returns a feasible placement on at most {@code hostCount} hosts, if one is found within {@code budget}.
      *
-     * @param partial the loads to start from, all of which may change. Copies that they lack are added; surplus copies
-     *     are dropped, and so are the smallest loads if there are more than {@code hostCount}.
+     * @param partial the hosts to start from, all of which may change. Copies that they lack are added; surplus copies
+     *     are dropped, and so are the smallest hosts if there are more than {@code hostCount}.
      */
     public static Optional<List<Pattern>> completePlacement(
             PackingNode node, List<Pattern> partial, int hostCount, long seed, WorkBudget budget) {
@@ -77,7 +77,7 @@ public final class LocalSearch {
             return node.countItems() == 0 && hostCount == 0 ? Optional.of(List.of()) : Optional.empty();
         }
         Assignment assignment = new Assignment(new ScaledItems(node, prices), partial, hostCount);
-        return new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, random).findFeasible(budget)
+        return new OverloadSearch(assignment, random).findFeasible(budget)
                 ? Optional.of(assignment.toPatterns())
                 : Optional.empty();
     }
@@ -85,7 +85,7 @@ public final class LocalSearch {
     private Optional<List<Pattern>> searchPlacement() {
         int initialUpperBound = upperBound;
 
-        runOverloadSearch(loads, budget.createSlice(FIRST_WORK_PER_ITEM * items.itemCount));
+        runOverloadSearch(hosts, budget.createSlice(FIRST_WORK_PER_ITEM * items.itemCount));
         for (double work = FIRST_PASS_WORK_PER_ITEM * items.itemCount;
                 upperBound > lowerBound && !budget.isExhausted();
                 work *= PASS_GROWTH) {
@@ -101,12 +101,12 @@ public final class LocalSearch {
             List<Pattern> partial = poolSearch.runPass();
             List<Pattern> completed = FirstFitDecreasing.repairPatterns(items.node, partial);
             if (completed.size() < upperBound) {
-                loads = completed;
+                hosts = completed;
                 upperBound = completed.size();
             }
             runOverloadSearch(partial, passBudget);
         }
-        return upperBound < initialUpperBound ? Optional.of(loads) : Optional.empty();
+        return upperBound < initialUpperBound ? Optional.of(hosts) : Optional.empty();
     }
 
     /** Completes {@code partial} on one host fewer than the best placement has, then removes one host after another. */
@@ -119,10 +119,10 @@ public final class LocalSearch {
         while (assignment.getHostCount() > hostCount) {
             assignment.removeCheapestHost(items.squaredNorms);
         }
-        OverloadSearch search = new OverloadSearch(assignment, OverloadObjective.FEASIBILITY, random);
+        OverloadSearch search = new OverloadSearch(assignment, random);
         while (search.findFeasible(slice)) {
-            loads = assignment.toPatterns();
-            upperBound = loads.size();
+            hosts = assignment.toPatterns();
+            upperBound = hosts.size();
             slice.charge(30L * items.itemCount);
             if (upperBound <= lowerBound) {
                 return;

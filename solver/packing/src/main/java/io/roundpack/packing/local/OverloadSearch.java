@@ -11,6 +11,8 @@ import java.util.Arrays;
  */
 final class OverloadSearch {
     private static final double WEIGHT_GROWTH = 1.2;
+    /** The part of a weight's growth that survives each decay. */
+    private static final float WEIGHT_RETENTION = 0.8f;
 
     /** A step scans no further block once it can remove this part of the host's cost. */
     private static final double SUFFICIENT_GAIN = 0.5;
@@ -26,7 +28,6 @@ final class OverloadSearch {
     private final Assignment assignment;
     private final ScaledItems items;
     private final int dimensionCount;
-    private final OverloadObjective objective;
     private final SeededRandom random;
     /** By host, then dimension. One more element weighs the host's conflicts. */
     private final float[][] weights;
@@ -44,9 +45,8 @@ final class OverloadSearch {
     private int bestOutgoing;
     private int bestIncoming;
 
-    OverloadSearch(Assignment assignment, OverloadObjective objective, SeededRandom random) {
+    OverloadSearch(Assignment assignment, SeededRandom random) {
         this.assignment = assignment;
-        this.objective = objective;
         this.random = random;
         items = assignment.items;
 
@@ -65,8 +65,7 @@ final class OverloadSearch {
         for (int block = 0; block < blocks.length; block++) {
             blocks[block] = new ExchangeBlock(
                     dimensionCount,
-                    Math.min(ENTRIES_PER_BLOCK, entryCount - block * ENTRIES_PER_BLOCK),
-                    objective.surchargeSlope());
+                    Math.min(ENTRIES_PER_BLOCK, entryCount - block * ENTRIES_PER_BLOCK));
         }
         updateAllHosts();
     }
@@ -152,7 +151,7 @@ final class OverloadSearch {
         if (++stepCount % (assignment.getHostCount() + 16) == 0) {
             for (float[] hostWeights : weights) {
                 for (int index = 0; index < hostWeights.length; index++) {
-                    hostWeights[index] = 1 + objective.weightRetention() * (hostWeights[index] - 1);
+                    hostWeights[index] = 1 + WEIGHT_RETENTION * (hostWeights[index] - 1);
                 }
             }
             updateAllHosts();
@@ -208,8 +207,8 @@ final class OverloadSearch {
         float cost = CONFLICT_PENALTY * weights[host][dimensionCount] * assignment.getConflictCount(host);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             cost += weights[host][dimension]
-                    * OverloadObjective.computePenalty(
-                            assignment.getExcesses(host)[dimension], objective.surchargeSlope());
+                    * ExchangeBlock.computePenalty(
+                            assignment.getExcesses(host)[dimension]);
         }
         return COST_DISCOUNT * cost;
     }

@@ -1,4 +1,4 @@
-/** Heuristics that supply placements: greedy construction, local search and migration minimization. */
+/** Heuristics that supply placements: greedy construction and local search. */
 @NullMarked
 package io.roundpack.packing.local;
 
