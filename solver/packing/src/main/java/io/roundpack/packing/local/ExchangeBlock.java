@@ -42,8 +42,7 @@ public final class ExchangeBlock {
         float[] excesses = remainingExcesses[dimension];
         float[] entryWeights = weights[dimension];
         for (int entry = 0; entry < excesses.length; entry++) {
-            scores[entry] +=
-                    entryWeights[entry] * computePenalty(excesses[entry] + demand);
+            scores[entry] += entryWeights[entry] * computePenalty(excesses[entry] + demand);
         }
     }
 

@@ -53,10 +53,6 @@ final class IntList {
         values[indexOf(value)] = values[--size];
     }
 
-    int removeLast() {
-        return values[--size];
-    }
-
     void swap(int firstIndex, int secondIndex) {
         int value = values[firstIndex];
         values[firstIndex] = values[secondIndex];

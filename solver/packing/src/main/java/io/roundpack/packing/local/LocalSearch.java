@@ -82,6 +82,11 @@ public final class LocalSearch {
                 : Optional.empty();
     }
 
+    /** Returns the total demand of the fullest resource, in hosts. */
+    public static double computeVolume(PackingNode node) {
+        return new ScaledItems(node).maximumVolume;
+    }
+
     private Optional<List<Pattern>> searchPlacement() {
         int initialUpperBound = upperBound;
 

@@ -64,8 +64,7 @@ final class OverloadSearch {
         blocks = new ExchangeBlock[(entryCount + ENTRIES_PER_BLOCK - 1) / ENTRIES_PER_BLOCK];
         for (int block = 0; block < blocks.length; block++) {
             blocks[block] = new ExchangeBlock(
-                    dimensionCount,
-                    Math.min(ENTRIES_PER_BLOCK, entryCount - block * ENTRIES_PER_BLOCK));
+                    dimensionCount, Math.min(ENTRIES_PER_BLOCK, entryCount - block * ENTRIES_PER_BLOCK));
         }
         updateAllHosts();
     }
@@ -207,8 +206,7 @@ final class OverloadSearch {
         float cost = CONFLICT_PENALTY * weights[host][dimensionCount] * assignment.getConflictCount(host);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             cost += weights[host][dimension]
-                    * ExchangeBlock.computePenalty(
-                            assignment.getExcesses(host)[dimension]);
+                    * ExchangeBlock.computePenalty(assignment.getExcesses(host)[dimension]);
         }
         return COST_DISCOUNT * cost;
     }

@@ -12,6 +12,9 @@ import io.roundpack.search.WorkBudget;
 
 /** Independent LP dives, each within one task. */
 final class BacktrackingDiveTasks implements TaskKind {
+    /** Enough for one dive that needs no coarse steps. */
+    private static final long MIN_DIVIDED_WORK_PER_TYPE = 1_500_000;
+
     @Override
     public String getName() {
         return "backtracking_dive";
@@ -20,10 +23,10 @@ final class BacktrackingDiveTasks implements TaskKind {
     @Override
     public double getWeight(PlanningContext context) {
         SolverParameters parameters = context.parameters();
-        if (!context.isPlacementShort() || context.root().getTypeCount() > parameters.getMaxDiveTypeCount()) {
+        if (!context.isPlacementShort()) {
             return 0;
         }
-        return context.getPatternSize() < parameters.getSmallPatternSize()
+        return context.getPatternSize() >= parameters.getLargePatternSize()
                         || context.hints().getSearchRoundCount() < parameters.getStagedDiveDelay()
                 ? parameters.getSmallPatternBacktrackingDiveWeight()
                 : parameters.getBacktrackingDiveWeight();
@@ -31,7 +34,10 @@ final class BacktrackingDiveTasks implements TaskKind {
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        round.addTasks(TaskInput.newBuilder().setBacktrackingDive(NoInput.getDefaultInstance()), slotCount);
+        round.addDividedTasks(
+                TaskInput.newBuilder().setBacktrackingDive(NoInput.getDefaultInstance()),
+                slotCount,
+                MIN_DIVIDED_WORK_PER_TYPE * context.root().getTypeCount());
     }
 
     @Override

@@ -1,10 +1,13 @@
 package io.roundpack.packing.tasks;
 
+import io.roundpack.packing.dive.LpRounding;
 import io.roundpack.packing.hints.NoInput;
 import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.node.Incumbent;
+import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
@@ -12,8 +15,13 @@ import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 
-/** Improves the incumbent without prices. See docs/local-search.md. */
+/** Local search from the rounded root LP, or without prices where they say little. See docs/local-search.md. */
 final class LocalSearchTasks implements TaskKind {
+    /** Up to this ratio of the LP estimate to the volume, the prices are hardly more than a weighted volume. */
+    private static final double MAX_TIGHT_VOLUME_RATIO = 1.0005;
+
+    private static final double TIGHT_VOLUME_ROUNDING_SHARE = 0.3;
+
     @Override
     public String getName() {
         return "local_search";
@@ -26,6 +34,7 @@ final class LocalSearchTasks implements TaskKind {
             return 0;
         }
         return context.getPatternSize() < parameters.getLargePatternSize()
+                        && !isVolumeTight(context.root(), context.hints())
                 ? parameters.getLocalSearchWeight()
                 : parameters.getLargePatternLocalSearchWeight();
     }
@@ -37,7 +46,21 @@ final class LocalSearchTasks implements TaskKind {
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
-        reduceHosts(task, budget);
+        boolean hasPrices = task.getHints().getPhase() == Phase.SEARCH;
+        boolean isVolumeTight = isVolumeTight(task.root, task.getHints());
+        if (hasPrices) {
+            double share = isVolumeTight ? TIGHT_VOLUME_ROUNDING_SHARE : 1;
+            WorkBudget slice = budget.createSlice((long) (share * budget.getRemaining()));
+            LpRounding.searchPlacement(task.root, task.getRootStart(), task.incumbent, task.random, slice);
+        }
+        if (!hasPrices || isVolumeTight) {
+            reduceHosts(task, budget);
+        }
+    }
+
+    private static boolean isVolumeTight(PackingNode root, SearchHints hints) {
+        return hints.getPhase() == Phase.SEARCH
+                && hints.getRootLp().getObjective() < MAX_TIGHT_VOLUME_RATIO * LocalSearch.computeVolume(root);
     }
 
     static void reduceHosts(TaskContext task, WorkBudget budget) {

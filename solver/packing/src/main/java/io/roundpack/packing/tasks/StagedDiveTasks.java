@@ -39,8 +39,7 @@ final class StagedDiveTasks implements TaskKind {
     @Override
     public double getWeight(PlanningContext context) {
         SolverParameters parameters = context.parameters();
-        boolean isDue = context.hints().getSearchRoundCount() >= parameters.getStagedDiveDelay()
-                || context.root().getTypeCount() > parameters.getMaxDiveTypeCount();
+        boolean isDue = context.hints().getSearchRoundCount() >= parameters.getStagedDiveDelay();
         if (!context.isPlacementShort() || !isDue) {
             return 0;
         }
