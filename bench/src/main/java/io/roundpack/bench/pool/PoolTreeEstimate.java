@@ -106,7 +106,7 @@ public final class PoolTreeEstimate implements Runnable {
     }
 
     private void sampleTree(PoolSolver solver, double stratumWidth, SeededRandom random) {
-        solveNode(solver, solver.createRootNode(budget), 1, stratumWidth);
+        solveNode(solver, solver.getRootNode(), 1, stratumWidth);
         while (!samplesByStratum.isEmpty()) {
             Map.Entry<Integer, List<Sample>> stratum = samplesByStratum.pollLastEntry();
             for (Sample sample : resample(stratum.getValue(), random)) {

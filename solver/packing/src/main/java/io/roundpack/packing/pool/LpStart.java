@@ -15,23 +15,21 @@ import java.util.stream.IntStream;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record LpStart(PatternPool pool, int[] patterns, Basis basis) {
-    /** Unites the distinct {@code newPatterns}, which come first, with {@code keptPatterns} of the pool of {@code lp}. */
-    static LpStart unitePatterns(PoolLp lp, List<Pattern> newPatterns, int[] keptPatterns, WorkBudget budget) {
+    /** Returns this basis over the distinct {@code newPatterns} and {@code keptPatterns} of this pool. */
+    LpStart replacePatterns(List<Pattern> newPatterns, int[] keptPatterns, WorkBudget budget) {
         Map<Pattern, Integer> indexes = new LinkedHashMap<>(2 * (newPatterns.size() + keptPatterns.length));
         newPatterns.forEach(pattern -> indexes.put(pattern, indexes.size()));
-        Arrays.stream(keptPatterns)
-                .forEach(pattern -> indexes.putIfAbsent(lp.pool.getPattern(pattern), indexes.size()));
-        int[] patterns = IntStream.range(0, indexes.size()).toArray();
-        Basis basis = lp.getBasis();
+        Arrays.stream(keptPatterns).forEach(pattern -> indexes.putIfAbsent(pool.getPattern(pattern), indexes.size()));
+        int[] admitted = IntStream.range(0, indexes.size()).toArray();
         int[] variables = Arrays.stream(basis.variables())
                 .map(variable -> variable < 0
                         ? variable
-                        : indexes.computeIfAbsent(lp.pool.getPattern(variable), unused -> indexes.size()))
+                        : indexes.computeIfAbsent(pool.getPattern(variable), unused -> indexes.size()))
                 .toArray();
         budget.charge(200L * indexes.size());
         return new LpStart(
-                new PatternPool(lp.pool.counts, indexes.keySet()),
-                patterns,
+                new PatternPool(pool.counts, indexes.keySet()),
+                admitted,
                 new Basis(basis.prices(), variables, basis.weights()));
     }
 }

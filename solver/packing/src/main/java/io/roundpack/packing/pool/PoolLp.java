@@ -80,6 +80,10 @@ final class PoolLp {
         return Arrays.copyOf(selected, count);
     }
 
+    LpStart getStart() {
+        return new LpStart(pool, patterns, getBasis());
+    }
+
     Basis getBasis() {
         return readBasis(simplex);
     }

@@ -9,10 +9,12 @@ import io.roundpack.packing.hints.PseudoCostRecord;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.CertificateDraft;
 import io.roundpack.packing.pricing.PoolEnumerator;
 import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.PoolArgument;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -28,6 +30,9 @@ public final class PoolRoot {
     private static final double MIN_PRICE = 1e-4;
     /** The reduced cost for which the multipliers are chosen. */
     private static final double TYPICAL_GAP = 0.02;
+
+    /** A pool grows with about this power of its gap. */
+    private static final double POOL_SIZE_EXPONENT = 3;
 
     private static final double INITIAL_DISCOUNT = 1e-3;
     private static final int CUT_ROUND_COUNT = 12;
@@ -81,18 +86,16 @@ public final class PoolRoot {
         while (roundCount < CUT_ROUND_COUNT && !budget.isExhausted() && lp.addCuts(CUTS_PER_ROUND, 2, budget)) {
             roundCount++;
         }
-        Basis basis = lp.getBasis().replaceSlackCuts(List.of());
         PoolRootRecord.Builder record = PoolRootRecord.newBuilder()
                 .setTarget(target)
-                .setCore(WarmStartRecords.toPatternList(core.patterns()))
                 .setPricing(pricing)
-                .setDuals(basis.prices().toFilter())
-                .addAllBasis(Ints.asList(basis.variables()))
                 .setCoreGap(Math.max(
                         PoolSolver.CORE_MARGIN, 1 - (double) core.minDualValue() / PriceVector.HOST_DUAL_VALUE))
                 .setEnumerationWork(enumerationWork)
                 .setGap(lp.getGap());
-        Arrays.stream(basis.weights()).forEach(weight -> record.addBasisWeights((float) weight));
+        if (part.getPartIndex() == 0) {
+            addStart(root, lp, record, budget);
+        }
         StrongBranching branching = new StrongBranching(PseudoCostRecord.getDefaultInstance());
         IntPredicate isMarker = type -> pool.counts[type] == 1;
         branching.scorePairs(
@@ -110,13 +113,40 @@ public final class PoolRoot {
                 .build();
     }
 
+    /** Adds the basis to {@code record}, with the definition of the root's pool if that is small, or else with the core. */
+    private static void addStart(PackingNode root, PoolLp lp, PoolRootRecord.Builder record, WorkBudget budget) {
+        LpStart start = new LpStart(lp.pool, lp.patterns, lp.getBasis().replaceSlackCuts(List.of()));
+        double growth = StrictMath.pow(Math.max(1, lp.getGap() / record.getCoreGap()), POOL_SIZE_EXPONENT);
+        if (growth * lp.patterns.length < EnumeratedPool.MAX_SIZE) {
+            PoolArgument argument = EnumeratedPool.enumeratePool(
+                            root,
+                            PoolSolver.definePool(lp, record),
+                            List.of(),
+                            start,
+                            record.getTarget(),
+                            budget.createSlice(budget.getRemaining() * 3 / 4))
+                    .argument();
+            if (argument != null) {
+                record.setDefinition(argument.getDefinition());
+                start = start.replacePatterns(List.of(), new int[0], budget);
+            }
+        }
+        List<Pattern> core = IntStream.range(0, start.pool().size())
+                .mapToObj(start.pool()::getPattern)
+                .toList();
+        record.setCore(WarmStartRecords.toPatternList(core))
+                .setDuals(start.basis().prices().toFilter())
+                .addAllBasis(Ints.asList(start.basis().variables()));
+        Arrays.stream(start.basis().weights()).forEach(weight -> record.addBasisWeights((float) weight));
+    }
+
     private static PoolEnumerator.Enumeration enumerateCore(
             PackingNode root, PriceArgument pricing, double gap, WorkBudget budget) {
-        double maxReducedCost = Math.max(0, gap) + PoolSolver.CORE_MARGIN;
         return PoolEnumerator.enumeratePatterns(
                 root,
                 pricing,
-                Math.max(1, (long) ((1 - maxReducedCost) * PriceVector.HOST_DUAL_VALUE)),
+                EnumeratedPool.createDefinition(pricing, Math.max(0, gap) + PoolSolver.CORE_MARGIN)
+                        .getMinDualValue(),
                 Math.max(MIN_CORE_SIZE, CORE_PATTERNS_PER_TYPE * root.getTypeCount()),
                 pattern -> true,
                 budget.createSlice(budget.getRemaining() / 2));

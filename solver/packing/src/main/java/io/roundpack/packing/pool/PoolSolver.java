@@ -1,15 +1,10 @@
 package io.roundpack.packing.pool;
 
-import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Ints;
 import io.roundpack.packing.hints.PoolRootRecord;
+import io.roundpack.packing.hints.PoolRootRecordOrBuilder;
 import io.roundpack.packing.hints.PseudoCostRecord;
 import io.roundpack.packing.lp.WarmStart;
-import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.PackingNode;
-import io.roundpack.packing.node.Pattern;
-import io.roundpack.packing.pricing.PoolEnumerator;
-import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PoolArgument;
 import io.roundpack.records.packing.PoolDefinition;
@@ -35,10 +30,11 @@ public final class PoolSolver {
     /** It enumerates this share of the core's gap beyond its own, which patterns outside the core may raise. */
     private static final double EXTRA_GAP_SHARE = 0.2;
 
-    private static final int MAX_POOL_SIZE = 400_000;
     private static final int MAX_ENUMERATION_COUNT = 8;
     /** An enumeration may take this many times the work of the root's. */
     private static final int ENUMERATION_WORK_FACTOR = 4;
+
+    private static final long MIN_ENUMERATION_WORK = 300_000_000;
     /** A filter enters the certificates of a subtree if it leaves at most this share of the patterns. */
     private static final double MAX_FILTER_SHARE = 0.6;
 
@@ -97,14 +93,8 @@ public final class PoolSolver {
         return branching.getNewScores();
     }
 
-    public PoolNode createRootNode(WorkBudget budget) {
-        PatternPool core = new PatternPool(counts, WarmStartRecords.toPatterns(record.getCore()));
-        Basis basis = new Basis(
-                PoolPrices.fromFilter(record.getDuals()),
-                Ints.toArray(record.getBasisList()),
-                Doubles.toArray(record.getBasisWeightsList()));
-        budget.charge(100L * core.size());
-        return new PoolNode(List.of(), 0, core, IntStream.range(0, core.size()).toArray(), basis, null);
+    public PoolNode getRootNode() {
+        return RootNodes.getRootNode(root, record);
     }
 
     /** Solves one node. It charges {@code budget}, but does not stop when that is exhausted. */
@@ -138,50 +128,27 @@ public final class PoolSolver {
 
     /** Enumerates with the duals of {@code lp}, and solves again: over the pool if it is complete, else over a larger core. */
     private NodeLp enumeratePool(PoolLp lp, List<PairDecision> decisions, WorkBudget budget) {
-        PriceArgument prices = lp.getPrices().toArgument(record.getPricing());
-        PoolEnumerator.Enumeration enumeration = enumeratePatterns(prices, lp.getGap(), decisions, budget);
-        LpStart pool = LpStart.unitePatterns(lp, enumeration.patterns(), new int[0], budget);
-        long gap = PoolPrices.fromArgument(prices)
-                .evaluatePatterns(pool.pool(), pool.patterns(), record.getTarget(), budget)
-                .gap();
-        long maxGap = PoolPrices.ARGUMENT_SCALE * (PriceVector.HOST_DUAL_VALUE - enumeration.minDualValue());
-        if (enumeration.isComplete() && Math.max(0, gap) <= maxGap) {
-            PoolDefinition.Builder definition =
-                    PoolDefinition.newBuilder().setPrices(prices).setMinDualValue(enumeration.minDualValue());
-            return solveLp(
-                    pool, PoolArgument.newBuilder().setDefinition(definition).build(), budget);
+        WorkBudget slice = new WorkBudget(ENUMERATION_WORK_FACTOR * record.getEnumerationWork() + MIN_ENUMERATION_WORK);
+        LpStart core = lp.getStart();
+        EnumeratedPool pool =
+                EnumeratedPool.enumeratePool(root, definePool(lp, record), decisions, core, record.getTarget(), slice);
+        budget.charge(slice.getUsed());
+        if (pool.argument() != null) {
+            return solveLp(pool.start(), pool.argument(), budget);
         }
         int[] keptPatterns = lp.selectPatterns(PoolPrices.roundPrice(2 * record.getCoreGap()));
-        return solveLp(LpStart.unitePatterns(lp, enumeration.patterns(), keptPatterns, budget), null, budget);
+        return solveLp(core.replacePatterns(pool.patterns(), keptPatterns, budget), null, budget);
+    }
+
+    static PoolDefinition definePool(PoolLp lp, PoolRootRecordOrBuilder record) {
+        return EnumeratedPool.createDefinition(
+                lp.getPrices().toArgument(record.getPricing()),
+                Math.max(0, lp.getGap()) + EXTRA_GAP_SHARE * record.getCoreGap());
     }
 
     private NodeLp solveLp(LpStart start, @Nullable PoolArgument argument, WorkBudget budget) {
         double margin = argument == null ? CORE_MARGIN : POOL_MARGIN;
         return new NodeLp(new PoolLp(start, record.getTarget(), margin, budget), argument);
-    }
-
-    private PoolEnumerator.Enumeration enumeratePatterns(
-            PriceArgument prices, double gap, List<PairDecision> decisions, WorkBudget budget) {
-        double maxReducedCost = Math.max(0, gap) + EXTRA_GAP_SHARE * record.getCoreGap();
-        WorkBudget slice = new WorkBudget(ENUMERATION_WORK_FACTOR * record.getEnumerationWork() + 100_000_000);
-        PoolEnumerator.Enumeration enumeration = PoolEnumerator.enumeratePatterns(
-                root,
-                prices,
-                Math.max(1, (long) ((1 - maxReducedCost) * PriceVector.HOST_DUAL_VALUE)),
-                MAX_POOL_SIZE,
-                pattern -> admitsPattern(decisions, pattern),
-                slice);
-        budget.charge(slice.getUsed());
-        return enumeration;
-    }
-
-    private static boolean admitsPattern(List<PairDecision> decisions, Pattern pattern) {
-        for (PairDecision decision : decisions) {
-            if (!decision.admitsPattern(pattern)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private static PoolArgument addFilter(PoolArgument argument, PoolLp lp) {

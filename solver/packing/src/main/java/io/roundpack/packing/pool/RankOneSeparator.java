@@ -1,7 +1,6 @@
 package io.roundpack.packing.pool;
 
 import io.roundpack.search.WorkBudget;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,8 @@ final class RankOneSeparator {
     private final double[] changes;
 
     private final int[] tabuEnds;
-    private final List<Integer> touchedTypes = new ArrayList<>();
+    private final int[] touchedTypes = new int[MOVE_COUNT];
+    private int touchedCount;
     private double residueSum;
     private int totalResidue;
     private int memberCount;
@@ -88,17 +88,18 @@ final class RankOneSeparator {
         int move = firstType * denominator + firstStep;
         for (int count = 0; count < MOVE_COUNT && move >= 0; count++) {
             int type = move / denominator;
-            if (!touchedTypes.contains(type)) {
-                touchedTypes.add(type);
+            if (tabuEnds[type] == 0) {
+                touchedTypes[touchedCount++] = type;
             }
             raiseNumerator(type, move % denominator);
             tabuEnds[type] = ++moveNumber + (count == 0 ? MOVE_COUNT : TABU_TENURE);
             double score = (totalResidue - residueSum) / (denominator - 1) - SIZE_PENALTY * memberCount;
             if (score > bestScore) {
                 bestScore = score;
-                List<Integer> members = touchedTypes.stream()
+                List<Integer> members = Arrays.stream(touchedTypes, 0, touchedCount)
                         .filter(member -> numerators[member] > 0)
                         .sorted()
+                        .boxed()
                         .toList();
                 best = new RankOneCut(
                         members,
@@ -110,18 +111,18 @@ final class RankOneSeparator {
         if (best != null) {
             scores.putIfAbsent(best, bestScore);
         }
-        for (int type : touchedTypes) {
+        while (touchedCount > 0) {
+            int type = touchedTypes[--touchedCount];
             raiseNumerator(type, (denominator - numerators[type]) % denominator);
             tabuEnds[type] = 0;
         }
-        touchedTypes.clear();
     }
 
     /** Returns the best index of {@link #changes} among the types that share a pattern of non-zero residue, or -1. */
     private int selectMove() {
         int best = -1;
-        for (int member : touchedTypes) {
-            for (int index : indexesByType[member]) {
+        for (int member = 0; member < touchedCount; member++) {
+            for (int index : indexesByType[touchedTypes[member]]) {
                 int end = residues[index] == 0 ? 0 : pool.starts[patterns[index] + 1];
                 for (int entry = pool.starts[patterns[index]]; entry < end; entry++) {
                     int type = pool.types[entry];

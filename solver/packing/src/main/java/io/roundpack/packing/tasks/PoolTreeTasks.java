@@ -28,9 +28,6 @@ import java.util.List;
  * solves the root and scores its pairs, and the later ones search the packing tree over pattern pools. See docs/pool.md.
  */
 final class PoolTreeTasks implements TaskKind {
-    /** A higher LP estimate is the root provers' case. */
-    private static final double MAX_ESTIMATE_ABOVE_TARGET = 0.05;
-
     /** Returns whether the main tree's slots are this kind's to plan. */
     static boolean hasRoot(PlanningContext context) {
         return context.hints().getPoolTree().hasRoot();
@@ -112,6 +109,9 @@ final class PoolTreeTasks implements TaskKind {
         if (summary.hasPoolTree()) {
             PoolTreeRecord.Builder next = combineRecords(List.of(previous, summary.getPoolTree()));
             next.getOpenGapsBuilder().clearRemovedNodes();
+            if (next.getRoot().getBasisCount() == 0) {
+                next.clearRoot();
+            }
             if (summary.getPoolTree().getAttemptedTarget() > 0) {
                 next.setAttemptRound(conclusion.hints.getSearchRoundCount());
             }
@@ -136,13 +136,19 @@ final class PoolTreeTasks implements TaskKind {
                         records.stream().map(PoolTreeRecord::getOpenGaps).toList()));
         for (PoolTreeRecord record : records) {
             combined.setAttemptedTarget(Math.max(combined.getAttemptedTarget(), record.getAttemptedTarget()));
-            if (record.hasRoot()
-                    && (!combined.hasRoot()
-                            || record.getRoot().getLevelGain()
-                                    > combined.getRoot().getLevelGain())) {
-                combined.setRoot(record.getRoot());
-            }
         }
+        // Only the first part has a basis, and the others may have found a better pair.
+        List<PoolRootRecord> roots = records.stream()
+                .filter(PoolTreeRecord::hasRoot)
+                .map(PoolTreeRecord::getRoot)
+                .toList();
+        roots.stream()
+                .max(Comparator.comparingInt(PoolRootRecord::getBasisCount))
+                .ifPresent(combined::setRoot);
+        roots.stream()
+                .mapToDouble(PoolRootRecord::getLevelGain)
+                .max()
+                .ifPresent(gain -> combined.getRootBuilder().setLevelGain(gain));
         return combined;
     }
 
@@ -158,7 +164,7 @@ final class PoolTreeTasks implements TaskKind {
         long singleTypeCount =
                 Arrays.stream(root.copyCounts()).filter(count -> count == 1).count();
         return context.hints().getSearchRoundCount() >= dueRound
-                && gap > -MAX_ESTIMATE_ABOVE_TARGET
+                && gap > parameters.getMinPoolGap()
                 && gap <= parameters.getMaxPoolGap()
                 && context.getPatternSize() <= parameters.getMaxPoolPatternSize()
                 && root.getTypeCount() > parameters.getMaxSmallTypeCount()

@@ -12,27 +12,27 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link PoolSolver} on nodes of the packing tree, whose steps it translates by the markers of docs/pool.md. */
 final class PoolBrancher {
     private static final int NO_MARKER = -1;
-    /** Starting a subtree in another task costs about as much as searching one of this many levels. */
-    private static final double MAX_SMALL_LEVEL_COUNT = 2.5;
+    /** Another task would first solve the subtree's LP from the root's basis, at about the cost of this many levels. */
+    private static final double MAX_SMALL_LEVEL_COUNT = 4;
 
     /** The start of an open node whose parent this task has solved. */
     private record Start(PoolNode node, double parentGap) {}
 
     private final int rootTypeCount;
-    private final double levelGain;
+    private final double maxSmallGap;
     private final PoolSolver solver;
     private final Map<List<Step>, Start> startsByPath = new HashMap<>();
     private final OpenGaps gapChanges = new OpenGaps();
-    private @Nullable PoolNode rootNode;
 
     PoolBrancher(PackingNode root, PoolTreeRecord record) {
         rootTypeCount = root.getTypeCount();
-        levelGain = record.getRoot().getLevelGain();
+        // Without the root's pool, that task would enumerate one too.
+        maxSmallGap = (MAX_SMALL_LEVEL_COUNT + (record.getRoot().hasDefinition() ? 0 : 1))
+                * record.getRoot().getLevelGain();
         solver = new PoolSolver(root, record.getRoot(), record.getPseudoCosts());
     }
 
@@ -51,7 +51,7 @@ final class PoolBrancher {
     /** Returns whether the open node at {@code path} is cheaper to search now than to return. */
     boolean isSmallSubtree(List<Step> path) {
         Start start = startsByPath.get(path);
-        return start != null && start.node().hasCompletePool() && start.parentGap() < MAX_SMALL_LEVEL_COUNT * levelGain;
+        return start != null && start.node().hasCompletePool() && start.parentGap() < maxSmallGap;
     }
 
     PoolSolver.Outcome solveNode(List<Step> path, WorkBudget budget) {
@@ -60,15 +60,12 @@ final class PoolBrancher {
         if (start != null) {
             return solver.solveNode(start.node(), budget);
         }
-        if (rootNode == null) {
-            rootNode = solver.createRootNode(budget);
-        }
         List<Integer> markers = computeMarkers(path);
         List<PairDecision> decisions = path.stream()
                 .map(step -> toDecision(step, markers))
                 .filter(decision -> decision.firstType() != NO_MARKER && decision.secondType() != NO_MARKER)
                 .toList();
-        return solver.solveNode(rootNode.addDecisions(decisions), budget);
+        return solver.solveNode(solver.getRootNode().addDecisions(decisions), budget);
     }
 
     /** Returns the node's types that hold the two root types of {@code branched}. */

@@ -81,6 +81,10 @@ class PoolTreeSearchTest {
         PoolTreeRecord.Builder tree =
                 PoolRoot.solveRoot(root, start, part, random, new WorkBudget(Long.MAX_VALUE / 4)).toBuilder();
         assertThat(tree.hasRoot()).isTrue();
+        if (random.nextInt(2) == 0) {
+            // The core is then only the basis, so nodes must enumerate what their LP lacks.
+            tree.getRootBuilder().clearDefinition();
+        }
         // A small gap delays the enumeration to inner nodes, and a large gain turns off their cuts.
         tree.getRootBuilder()
                 .setCoreGap(tree.getRoot().getCoreGap() / (1 << 2 * random.nextInt(3)))

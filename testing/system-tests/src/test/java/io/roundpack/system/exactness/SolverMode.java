@@ -66,6 +66,7 @@ enum SolverMode {
                 .setRoundingBudget(0)
                 .setMaxTinyTypeCount(0)
                 .setMaxSmallTypeCount(0)
+                .setMinPoolGap(-100)
                 .setMaxPoolGap(100)
                 .setMaxPoolPatternSize(100)
                 .setMinPoolSingleTypeShare(0)

@@ -1,0 +1,60 @@
+package io.roundpack.packing.pool;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import io.roundpack.packing.hints.PoolRootRecord;
+import io.roundpack.packing.lp.WarmStartRecords;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.records.packing.PoolArgument;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the start of the root from its record, once in each process: enumerating its pool takes up to seconds. The
+ * result is a function of the record, and no task is charged for it, so the cache changes no task's output.
+ */
+final class RootNodes {
+    private static final LoadingCache<PackingNode, RootNodes> CACHES =
+            CacheBuilder.newBuilder().weakKeys().softValues().build(CacheLoader.from(RootNodes::new));
+
+    private @Nullable PoolRootRecord latestRecord;
+    private @Nullable PoolNode latestNode;
+
+    private RootNodes() {}
+
+    static PoolNode getRootNode(PackingNode root, PoolRootRecord record) {
+        return CACHES.getUnchecked(root).getOrCreateNode(root, record);
+    }
+
+    private synchronized PoolNode getOrCreateNode(PackingNode root, PoolRootRecord record) {
+        if (latestNode == null || !record.equals(latestRecord)) {
+            latestNode = createNode(root, record);
+            latestRecord = record;
+        }
+        return latestNode;
+    }
+
+    private static PoolNode createNode(PackingNode root, PoolRootRecord record) {
+        PatternPool core = new PatternPool(
+                PoolSolver.countPricedCopies(root, record.getPricing()), WarmStartRecords.toPatterns(record.getCore()));
+        Basis basis = new Basis(
+                PoolPrices.fromFilter(record.getDuals()),
+                Ints.toArray(record.getBasisList()),
+                Doubles.toArray(record.getBasisWeightsList()));
+        LpStart start = new LpStart(core, IntStream.range(0, core.size()).toArray(), basis);
+        PoolArgument argument = null;
+        if (record.hasDefinition()) {
+            // The record is a hint, so the pool is enumerated and checked here.
+            EnumeratedPool pool = EnumeratedPool.enumeratePool(
+                    root, record.getDefinition(), List.of(), start, record.getTarget(), new WorkBudget(Long.MAX_VALUE));
+            start = pool.start();
+            argument = pool.argument();
+        }
+        return new PoolNode(List.of(), 0, start.pool(), start.patterns(), start.basis(), argument);
+    }
+}
