@@ -11,10 +11,20 @@ import java.util.function.LongUnaryOperator;
  * @param heuristics any number of tasks, which workers take longest first
  * @param mainTreeSlotCount slots that the engine fills with subtrees of the main tree
  * @param boundTreeSlotCount slots that the engine fills with subtrees of bound trees
+ * @param minMainTaskShare the least share of {@code budget} for a task of the main tree, where starting a subtree is costly
  */
-public record RoundRequest(long budget, List<HeuristicTask> heuristics, int mainTreeSlotCount, int boundTreeSlotCount) {
+public record RoundRequest(
+        long budget,
+        List<HeuristicTask> heuristics,
+        int mainTreeSlotCount,
+        int boundTreeSlotCount,
+        double minMainTaskShare) {
     public RoundRequest {
         heuristics = List.copyOf(heuristics);
+    }
+
+    public RoundRequest(long budget, List<HeuristicTask> heuristics, int mainTreeSlotCount, int boundTreeSlotCount) {
+        this(budget, heuristics, mainTreeSlotCount, boundTreeSlotCount, 0);
     }
 
     /** Returns the round's planned length: {@code budget}, unless a heuristic is longer. */
@@ -43,6 +53,7 @@ public record RoundRequest(long budget, List<HeuristicTask> heuristics, int main
                         .map(task -> new HeuristicTask(task.kind(), task.input(), scale.applyAsLong(task.budget())))
                         .toList(),
                 mainTreeSlotCount,
-                boundTreeSlotCount);
+                boundTreeSlotCount,
+                minMainTaskShare);
     }
 }

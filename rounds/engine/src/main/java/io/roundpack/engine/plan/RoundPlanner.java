@@ -142,8 +142,9 @@ public final class RoundPlanner {
         BitSet blocked = state.proof().findBlockedNodes();
         int subtreeCount =
                 state.proof().frontier().findTree(OpenRange.MAIN_TREE_ID).getSize() - blocked.cardinality();
-        long minTaskBudget = Math.max(
-                MIN_TASK_BUDGET, MIN_MAIN_NODES_PER_TASK * state.feedback().getMainNodeCost());
+        long minTaskBudget = Longs.max(
+                MIN_TASK_BUDGET, MIN_MAIN_NODES_PER_TASK * state.feedback().getMainNodeCost(), (long)
+                        (request.minMainTaskShare() * request.budget()));
         List<Long> budgets =
                 divideBudget(request.budget(), slotCount, minTaskBudget, Math.max(1, subtreeCount / slotCount));
         planTree(OpenRange.MAIN_TREE_ID, blocked, budgets, state.feedback().getMainTaskWidth());

@@ -16,6 +16,7 @@ public final class RoundDraft {
     private int heuristicSlotCount;
     private int mainTreeSlotCount;
     private int boundTreeSlotCount;
+    private double minMainTaskShare;
 
     RoundDraft(long budget) {
         this.budget = budget;
@@ -55,6 +56,11 @@ public final class RoundDraft {
         mainTreeSlotCount += slotCount;
     }
 
+    /** Keeps the engine from dividing a slot of the main tree into tasks below {@code share} of the budget. */
+    public void setMinMainTaskShare(double share) {
+        minMainTaskShare = share;
+    }
+
     public void addBoundTreeSlots(int slotCount) {
         boundTreeSlotCount += slotCount;
     }
@@ -68,6 +74,6 @@ public final class RoundDraft {
     }
 
     RoundRequest toRequest() {
-        return new RoundRequest(budget, heuristics, mainTreeSlotCount, boundTreeSlotCount);
+        return new RoundRequest(budget, heuristics, mainTreeSlotCount, boundTreeSlotCount, minMainTaskShare);
     }
 }

@@ -28,6 +28,9 @@ import java.util.List;
  * solves the root and scores its pairs, and the later ones search the packing tree over pattern pools. See docs/pool.md.
  */
 final class PoolTreeTasks implements TaskKind {
+    /** Each task returns several subtrees, and each of those starts again from the root's basis. */
+    private static final double MIN_TASK_SHARE = 0.33;
+
     /** Returns whether the main tree's slots are this kind's to plan. */
     static boolean hasRoot(PlanningContext context) {
         return context.hints().getPoolTree().hasRoot();
@@ -64,8 +67,8 @@ final class PoolTreeTasks implements TaskKind {
         int slotCount = context.limits().slotCount();
         long longBudget = context.scaleBudget(parameters.getPoolTreeBudget());
         return context.frontier().mainSubtreeCount() < slotCount
-                ? longBudget / 6
-                : (long) Math.max(longBudget / 6.0, Math.min(longBudget, estimateWork(context) / slotCount / 2));
+                ? longBudget / 8
+                : (long) Math.max(longBudget / 8.0, Math.min(longBudget, estimateWork(context) / slotCount / 2));
     }
 
     @Override
@@ -74,6 +77,7 @@ final class PoolTreeTasks implements TaskKind {
             RoundRequest request = PackingTreeTasks.planAlone(context.frontier(), slotCount, context.limits());
             round.addMainTreeSlots(request.mainTreeSlotCount());
             round.addBoundTreeSlots(request.boundTreeSlotCount());
+            round.setMinMainTaskShare(MIN_TASK_SHARE);
             return;
         }
         int partCount = Math.min(slotCount, context.parameters().getMaxPoolRootTaskCount());
