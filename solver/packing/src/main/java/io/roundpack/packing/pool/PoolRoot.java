@@ -24,8 +24,7 @@ import java.util.stream.IntStream;
 
 /** Solves the root LP with cuts over a core of patterns, and estimates the size of the tree below it. */
 public final class PoolRoot {
-    private static final int CORE_PATTERNS_PER_TYPE = 80;
-    private static final int MIN_CORE_SIZE = 2000;
+    private static final int CORE_SIZE = 80_000;
     /** A type with a lower price is left out: it would multiply the patterns and add nothing to the bound. */
     private static final double MIN_PRICE = 1e-4;
     /** The reduced cost for which the multipliers are chosen. */
@@ -147,7 +146,7 @@ public final class PoolRoot {
                 pricing,
                 EnumeratedPool.createDefinition(pricing, Math.max(0, gap) + PoolSolver.CORE_MARGIN)
                         .getMinDualValue(),
-                Math.max(MIN_CORE_SIZE, CORE_PATTERNS_PER_TYPE * root.getTypeCount()),
+                CORE_SIZE,
                 pattern -> true,
                 budget.createSlice(budget.getRemaining() / 2));
     }

@@ -25,7 +25,7 @@ import java.util.List;
 
 /**
  * Finds or excludes a placement on one host fewer than the incumbent, where the LP is just below that count. One round
- * solves the root and scores its pairs, and the later ones search the packing tree over pattern pools. See docs/pool.md.
+ * solves the root and scores its pairs, and the later ones search the packing tree over pattern pools. See docs/pool-tree.md.
  */
 final class PoolTreeTasks implements TaskKind {
     /** Each task returns several subtrees, and each of those starts again from the root's basis. */
