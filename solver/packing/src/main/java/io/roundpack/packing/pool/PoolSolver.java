@@ -39,7 +39,11 @@ public final class PoolSolver {
     private static final double MAX_FILTER_SHARE = 0.6;
 
     private static final double MIN_CUT_LEVEL_COUNT = 2;
+    private static final double LEVELS_PER_CUT_ROUND = 2;
+    private static final int MAX_CUT_ROUND_COUNT = 4;
     private static final int MAX_DENOMINATOR = 3;
+    private static final double MIN_DEEP_LEVEL_COUNT = 5;
+    private static final int MAX_DEEP_DENOMINATOR = 5;
     private static final int CUTS_PER_ROUND = 30;
 
     public sealed interface Outcome {}
@@ -101,12 +105,18 @@ public final class PoolSolver {
     public Outcome solveNode(PoolNode node, WorkBudget budget) {
         budget.charge(node.estimateSelectionWork());
         NodeLp solved = solveLp(new LpStart(node.pool, node.selectPatterns(), node.basis), node.argument, budget);
-        if (solved.lp().getGap() > MIN_CUT_LEVEL_COUNT * record.getLevelGain()) {
+        if (solved.argument() == null) {
             // A pool's definition can hold only cuts with denominator 2.
-            solved.lp().addCuts(CUTS_PER_ROUND, solved.argument() == null ? 2 : MAX_DENOMINATOR, budget);
+            addCuts(solved.lp(), 2, budget);
         }
         for (int count = 0; needsEnumeration(solved, count); count++) {
             solved = enumeratePool(solved.lp(), node.decisions, budget);
+        }
+        if (solved.argument() != null) {
+            addCuts(
+                    solved.lp(),
+                    countLevels(solved.lp()) < MIN_DEEP_LEVEL_COUNT ? MAX_DENOMINATOR : MAX_DEEP_DENOMINATOR,
+                    budget);
         }
         PoolArgument argument = solved.argument();
         if (argument != null && solved.lp().isInfeasible()) {
@@ -116,6 +126,19 @@ public final class PoolSolver {
                     .build());
         }
         return branchNode(node.decisions, solved.lp(), argument, budget);
+    }
+
+    private double countLevels(PoolLp lp) {
+        return lp.getGap() / record.getLevelGain();
+    }
+
+    /** Runs more rounds of separation for a larger subtree. */
+    private void addCuts(PoolLp lp, int maxDenominator, WorkBudget budget) {
+        int roundCount = (int) Math.min(
+                MAX_CUT_ROUND_COUNT, Math.ceil((countLevels(lp) - MIN_CUT_LEVEL_COUNT) / LEVELS_PER_CUT_ROUND));
+        while (roundCount > 0 && lp.addCuts(CUTS_PER_ROUND, maxDenominator, budget)) {
+            roundCount--;
+        }
     }
 
     /** A node that is nearly closed tries longer, because branching on a core that is too small would not close it. */

@@ -11,6 +11,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.records.packing.PoolArgument;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ final class RootNodes {
     }
 
     private synchronized PoolNode getOrCreateNode(PackingNode root, PoolRootRecord record) {
-        if (latestNode == null || !record.equals(latestRecord)) {
+        if (latestNode == null || !Objects.equals(record, latestRecord)) {
             latestNode = createNode(root, record);
             latestRecord = record;
         }

@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.packing.hints.OpenGapRecord;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PoolRootPart;
@@ -31,6 +32,9 @@ final class PoolTreeTasks implements TaskKind {
     /** Each task returns several subtrees, and each of those starts again from the root's basis. */
     private static final double MIN_TASK_SHARE = 0.33;
 
+    /** With a larger gap the root waits longer, because a dive is then more likely to find a placement. */
+    private static final double MAX_PROMPT_GAP = 0.2;
+
     /** Returns whether the main tree's slots are this kind's to plan. */
     static boolean hasRoot(PlanningContext context) {
         return context.hints().getPoolTree().hasRoot();
@@ -50,7 +54,11 @@ final class PoolTreeTasks implements TaskKind {
         if (!hasRoot(context)) {
             return needsRoot(context) ? parameters.getProofWeight() : 0;
         }
-        return isPromising(context) ? parameters.getPoolTreeWeight() : parameters.getLargePackingTreeWeight();
+        double secondsPerSlot = estimateWork(context) / context.limits().slotCount() / WorkBudget.UNITS_PER_SECOND;
+        return Doubles.constrainToRange(
+                StrictMath.pow(parameters.getPoolTreeSeconds() / secondsPerSlot, 2),
+                Math.min(parameters.getLargePackingTreeWeight(), parameters.getMaxPoolTreeWeight()),
+                parameters.getMaxPoolTreeWeight());
     }
 
     @Override
@@ -59,7 +67,7 @@ final class PoolTreeTasks implements TaskKind {
         if (!hasRoot(context)) {
             return context.scaleBudget(parameters.getPoolRootBudget());
         }
-        if (!isPromising(context)) {
+        if (getWeight(context) < 1) {
             return 0;
         }
         // Each task first solves the LP of its subtree from the root's basis, so rounds are long unless slots would
@@ -160,11 +168,11 @@ final class PoolTreeTasks implements TaskKind {
         SolverParameters parameters = context.parameters();
         PackingNode root = context.root();
         PoolTreeRecord tree = context.hints().getPoolTree();
-        // An attempt can fail because the root LP is still rough, so it is repeated ever more rarely.
-        int dueRound = tree.getAttemptedTarget() == 0
-                ? parameters.getPoolRootDelay()
-                : 4 * tree.getAttemptRound() + parameters.getRetryPeriod();
         double gap = context.getHostCount() - 1 - context.getLpEstimate();
+        // An attempt can fail because the root LP is still rough, so it is repeated ever more rarely.
+        double dueRound = tree.getAttemptedTarget() == 0
+                ? parameters.getPoolRootDelay() * Math.max(1, StrictMath.pow(Math.min(1, gap) / MAX_PROMPT_GAP, 2))
+                : 4 * tree.getAttemptRound() + parameters.getRetryPeriod();
         long singleTypeCount =
                 Arrays.stream(root.copyCounts()).filter(count -> count == 1).count();
         return context.hints().getSearchRoundCount() >= dueRound
@@ -174,11 +182,6 @@ final class PoolTreeTasks implements TaskKind {
                 && root.getTypeCount() > parameters.getMaxSmallTypeCount()
                 && root.getTypeCount() <= parameters.getMaxCutLpTypeCount()
                 && singleTypeCount >= parameters.getMinPoolSingleTypeShare() * root.getTypeCount();
-    }
-
-    private static boolean isPromising(PlanningContext context) {
-        return estimateWork(context) / context.limits().slotCount()
-                <= context.parameters().getMaxPoolTreeSeconds() * WorkBudget.UNITS_PER_SECOND;
     }
 
     /** Returns the work units that the open subtrees should take. */
