@@ -30,6 +30,7 @@ final class RunFiles {
             String runId, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
         ByteString problem = MigrationRecords.createProblemRecord(workload, options.moveLimits).toBuilder()
                 .setHeuristicsDisabled(options.heuristicsDisabled)
+                .setParameters(options.solverParameters)
                 .build()
                 .toByteString();
         PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));

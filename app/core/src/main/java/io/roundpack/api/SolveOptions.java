@@ -4,7 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.BadInputException;
+import io.roundpack.packing.ParameterParser;
+import io.roundpack.records.packing.SolverParameters;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
@@ -24,6 +27,7 @@ public final class SolveOptions implements Cloneable {
     MoveLimits moveLimits = MoveLimits.DEFAULT;
     long seed;
     boolean heuristicsDisabled;
+    SolverParameters solverParameters = SolverParameters.getDefaultInstance();
     boolean clusterRequired;
     UnaryOperator<PlanningOptions> planningOverride = UnaryOperator.identity();
 
@@ -139,6 +143,17 @@ public final class SolveOptions implements Cloneable {
     @CanIgnoreReturnValue
     public SolveOptions setHeuristicsDisabled(boolean heuristicsDisabled) {
         this.heuristicsDisabled = heuristicsDisabled;
+        return this;
+    }
+
+    /** Changes the solver's strategy by assignments such as {@code widening_factor=8}, for measurements. See docs/solver.md. */
+    @CanIgnoreReturnValue
+    public SolveOptions setSolverParameters(List<String> assignments) {
+        try {
+            solverParameters = ParameterParser.parseAssignments(assignments);
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException("Invalid --solver-parameter: " + e.getMessage(), e);
+        }
         return this;
     }
 

@@ -3,7 +3,9 @@ package io.roundpack.cli.run;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.BadInputException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -39,6 +41,12 @@ final class PlanningMixin {
 
     @Option(names = "--no-heuristics", description = "Leave all work to the search trees.")
     boolean heuristicsDisabled;
+
+    @Option(
+            names = "--solver-parameter",
+            paramLabel = "NAME=VALUE",
+            description = "Change a threshold or weight of the solver's strategy. Repeatable.")
+    List<String> solverParameters = new ArrayList<>();
 
     PlanningOptions applyTo(PlanningOptions defaults) {
         try {

@@ -103,6 +103,7 @@ public final class SolveCommand implements Callable<Integer> {
                 .setSeed(seed)
                 .setMaxParallelMoves(maxParallelMoves)
                 .setHeuristicsDisabled(planning.heuristicsDisabled)
+                .setSolverParameters(planning.solverParameters)
                 .setPlanningOverride(planning::applyTo);
         if (maxMoves != null) {
             options.setMaxMoves(maxMoves);

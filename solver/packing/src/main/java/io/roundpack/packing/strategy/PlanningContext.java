@@ -33,9 +33,9 @@ public record PlanningContext(
         return (double) root.countItems() / getHostCount();
     }
 
-    /** Returns whether the LP estimate rounds up to the incumbent, so that only the proof is missing. */
-    public boolean isLpBoundTight() {
-        return getLpEstimate() > getHostCount() - 1;
+    /** Returns whether the LP estimate less {@code error} rounds up to the incumbent, so that only the proof is missing. */
+    private boolean isLpBoundTight(double error) {
+        return getLpEstimate() - error > getHostCount() - 1;
     }
 
     /** Returns whether the LP estimate promises more than the claimed bound. */
@@ -50,9 +50,14 @@ public record PlanningContext(
 
     /** Returns whether a better placement may exist. An LP estimate that excludes one is doubted once its proof fails. */
     public boolean isPlacementShort() {
-        boolean isDoubted = hints.getSearchRoundCount() > 0 && !hints.hasProof();
-        double error = isDoubted ? parameters.getMaxEstimateError() : 0;
-        return getPhase() == Phase.SEARCH && getLpEstimate() - error <= getHostCount() - 1;
+        double error = 0;
+        if (hints.getSearchRoundCount() > 0 && !hints.hasProof()) {
+            // An estimate that has stopped falling is nearly exact.
+            double drift = Math.abs(
+                    hints.getRootLp().getObjective() - hints.getRootLp().getPreviousObjective());
+            error = Math.min(parameters.getMaxEstimateError(), parameters.getMinEstimateError() + drift);
+        }
+        return getPhase() == Phase.SEARCH && !isLpBoundTight(error);
     }
 
     public boolean isRetryRound() {

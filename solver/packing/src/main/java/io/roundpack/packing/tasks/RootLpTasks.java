@@ -95,7 +95,8 @@ final class RootLpTasks implements TaskKind {
     @Override
     public void concludeRound(TaskSummary summary, Conclusion conclusion) {
         if (summary.hasRootLp()) {
-            conclusion.hints.setRootLp(summary.getRootLp());
+            conclusion.hints.setRootLp(summary.getRootLp().toBuilder()
+                    .setPreviousObjective(conclusion.hints.getRootLp().getObjective()));
         }
         RootLpRecord lp = conclusion.hints.getRootLp();
         if (summary.getColumns().getSizesCount() > 0 && lp.hasWarmStart()) {

@@ -7,13 +7,8 @@ import io.roundpack.search.BoundTree;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.CertificateSink;
 import io.roundpack.search.ClosedSubtree;
-import io.roundpack.search.FrontierSummary;
-import io.roundpack.search.InitialState;
 import io.roundpack.search.MainTreeResult;
 import io.roundpack.search.OpenSubtree;
-import io.roundpack.search.RoundConclusion;
-import io.roundpack.search.RoundLimits;
-import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.SearchTask;
@@ -32,35 +27,14 @@ import java.util.Optional;
  * Runs the real solver, but searches each pricing tree that closed a node again, through the frontier and with no
  * budget. An instance small enough for brute force would otherwise finish every pricing tree inside one task.
  */
-record DeferredPricingProblem(SearchProblem solver) implements SearchProblem {
-    @Override
-    public InitialState createInitialState() {
-        return solver.createInitialState();
-    }
-
-    @Override
-    public void checkSolution(Solution solution) {
-        solver.checkSolution(solution);
-    }
-
-    @Override
-    public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
-        return solver.planRound(state, frontier, limits);
+final class DeferredPricingProblem extends ForwardingProblem {
+    DeferredPricingProblem(SearchProblem solver) {
+        super(solver);
     }
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
-        return new DeferringTask(solver.createTask(state, seed));
-    }
-
-    @Override
-    public ByteString combineSummaries(List<ByteString> summaries) {
-        return solver.combineSummaries(summaries);
-    }
-
-    @Override
-    public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
-        return solver.concludeRound(state, frontier, summary);
+        return new DeferringTask(super.createTask(state, seed));
     }
 
     private record DeferringTask(SearchTask task) implements SearchTask {

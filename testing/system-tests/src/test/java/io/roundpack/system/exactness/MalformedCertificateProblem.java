@@ -14,9 +14,6 @@ import io.roundpack.search.InitialState;
 import io.roundpack.search.MainTreeResult;
 import io.roundpack.search.OpenSubtree;
 import io.roundpack.search.RoundConclusion;
-import io.roundpack.search.RoundLimits;
-import io.roundpack.search.RoundRequest;
-import io.roundpack.search.SearchProblem;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.SearchTask;
 import io.roundpack.search.Solution;
@@ -29,7 +26,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The real solver, except that it once claims the incumbent to be optimal on a certificate without a branching order. */
-final class MalformedCertificateProblem implements SearchProblem {
+final class MalformedCertificateProblem extends ForwardingProblem {
     /** The ways by which a certificate reaches the driver. */
     enum Source {
         INITIAL_BOUND,
@@ -40,13 +37,12 @@ final class MalformedCertificateProblem implements SearchProblem {
 
     private static final Subtree ROOT_CHILDREN = new Subtree(List.of(new Step(0, 1, 0)), 1);
 
-    private final SearchProblem solver;
     private final int typeCount;
     private final Source source;
     private boolean planted;
 
     MalformedCertificateProblem(ByteString definition, Source source) {
-        this.solver = PackingProblem.parse(definition);
+        super(PackingProblem.parse(definition));
         this.typeCount = new RootTypes(PackingRules.parseProblem(definition).getInstance())
                 .getNode()
                 .getTypeCount();
@@ -70,7 +66,7 @@ final class MalformedCertificateProblem implements SearchProblem {
 
     @Override
     public InitialState createInitialState() {
-        InitialState initial = solver.createInitialState();
+        InitialState initial = super.createInitialState();
         if (!plantOnce(Source.INITIAL_BOUND)) {
             return initial;
         }
@@ -80,30 +76,15 @@ final class MalformedCertificateProblem implements SearchProblem {
     }
 
     @Override
-    public void checkSolution(Solution solution) {
-        solver.checkSolution(solution);
-    }
-
-    @Override
-    public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
-        return solver.planRound(state, frontier, limits);
-    }
-
-    @Override
-    public ByteString combineSummaries(List<ByteString> summaries) {
-        return solver.combineSummaries(summaries);
-    }
-
-    @Override
     public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
         return plantOnce(Source.CONCLUDED_TREE)
                 ? new RoundConclusion(state.hints(), List.of(createFalseTree(state)), List.of())
-                : solver.concludeRound(state, frontier, summary);
+                : super.concludeRound(state, frontier, summary);
     }
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
-        SearchTask task = solver.createTask(state, seed);
+        SearchTask task = super.createTask(state, seed);
         BoundTree falseTree = createFalseTree(state);
         return new SearchTask() {
             @Override
