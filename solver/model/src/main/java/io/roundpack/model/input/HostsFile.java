@@ -45,7 +45,11 @@ final class HostsFile {
 
     private static List<Entry> parseEntries(InputFile file, InputOptions options) {
         ReadOptions reading = options.reading();
-        HeaderMatch match = file.findHeader(null, List.of(NAME_HEADERS, List.of(STATE_HEADER, MAINTENANCE_HEADER)));
+        // The vHost sheet comes first, because other sheets of RVTools have columns Name and State.
+        HeaderMatch match = file.findHeader(null, List.of(NAME_HEADERS, List.of(MAINTENANCE_HEADER)));
+        if (!match.isComplete()) {
+            match = file.findHeader(null, List.of(NAME_HEADERS, List.of(STATE_HEADER)));
+        }
         if (!match.isComplete()) {
             throw match.createError("--hosts requires the columns name and state (on, off or maintenance).");
         }
@@ -59,7 +63,7 @@ final class HostsFile {
                 NAME_HEADERS.stream().filter(table::hasColumn).findFirst().orElseThrow(), "name");
         errors.setRowNames(nameCells);
         List<Optional<String>> names = labels.parseNames(nameCells);
-        List<Host.State> states = readStates(table, errors);
+        List<Host.State> states = readStates(table, names.size(), errors);
         String clusterHeader = Stream.of(
                         new ColumnHeaders(options).getHeader(ColumnHeaders.CLUSTER), ColumnHeaders.CLUSTER)
                 .filter(header -> table.hasColumn(header) && !RuleColumns.isIgnored(header, reading))
@@ -88,18 +92,28 @@ final class HostsFile {
         return entries;
     }
 
-    private static List<Host.State> readStates(Table table, InputErrors errors) {
-        if (!table.hasColumn(STATE_HEADER)) {
-            return errors.parseCells(
-                    table.readColumn(MAINTENANCE_HEADER, MAINTENANCE_HEADER),
-                    cell -> Flags.parseFlag(cell) ? Host.State.MAINTENANCE : Host.State.ON,
-                    Host.State.ON);
+    private static List<Host.State> readStates(Table table, int hostCount, InputErrors errors) {
+        List<Host.State> states = table.hasColumn(STATE_HEADER)
+                ? errors.parseCells(table.readColumn(STATE_HEADER, STATE_HEADER), HostsFile::parseState, Host.State.ON)
+                : new ArrayList<>(Collections.nCopies(hostCount, Host.State.ON));
+        if (table.hasColumn(MAINTENANCE_HEADER)) {
+            List<Boolean> flags = errors.parseCells(
+                    table.readColumn(MAINTENANCE_HEADER, MAINTENANCE_HEADER), Flags::parseFlag, false);
+            for (int index = 0; index < hostCount; index++) {
+                if (flags.get(index)) {
+                    states.set(index, Host.State.MAINTENANCE);
+                }
+            }
         }
-        return errors.parseCells(
-                table.readColumn(STATE_HEADER, STATE_HEADER),
-                cell -> Optional.ofNullable(STATES.get(normalizeName(cell.text())))
-                        .orElseThrow(() -> cell.createError("must be on, off or maintenance.")),
-                Host.State.ON);
+        return states;
+    }
+
+    private static Host.State parseState(Cell cell) {
+        Host.State state = STATES.get(normalizeName(cell.text()));
+        if (state == null) {
+            throw cell.createError("must be on, off or maintenance.");
+        }
+        return state;
     }
 
     private static void checkNames(

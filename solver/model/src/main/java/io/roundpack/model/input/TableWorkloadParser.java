@@ -47,7 +47,8 @@ final class TableWorkloadParser {
         Table table = readTable(file);
         List<Cell> nameCells = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
         errors.setRowNames(nameCells);
-        SizeLimits.checkWorkloadSize(1, 0, options.host().size());
+        SizeLimits.checkWorkloadSize(
+                /* row= */ 1, /* vmCount= */ 0, options.host().size());
         List<ResourceColumn> columns = resourceReader.readColumns(table);
         RuleReader ruleReader = new RuleReader(table, headers, nameCells, inventory, reading, errors);
         List<RuleReader.RowRules> rules = ruleReader.readRules();

@@ -54,7 +54,7 @@ record XlsxRows(Sheet sheet, MergedCells mergedCells, boolean hasUncalculatedFor
                 .toList();
         if (completeSheets.size() > 1) {
             throw new BadInputException("the sheets " + joinNames(completeSheets)
-                    + " all have the required columns. Select one with --sheet.");
+                    + " all have the required columns. Select one with --sheet or, for --hosts, save it alone.");
         }
         HeaderMatch best = Collections.min(matches, HeaderMatch.BEST_FIRST);
         Sheet sheet = ((XlsxRows) best.source()).sheet;

@@ -13,22 +13,16 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.dhatim.fastexcel.Workbook;
-import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Clusters, host files, RVTools and workbooks. */
+/** Clusters, host files and RVTools. */
 class FleetInputTest {
     private static final String RVTOOLS_HOST = "cpu=64,memory=512GiB,disk=8TiB";
     private static final String V_INFO = """
@@ -56,39 +50,10 @@ class FleetInputTest {
                 writeFile("vms.csv", vms), createOptions("cpu=8", reading -> reading.setHostsFile(hostsFile)));
     }
 
-    /** Writes each semicolon-delimited text as a sheet, with numbers and booleans in their own cell types. A cell ^ is merged with the one above. */
-    private Path writeWorkbook(Map<String, String> sheets) throws IOException {
-        Path file = directory.resolve("export.xlsx");
-        try (OutputStream stream = Files.newOutputStream(file);
-                Workbook workbook = new Workbook(stream, "test", "1.0")) {
-            sheets.forEach((name, text) -> {
-                Worksheet sheet = workbook.newWorksheet(name);
-                List<String> lines = text.lines().toList();
-                for (int row = 0; row < lines.size(); row++) {
-                    String[] fields = lines.get(row).split(";", -1);
-                    for (int column = 0; column < fields.length; column++) {
-                        if (fields[column].matches("[\\d.,]+")) {
-                            sheet.value(row, column, Double.valueOf(fields[column].replace(",", "")));
-                        } else if (fields[column].matches("True|False")) {
-                            sheet.value(row, column, Boolean.valueOf(fields[column]));
-                        } else if (fields[column].equals("^")) {
-                            sheet.range(row - 1, column, row, column).merge();
-                        } else if (fields[column].startsWith("=")) {
-                            sheet.formula(row, column, fields[column].substring(1));
-                        } else if (!fields[column].isEmpty()) {
-                            sheet.value(row, column, fields[column]);
-                        }
-                    }
-                }
-            });
-        }
-        return file;
-    }
-
     @Test
     void rvtoolsOptionReadsClustersRulesUnitsAndStatesFromCsvAndWorkbookAlike() throws IOException {
         InputOptions options = createOptions(RVTOOLS_HOST, reading -> reading.setRvtools(true));
-        Path workbook = writeWorkbook(Map.of("vInfo", V_INFO, "vCPU", V_INFO));
+        Path workbook = WorkbookFixture.writeWorkbook(directory, Map.of("vInfo", V_INFO, "vCPU", V_INFO));
 
         for (Path file : List.of(writeFile("vInfo.csv", V_INFO), workbook)) {
             List<Workload> workloads = WorkloadReader.readWorkloads(file, options);
@@ -129,7 +94,9 @@ class FleetInputTest {
 
     @Test
     void workbookSuppliesItsHostsAndTheirStates() throws IOException {
-        Path file = writeWorkbook(Map.of("vInfo", V_INFO, "vHost", """
+        Path file = WorkbookFixture.writeWorkbook(
+                directory,
+                Map.of("vInfo", V_INFO, "vSnapshot", "VM;Name;State;Host\ndb;backup;poweredOff;p1", "vHost", """
                 Host;Datacenter;Cluster;in Maintenance Mode;# Cores
                 p1;DC1;Prod;False;32
                 p2;DC1;Prod;True;32
@@ -146,64 +113,6 @@ class FleetInputTest {
                         new Host("p1", Host.State.ON),
                         new Host("p2", Host.State.MAINTENANCE),
                         new Host("p3", Host.State.ON));
-    }
-
-    @Test
-    void mergedCellAppliesToAllItsRows() throws IOException {
-        Path file = writeWorkbook(
-                Map.of("VMs", "name;cpu;anti_affinity_group\n^;^;^\na;1;db\nb;1;^\nc;1;\nd;1;web\ne;1;^"));
-
-        assertThat(WorkloadReader.readWorkload(file, createOptions("cpu=8")).getVms())
-                .extracting(vm -> String.join("", vm.antiAffinityGroups()))
-                .containsExactly("db", "db", "", "web", "web");
-    }
-
-    @Test
-    void formulaHasItsSavedValueUnlessTheWorkbookAsksForACalculation() throws IOException {
-        Path file = writeWorkbook(Map.of("VMs", "name;cpu;anti_affinity_group\na;=X1;=X2"));
-        editPart(
-                file,
-                "xl/worksheets/sheet1.xml",
-                "<c r=\"B2\".*?</row>",
-                "<c r=\"B2\"><f>X1</f><v>3</v></c><c r=\"C2\" t=\"str\"><f>X2</f><v></v></c></row>");
-
-        assertThat(WorkloadReader.readWorkload(file, createOptions("cpu=8")).getVms())
-                .extracting(Vm::demands, Vm::antiAffinityGroups)
-                .containsExactly(tuple(List.of(3L), List.of()));
-        editPart(file, "xl/workbook.xml", "</workbook>", "<calcPr fullCalcOnLoad=\"1\"/></workbook>");
-        assertThatThrownBy(() -> WorkloadReader.readWorkload(file, createOptions("cpu=8")))
-                .hasMessageContaining("row 2: cpu \"#UNCALCULATED!\"");
-    }
-
-    private static void editPart(Path workbook, String part, String pattern, String replacement) throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(workbook)) {
-            Path path = archive.getPath(part);
-            Files.writeString(path, Files.readString(path).replaceFirst(pattern, replacement));
-        }
-    }
-
-    @Test
-    void workbookNumbersAreUnambiguousAndSheetsAreNeverGuessed() throws IOException {
-        Path file = writeWorkbook(Map.of(
-                "notes", "nothing",
-                "today", "Title\n\nname;cpu;note\n1001;1.024\nb;0.30000000000000004;x",
-                "draft", "name;cpu\nc;=1+1"));
-
-        Workload workload =
-                WorkloadReader.readWorkload(file, createOptions("cpu=8", reading -> reading.setSheet("Today")));
-
-        assertThat(workload.getVms()).extracting(Vm::name, Vm::row).containsExactly(tuple("1001", 4), tuple("b", 5));
-        assertThat(workload.computeTotalDemand(0)).isEqualByComparingTo("1.324");
-        assertThatThrownBy(() -> WorkloadReader.readWorkload(file, createOptions("cpu=8")))
-                .hasMessageContainingAll("\"today\"", "\"draft\"", "--sheet");
-        assertThatThrownBy(() ->
-                        WorkloadReader.readWorkload(file, createOptions("cpu=8", reading -> reading.setSheet("draft"))))
-                .hasMessageContaining("row 2: cpu \"#UNCALCULATED!\"");
-        byte[] content = Files.readAllBytes(file);
-        Files.write(file, Arrays.copyOf(content, content.length / 2));
-        assertThatThrownBy(() -> WorkloadReader.readWorkload(file, createOptions("cpu=8")))
-                .isInstanceOf(BadInputException.class)
-                .hasMessageContaining("not an intact");
     }
 
     @ParameterizedTest
