@@ -27,9 +27,9 @@ such cuts but refuse valid CSV.
 
 ## What real exports found
 
-32 files in the shapes that RVTools, PowerCLI, Azure Migrate, OpenStack, Proxmox, kubectl and VPSolver write: 12 gave exit
-status 0 with a wrong or incomplete plan, and 20 were refused needlessly or without the cause. Re-saving our own samples had
-found none of them, because these errors are in what a value means, not in how it is spelled. All 32 now give the expected
+31 files in the shapes that RVTools, PowerCLI, Azure Migrate, OpenStack, Proxmox, kubectl and VPSolver write: 12 gave exit
+status 0 with a wrong or incomplete plan, and 19 were refused needlessly or without the cause. Re-saving our own samples had
+found none of them, because these errors are in what a value means, not in how it is spelled. All 31 now give the expected
 result or message.
 
 | Question | Options | Choice |
@@ -42,7 +42,7 @@ result or message.
 | `anti_affinity` | An alias of `anti_affinity_group`; refuse | Refuse with the `--column` option. Its cells may name the other VM, and then each VM would be alone in its group |
 | Unused columns | Require every one to be named; a list of headers | The list, with a test of the values. An RVTools sheet has about 90 columns. The list is English and cannot be complete |
 | Repeated names | Qualify all; only the repeated | Only those, so that one duplicate does not rename every row that a script acts on |
-| Workbooks | Apache POI; fastexcel-reader | fastexcel, which streams; POI was not tried. It adds 2.6 MB of jars, of which a CSV run loads no class. 20,000 rows x 92 columns take 2.6 s |
+| Workbooks | Apache POI; fastexcel-reader | fastexcel, which streams; POI was not tried. It adds 2.4 MB of jars, of which a CSV run loads no class. 20,000 rows x 92 columns take 2.6 s |
 
 The re-saving tool then ran on a VM table, a hosts file, a vInfo sheet and a workbook (240 variants). It found no misread; each
 refusal named its cause, and two separators put inside a rule's name split it, as they do in any list of groups. Workbooks
