@@ -4,27 +4,44 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Parses the columns that hold host, cluster or group names. */
 record LabelReader(ReadOptions options, InputErrors errors) {
     static final Splitter LIST_SPLITTER =
             Splitter.on(CharMatcher.anyOf(",;|\n")).trimResults().omitEmptyStrings();
 
-    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    /** The name that a plan gives to an added host. */
+    private static final Pattern NEW_HOST = Pattern.compile("new-\\d+");
 
-    /** Returns the host or cluster of each cell. If all are numbers, as in placement.csv, 0 is one of them. */
+    /** Returns the host or cluster of each cell. */
     List<Optional<String>> parseNames(List<Cell> cells) {
-        boolean isNumbered = cells.stream()
-                .allMatch(cell -> DIGITS.matchesAllOf(cell.text()) || LabelChecker.isEmpty(cell.text(), options));
-        LabelChecker checker = new LabelChecker(options, isNumbered);
+        LabelChecker checker = new LabelChecker(options, /* acceptsZero= */ isNumbered(cells));
         return errors.parseCells(
                 cells,
                 cell -> Optional.ofNullable(checker.checkLabel(checkLength(cell), cell.text())),
                 Optional.empty());
+    }
+
+    /** Returns whether at least half of the names beside 0 are numbers, as in a placement.csv that is fed back. */
+    private boolean isNumbered(List<Cell> cells) {
+        Set<String> names = new HashSet<>();
+        int numberSurplus = 0;
+        for (Cell cell : cells) {
+            String name = cell.text();
+            if (names.add(name)
+                    && !name.equals("0")
+                    && !LabelChecker.isEmpty(name, options)
+                    && !NEW_HOST.matcher(name).matches()) {
+                numberSurplus += NumberParser.isInteger(name) ? 1 : -1;
+            }
+        }
+        return numberSurplus >= 0;
     }
 
     /** Returns the distinct groups that each cell lists. */

@@ -51,7 +51,11 @@ final class VbpParser {
         if (!options.host().isEmpty()
                 || !options.columns().isEmpty()
                 || !options.units().isEmpty()
-                || !options.reading().toBuilder().setEncoding(null).build().equals(ReadOptions.DEFAULT)) {
+                || !options.reading().toBuilder()
+                        .setEncoding(null)
+                        .setKilobyte(null)
+                        .build()
+                        .equals(ReadOptions.DEFAULT)) {
             throw new BadInputException(
                     "--host, --hosts and the options for columns, rows and units apply only to CSV and"
                             + " .xlsx: a .vbp file has its own capacities.");

@@ -89,6 +89,11 @@ class RuleColumnTest {
                 .containsExactly("n1");
         assertThat(readCsv(createTable("current_host", "0", "1"), HOST).getCurrentHostNames())
                 .containsExactly("0", "1");
+        assertThat(readCsv(createTable("current_host", "0", "new-1"), HOST).getCurrentHostNames())
+                .containsExactly("0", "new-1");
+        assertThat(readCsv(createTable("current_host", "0", "1") + "c,1,spare\n", HOST)
+                        .getCurrentHostNames())
+                .containsExactly("0", "1", "spare");
         assertThatThrownBy(() -> readCsv(createTable("current_host", "esx1", "0"), HOST))
                 .hasMessageContaining("placeholder");
     }

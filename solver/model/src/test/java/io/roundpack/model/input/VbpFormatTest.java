@@ -10,7 +10,11 @@ import io.roundpack.model.Instance;
 import io.roundpack.model.Placement;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +47,16 @@ class VbpFormatTest {
         assertThat(workload.getInstance().copyCapacities()).containsExactly(100);
         assertThat(workload.getVms()).flatExtracting(Vm::demands).containsExactly(30L, 30L, 30L, 45L);
         assertThat(workload.getVms()).flatExtracting(Vm::antiAffinityGroups).isEmpty();
+    }
+
+    @Test
+    void recordedOptionsYieldTheWorkloadAgain(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("items.vbp"), "1 100 1 30 3");
+        Workload workload = WorkloadReader.readWorkload(file, InputOptions.NONE);
+
+        assertThat(WorkloadReader.yieldsWorkload(file, workload)).isTrue();
+        assertThat(WorkloadReader.yieldsWorkload(Files.writeString(file, "1 100 1 31 3"), workload))
+                .isFalse();
     }
 
     @Test
