@@ -3,15 +3,16 @@ package io.roundpack.packing.lp;
 import io.roundpack.packing.node.Pattern;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** The distinct columns of a master LP in compressed sparse form, with their values. */
 final class ColumnPool {
     private final List<Pattern> patterns = new ArrayList<>();
-    private final Map<Pattern, Integer> indexByPattern = new HashMap<>();
+
+    /** A hash table with linear probing, at most half full. A slot holds a pattern's hash and its column plus 1, or 0. */
+    private long[] slots = new long[128];
 
     /** Column {@code c} holds the types {@code entries[offsets[c]]} up to {@code entries[offsets[c + 1] - 1]}. */
     int[] offsets = new int[65];
@@ -28,21 +29,47 @@ final class ColumnPool {
     }
 
     int getIndex(Pattern pattern) {
-        return Objects.requireNonNull(indexByPattern.get(pattern));
+        int column = (int) slots[findSlot(pattern)] - 1;
+        return Objects.checkIndex(column, size());
+    }
+
+    /** Returns the slot of {@code pattern}, or the empty one that it would take. */
+    private int findSlot(Pattern pattern) {
+        int hash = pattern.hashCode();
+        int slot = hash & (slots.length - 1);
+        while (slots[slot] != 0
+                && ((int) (slots[slot] >> 32) != hash
+                        || !getPattern((int) slots[slot] - 1).equals(pattern))) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    private void fillSlot(int slot, Pattern pattern, int column) {
+        slots[slot] = ((long) pattern.hashCode() << 32) | (column + 1);
+    }
+
+    private void growColumns() {
+        values = Arrays.copyOf(values, 2 * values.length);
+        offsets = Arrays.copyOf(offsets, values.length + 1);
+        slots = new long[2 * values.length];
+        for (int column = 0; column < size(); column++) {
+            fillSlot(findSlot(getPattern(column)), getPattern(column), column);
+        }
     }
 
     /** Adds {@code value} to the column of {@code pattern}, and returns whether that column is new. */
     boolean add(Pattern pattern, double value) {
         int column = size();
-        Integer existing = indexByPattern.putIfAbsent(pattern, column);
-        if (existing != null) {
-            values[existing] += value;
+        if (column == values.length) {
+            growColumns();
+        }
+        int slot = findSlot(pattern);
+        if (slots[slot] != 0) {
+            values[(int) slots[slot] - 1] += value;
             return false;
         }
-        if (column == values.length) {
-            values = Arrays.copyOf(values, 2 * column);
-            offsets = Arrays.copyOf(offsets, 2 * column + 1);
-        }
+        fillSlot(slot, pattern, column);
         int end = offsets[column] + pattern.size();
         if (end > entries.length) {
             entries = Arrays.copyOf(entries, 2 * end);
@@ -67,15 +94,20 @@ final class ColumnPool {
     /** Returns the {@code count} columns with the highest value plus dual value. */
     List<WarmStart.Column> selectBest(double[] prices, int count) {
         double[] scores = new double[size()];
-        Arrays.setAll(scores, column -> values[column] + computeDualValue(column, prices));
-        return TopScores.selectIndexes(scores, count).stream()
-                .mapToObj(column -> new WarmStart.Column(patterns.get(column), values[column]))
-                .toList();
+        for (int column = 0; column < scores.length; column++) {
+            scores[column] = values[column] + computeDualValue(column, prices);
+        }
+        BitSet selected = TopScores.selectIndexes(scores, count);
+        List<WarmStart.Column> columns = new ArrayList<>(selected.cardinality());
+        for (int column = selected.nextSetBit(0); column >= 0; column = selected.nextSetBit(column + 1)) {
+            columns.add(new WarmStart.Column(patterns.get(column), values[column]));
+        }
+        return columns;
     }
 
     void replaceColumns(List<WarmStart.Column> columns) {
         patterns.clear();
-        indexByPattern.clear();
+        Arrays.fill(slots, 0);
         columns.forEach(column -> add(column.pattern(), column.value()));
     }
 }
