@@ -66,8 +66,7 @@ public final class HeadroomBalancer {
         if (bin == otherBin
                 || !block.isDisplaced(entry)
                 || !(block.isVacancy(partner) || block.isDisplaced(partner))
-                || computeRisk(bin, entry, partner) + computeRisk(otherBin, partner, entry)
-                        >= risks[bin] + risks[otherBin]
+                || !reducesRisk(bin, entry, otherBin, partner)
                 || block.hasConflict(entry, otherBin, partner, Block.NONE)
                 || block.hasConflict(partner, bin, entry, Block.NONE)) {
             return;
@@ -79,6 +78,25 @@ public final class HeadroomBalancer {
         }
         updateRisk(bin);
         updateRisk(otherBin);
+    }
+
+    private boolean reducesRisk(int bin, int entry, int otherBin, int partner) {
+        double totalRisk = risks[bin] + risks[otherBin];
+        // Nearly all proposals overload a bin, which is much cheaper to see than their risk.
+        return totalRisk > 0
+                && canExchange(bin, entry, otherBin, partner)
+                && computeRisk(bin, entry, partner) + computeRisk(otherBin, partner, entry) < totalRisk;
+    }
+
+    private boolean canExchange(int bin, int entry, int otherBin, int partner) {
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            double change = (double) block.demands[partner * dimensionCount + dimension]
+                    - block.demands[entry * dimensionCount + dimension];
+            if (Math.abs(change) > -block.getExcess(change > 0 ? bin : otherBin, dimension)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void moveEntries(int entry, int bin, int partner, int partnerBin) {
