@@ -16,6 +16,7 @@ import io.roundpack.cli.verify.VerifyCommand;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Transport;
 import io.roundpack.runtime.Logging;
+import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.WarmUp;
 import java.io.IOException;
@@ -25,6 +26,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -69,13 +73,37 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        Logging.redirectLog(OutputStream.nullOutputStream());
-        startWarmUp(List.of(arguments));
-        int exitStatus = createCommandLine(arguments).execute(arguments);
+        if (isLocalSolve(arguments)) {
+            StandbyWorker.startWorker(guessWorkerCount(arguments));
+        }
+        // This opens every jar, which takes about as long as building the parser.
+        CompletableFuture<Void> logging = CompletableFuture.runAsync(() -> {
+            Logging.redirectLog(OutputStream.nullOutputStream());
+            startWarmUp(List.of(arguments));
+        });
+        CommandLine commandLine = createCommandLine(arguments);
+        logging.join();
+        int exitStatus = commandLine.execute(arguments);
         // The shutdown aborts any call of a warm-up thread, which gRPC would log as errors.
         Logging.endLog();
         Transport.shutDown();
+        StandbyWorker.discardWorker();
         System.exit(exitStatus);
+    }
+
+    /** Guesses from the unparsed arguments whether the command will start workers. */
+    private static boolean isLocalSolve(String[] arguments) {
+        for (String argument : arguments) {
+            if (argument.startsWith("--cluster") || argument.startsWith("--backend") || argument.equals("--help")) {
+                return false;
+            }
+        }
+        return arguments.length > 0 && arguments[0].equals("solve");
+    }
+
+    private static int guessWorkerCount(String[] arguments) {
+        Matcher option = Pattern.compile(" --workers[ =]([1-9]\\d{0,8})").matcher(String.join(" ", arguments));
+        return option.find() ? Integer.parseInt(option.group(1)) : Integer.MAX_VALUE;
     }
 
     /** Guesses from the unparsed arguments what the command will need, because parsing them is itself slow. */

@@ -4,8 +4,8 @@ import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.LocalClusterOptions;
 import io.roundpack.batch.cluster.local.MachineCapacity;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.LocalWorkerMain;
+import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.WorkerHeap;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,13 +31,12 @@ final class LocalWorkers implements AutoCloseable {
     synchronized LocalCluster startCluster(Backend.Local local, int slotCount) throws IOException {
         if (cluster == null) {
             LocalClusterOptions options = new LocalClusterOptions(
-                    heapBytes -> JavaCommand.createCommand(
-                            LocalWorkerMain.class, JavaCommand.createWorkerOptions(heapBytes)),
+                    LocalWorkerMain::createCommand,
                     slotCount,
                     WorkerHeap.computeBytesPerSlot(maxVmCount),
                     MachineCapacity.getTotalHeapBytes(),
                     OutputDirectory.getLogDirectory(outputDirectory).resolve("workers.log"));
-            cluster = LocalCluster.start(options, local.scheduler());
+            cluster = LocalCluster.start(options, local.scheduler(), StandbyWorker.takeWorker());
         }
         return cluster;
     }

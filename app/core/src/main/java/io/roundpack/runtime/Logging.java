@@ -18,15 +18,13 @@ public final class Logging {
 
     /** Discards all later log records. */
     public static void endLog() {
-        ((LoggerContext) LoggerFactory.getILoggerFactory())
-                .getLogger(Logger.ROOT_LOGGER_NAME)
-                .detachAppender(APPENDER_NAME);
+        getContext().getLogger(Logger.ROOT_LOGGER_NAME).detachAppender(APPENDER_NAME);
     }
 
     /** Sends all later log records to {@code output}. ROUNDPACK_LOG_LEVEL sets the level of Roundpack's loggers. */
     public static void redirectLog(OutputStream output) {
         LogbackDefaults.skipConfigurationFiles();
-        LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+        LoggerContext context = getContext();
         OutputStreamAppender<ILoggingEvent> appender = new OutputStreamAppender<>();
         appender.setContext(context);
         appender.setName(APPENDER_NAME);
@@ -45,6 +43,13 @@ public final class Logging {
         // gRPC uses java.util.logging.
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
+    }
+
+    private static LoggerContext getContext() {
+        // SLF4J initializes under this lock, and meanwhile gives other threads a substitute.
+        synchronized (LoggerFactory.class) {
+            return (LoggerContext) LoggerFactory.getILoggerFactory();
+        }
     }
 
     private static JsonEncoder createEncoder(LoggerContext context) {

@@ -7,6 +7,7 @@ import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MigrationRecords;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.InputOptions;
@@ -18,11 +19,12 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.WorkloadReader;
-import io.roundpack.packing.PackingRecords;
 import io.roundpack.planning.RunReports;
+import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.rpc.Transport;
 import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.verifier.certificate.RootPrices;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -45,6 +47,7 @@ public final class WarmUp {
     private static final long SMALL_BUDGET = 100_000;
     private static final int LARGE_VM_COUNT = 1000;
     private static final long LARGE_BUDGET = 50_000_000;
+    private static final int MIN_SOLVER_CORE_COUNT = 4;
 
     private interface Action {
         void run() throws IOException, InterruptedException;
@@ -69,14 +72,27 @@ public final class WarmUp {
         startThread("input", WorkloadReader::warmUp);
     }
 
+    /** Compiles the kernels of round 1, unless that would take the cores from its tasks. */
+    public static void startSolver() {
+        if (Runtime.getRuntime().availableProcessors() < MIN_SOLVER_CORE_COUNT) {
+            return;
+        }
+        startThread("local-search", () -> SolverWarmUp.searchLocally(SolverWarmUp.createRoot()));
+        startThread("lp", () -> SolverWarmUp.proveBound(SolverWarmUp.createRoot()));
+    }
+
     /** Loads the driver and the writers of the output directory. */
     public static void startOutput() {
         startThread("output", () -> {
             Workload workload = createWorkload(SMALL_VM_COUNT);
             InstanceJson.formatWorkload(workload);
             CommittedRun run = solveWorkload(workload, SMALL_BUDGET);
-            Plan plan = Plan.fromItemHosts(workload, PackingRecords.toHosts(run.readIncumbent(0)));
+            ProblemRecord problem = ProblemRecord.parseFrom(run.readSpec().getProblem());
+            Plan plan = DeliveredPlan.fromContent(
+                            workload, problem, DeliveredPlan.computeContent(workload, problem, run.readIncumbent(0)))
+                    .plan();
             PlanCsv.formatPlacement(plan);
+            RootPrices.formatCertificate(workload.getInstance(), run.readRootCertificate(0));
             ReportHtml.formatReport(RunReports.createReport(
                     "", "", plan, Optional.empty(), run.readReports(0), run.readRootCertificate(0)));
         });

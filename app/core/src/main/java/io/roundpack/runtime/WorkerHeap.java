@@ -4,7 +4,7 @@ import io.roundpack.batch.cluster.local.MachineCapacity;
 
 /** The heap that one running task needs. See "Memory" in docs/operations.md. */
 public final class WorkerHeap {
-    private static final long MIN_BYTES_PER_SLOT = 512L << 20;
+    static final long MIN_BYTES_PER_SLOT = 512L << 20;
     /** 2 GiB at 10,000 VMs. */
     private static final long BYTES_PER_VM = (2L << 30) / 10_000;
 

@@ -12,6 +12,7 @@ import io.roundpack.batch.TaskOutput;
 import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.LocalClusterOptions;
 import io.roundpack.batch.cluster.local.LocalWorkerProcess;
+import io.roundpack.batch.cluster.local.WorkerJvm;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.store.BlobReader;
 import java.io.IOException;
@@ -19,9 +20,13 @@ import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class LocalClusterTest {
@@ -120,6 +125,42 @@ class LocalClusterTest {
     }
 
     @Test
+    void aStandbyJvmBecomesTheFirstWorker() throws Exception {
+        WorkerJvm standby = startJvm(HEAP_BYTES_PER_SLOT);
+        assertThat(runJobWithStandby(standby))
+                .containsExactly("local-" + standby.process().pid());
+        assertThat(standby.process().isAlive()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {HEAP_BYTES_PER_SLOT / 2, 2 * HEAP_BYTES_PER_SLOT})
+    void aStandbyJvmWithAnotherHeapSizeIsReplaced(long heapBytes) throws Exception {
+        WorkerJvm standby = startJvm(heapBytes);
+        assertThat(runJobWithStandby(standby))
+                .hasSize(1)
+                .doesNotContain("local-" + standby.process().pid());
+        assertThat(standby.process().isAlive()).isFalse();
+    }
+
+    private static WorkerJvm startJvm(long heapBytes) throws IOException {
+        return WorkerJvm.start(createCommand(WordCount.class, List.of("-Xmx" + heapBytes)), heapBytes);
+    }
+
+    /** Returns the names of the workers. */
+    private List<String> runJobWithStandby(WorkerJvm standby) throws Exception {
+        Job job = WordCount.createJob(1, 1, TIMEOUT);
+        try (LocalCluster cluster = LocalCluster.start(
+                createOptions(directory, 1, 2 * HEAP_BYTES_PER_SLOT, WordCount.class),
+                SchedulerOptions.DEFAULT,
+                CompletableFuture.completedFuture(Optional.of(standby)))) {
+            WordCount.assertComplete(job, cluster.runJob(job));
+            return cluster.getStatus().workers().stream()
+                    .map(worker -> worker.name())
+                    .toList();
+        }
+    }
+
+    @Test
     void memoryBoundsThePool() throws Exception {
         try (LocalCluster cluster = startCluster(directory, 8, 2 * HEAP_BYTES_PER_SLOT - 1, WordCount.class)) {
             assertThat(cluster.getWorkerCount()).isEqualTo(1);
@@ -147,14 +188,19 @@ class LocalClusterTest {
             Path logDirectory, int maxWorkerCount, long totalHeapBytes, Class<?> mainClass, String... jvmOptions)
             throws IOException {
         return LocalCluster.start(
-                new LocalClusterOptions(
-                        heapBytes -> createCommand(
-                                mainClass, Lists.asList("-Xmx" + heapBytes, "-XX:+ExitOnOutOfMemoryError", jvmOptions)),
-                        maxWorkerCount,
-                        HEAP_BYTES_PER_SLOT,
-                        totalHeapBytes,
-                        logDirectory.resolve("workers.log")),
+                createOptions(logDirectory, maxWorkerCount, totalHeapBytes, mainClass, jvmOptions),
                 SchedulerOptions.DEFAULT);
+    }
+
+    private static LocalClusterOptions createOptions(
+            Path logDirectory, int maxWorkerCount, long totalHeapBytes, Class<?> mainClass, String... jvmOptions) {
+        return new LocalClusterOptions(
+                heapBytes -> createCommand(
+                        mainClass, Lists.asList("-Xmx" + heapBytes, "-XX:+ExitOnOutOfMemoryError", jvmOptions)),
+                maxWorkerCount,
+                HEAP_BYTES_PER_SLOT,
+                totalHeapBytes,
+                logDirectory.resolve("workers.log"));
     }
 
     private static List<String> createCommand(Class<?> mainClass, List<String> jvmOptions) {

@@ -19,6 +19,8 @@ import io.roundpack.rpc.Rpc;
 import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -46,11 +48,13 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
     /** Why this cluster can run no job. */
     private volatile @Nullable IOException failure;
 
-    private LocalCluster(WorkerProcessPool pool, SchedulerOptions schedulerOptions) {
+    private LocalCluster(
+            WorkerProcessPool pool, SchedulerOptions schedulerOptions, CompletableFuture<Optional<WorkerJvm>> standby) {
         this.pool = pool;
         // Loopback has no link to relieve, so the submitter combines all summaries.
         master = new BatchMaster(schedulerOptions.withFeature(Feature.TREE_MERGE, false));
         // Not on the caller's thread: starting a process blocks if the child is stopped before its exec.
+        supervisor.execute(() -> standby.join().ifPresent(pool::offerJvm));
         supervisor.execute(this::superviseProcesses);
         supervisor.execute(this::startServer);
         supervision = supervisor.scheduleWithFixedDelay(
@@ -63,10 +67,19 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
     /** Returns at once. The server and the first worker process start while the caller prepares its first job. */
     public static LocalCluster start(LocalClusterOptions options, SchedulerOptions schedulerOptions)
             throws IOException {
+        return start(options, schedulerOptions, CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    /** Also takes over {@code standby}, which becomes the first worker process if it has the heap size of one. */
+    public static LocalCluster start(
+            LocalClusterOptions options,
+            SchedulerOptions schedulerOptions,
+            CompletableFuture<Optional<WorkerJvm>> standby)
+            throws IOException {
         AtomicFiles.createFile(options.logFile(), ByteString.EMPTY);
         WorkerProcessPool pool = new WorkerProcessPool(options);
         pool.requireSlots(INITIAL_SLOT_COUNT);
-        return new LocalCluster(pool, schedulerOptions);
+        return new LocalCluster(pool, schedulerOptions, standby);
     }
 
     private void startServer() {

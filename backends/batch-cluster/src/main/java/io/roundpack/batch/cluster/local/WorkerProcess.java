@@ -2,11 +2,17 @@ package io.roundpack.batch.cluster.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.roundpack.batch.cluster.protocol.LocalWorkerConfiguration;
+import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +20,10 @@ import org.slf4j.LoggerFactory;
 final class WorkerProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerProcess.class);
     private static final int MAX_QUOTED_OUTPUT_BYTES = 1000;
+    private static final ThreadFactory THREAD_FACTORY = new ThreadFactoryBuilder()
+            .setNameFormat("worker-output-%d")
+            .setDaemon(true)
+            .build();
 
     final Process process;
     final int slotCount;
@@ -21,19 +31,32 @@ final class WorkerProcess {
     final long startNanos = System.nanoTime();
     long lastConnectedNanos = startNanos;
 
-    private final Path logFile;
-    private final long logOffset;
+    private final CompletableFuture<String> output;
 
-    /** Starts the process. */
-    WorkerProcess(LocalClusterOptions options, int slotCount, long heapBytesPerSlot) throws IOException {
+    WorkerProcess(WorkerJvm jvm, int slotCount, Path logFile) {
+        process = jvm.process();
         this.slotCount = slotCount;
-        this.heapBytesPerSlot = heapBytesPerSlot;
-        logFile = options.logFile();
-        logOffset = Files.size(logFile);
-        process = new ProcessBuilder(options.workerCommand().apply(slotCount * heapBytesPerSlot))
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
-                .start();
+        heapBytesPerSlot = jvm.heapBytes() / slotCount;
+        output = CompletableFuture.supplyAsync(
+                () -> copyOutput(logFile),
+                task -> THREAD_FACTORY.newThread(task).start());
+    }
+
+    /** Appends the output to {@code logFile} until it ends, and returns its beginning. */
+    private String copyOutput(Path logFile) {
+        ByteArrayOutputStream beginning = new ByteArrayOutputStream();
+        try (BufferedReader reader = process.inputReader(UTF_8);
+                OutputStream log = Files.newOutputStream(logFile, StandardOpenOption.APPEND)) {
+            // Whole lines, because all workers share the file.
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                byte[] bytes = (line + "\n").getBytes(UTF_8);
+                beginning.write(bytes, 0, Math.min(bytes.length, MAX_QUOTED_OUTPUT_BYTES - beginning.size()));
+                log.write(bytes);
+            }
+        } catch (IOException e) {
+            LOGGER.debug("The output of worker {} ended early", getName(), e);
+        }
+        return beginning.toString(UTF_8).strip();
     }
 
     String getName() {
@@ -44,13 +67,9 @@ final class WorkerProcess {
         return lastConnectedNanos != startNanos;
     }
 
-    /** Returns the beginning of what the workers have printed since this one started. */
-    String readOutput() throws IOException {
-        return MoreFiles.asByteSource(logFile)
-                .slice(logOffset, MAX_QUOTED_OUTPUT_BYTES)
-                .asCharSource(UTF_8)
-                .read()
-                .strip();
+    /** Returns the beginning of the output of the process, which must have exited, once all of it is in the log. */
+    String awaitOutput() {
+        return output.join();
     }
 
     void sendConfiguration(LocalWorkerConfiguration masterConfiguration) {

@@ -14,9 +14,6 @@ import org.slf4j.LoggerFactory;
 final class WorkerProcessPool implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerProcessPool.class);
 
-    /** The slots of a process share its start-up, compiled code and cached inputs. See journal/local-pool.md. */
-    private static final int MAX_SLOTS_PER_PROCESS = 4;
-
     private static final long DISCONNECT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
     /** Limits the rate of restarts while some processes fail and others work. */
     private static final long MIN_RESTART_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -88,11 +85,12 @@ final class WorkerProcessPool implements AutoCloseable {
 
     private void handleExit(WorkerProcess child) throws IOException {
         int status = child.process.exitValue();
+        String output = child.awaitOutput();
         LOGGER.warn("Worker {} exited with status {}; its output is in {}", child.getName(), status, options.logFile());
         if (status == OUT_OF_HEAP_STATUS) {
             growHeap(child.heapBytesPerSlot);
         } else if (!child.wasConnected() && !KILLED_STATUSES.contains(status)) {
-            recordStartFailure("It exited with status " + status + ": " + child.readOutput());
+            recordStartFailure("It exited with status " + status + ": " + output);
         }
     }
 
@@ -118,25 +116,38 @@ final class WorkerProcessPool implements AutoCloseable {
 
     private void startMissingProcesses() throws IOException {
         int maxSlotCount = getMaxSlotCount();
-        // At least two processes if there are two slots, so that the loss of one does not stop all work.
-        int slotsPerProcess = Math.min(MAX_SLOTS_PER_PROCESS, (maxSlotCount + 1) / 2);
+        int slotsPerProcess = WorkerJvm.countSlots(maxSlotCount);
         int startedSlotCount =
                 children.stream().mapToInt(child -> child.slotCount).sum();
         while (!closed && startedSlotCount < Math.min(requiredSlotCount, maxSlotCount)) {
-            WorkerProcess child;
+            int slotCount = Math.min(slotsPerProcess, maxSlotCount - startedSlotCount);
+            long heapBytes = slotCount * heapBytesPerSlot;
             try {
-                child = new WorkerProcess(
-                        options, Math.min(slotsPerProcess, maxSlotCount - startedSlotCount), heapBytesPerSlot);
+                addChild(WorkerJvm.start(options.workerCommand().apply(heapBytes), heapBytes), slotCount);
             } catch (IOException e) {
                 LOGGER.warn("Cannot start a worker process: {}", e.getMessage());
                 recordStartFailure(String.valueOf(e.getMessage()));
                 return;
             }
-            children.add(child);
-            if (masterConfiguration != null) {
-                child.sendConfiguration(masterConfiguration);
-            }
-            startedSlotCount += child.slotCount;
+            startedSlotCount += slotCount;
+        }
+    }
+
+    /** Makes {@code jvm} the first process, or kills it if its heap has another size than that one would. */
+    synchronized void offerJvm(WorkerJvm jvm) {
+        int slotCount = WorkerJvm.countSlots(getMaxSlotCount());
+        if (!closed && jvm.heapBytes() == slotCount * heapBytesPerSlot) {
+            addChild(jvm, slotCount);
+        } else {
+            jvm.killProcess();
+        }
+    }
+
+    private void addChild(WorkerJvm jvm, int slotCount) {
+        WorkerProcess child = new WorkerProcess(jvm, slotCount, options.logFile());
+        children.add(child);
+        if (masterConfiguration != null) {
+            child.sendConfiguration(masterConfiguration);
         }
     }
 

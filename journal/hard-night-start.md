@@ -1,0 +1,61 @@
+# The start of a hard night
+
+## Problem
+
+With count trees, a hard fleet night needs about 0.5 s of sequential search, and `solve --workers 8` took 2.4 to 3.9 s. Logs of
+class loading and compilation showed, for `database-replicas`:
+
+| Seconds | What happened |
+|---|---|
+| 0 to 0.7 | The command starts and reads its options and input. Nothing else runs |
+| 0.7 to 1.15 | The worker JVM starts and connects |
+| 1.15 to 2.65 | Round 1, which takes 0.65 s in a warm JVM. The optimizing compiler (C2) works for about 2.5 CPU-seconds, and each phase of the task waits for it again |
+| The last 0.3 | Balancing the plan in cold code, and the result files |
+
+All figures are from 8-vCPU AMD EPYC virtual machines with JDK 17. *Hard* is the geometric mean of six fleet nights, and *easy* that of
+`desktops` and `vps-shared`. Configurations alternate on one machine. Equal ones differ by up to 5%, and machines by 25%, so only
+the figures of one row can be compared.
+
+## Each change by itself
+
+| Change | Hard (s) | Hard, worker-seconds | Easy (s) |
+|---|---|---|---|
+| The first worker starts with the command (`StandbyWorker`) | 3.07 to 2.66 | Equal | 1.52 to 1.33 |
+| It runs the kernels on a throwaway instance meanwhile (`SolverWarmUp`) | 3.00 to 2.67 | 2.67 to 1.92 | 1.61 to 1.55 |
+| Workers inline less | 3.39 to 3.20 | 2.89 to 2.54 | |
+| `solve` uses only C1 | 2.39 to 2.33 | | 1.35 to 1.26 |
+| The balancer tests the fit before the risk | | | 0.06 less |
+| Logging starts while the parser is built | | | 1.08 to 1.06 |
+| picocli's main class is in the class archive | | | 0.01 less |
+| First run of four nights on a new cluster: its workers warm up and inline less, with the faster balancer | 2.95 to 2.44 | 2.74 to 1.95 | |
+
+- **Standby.** The heap size depends on the input, which is not read yet. The standby has the size for up to 2,500 VMs, and a
+  larger input replaces it. Its log directory does not exist yet either, so all workers now write to a pipe.
+- **Warm-up.** The local search alone gave 2.75 s and 2.39 worker-seconds. Three times the budgets,
+  or 1,000 VMs, gained another 0.03 s at most, and the former cost an easy night 0.1 s. An easy night uses 1.3 CPU-seconds more, so
+  machines with fewer than four cores skip it.
+- **Inlining.** One compilation of `OverloadSearch.runStep` took 1.3 s on a busy machine, during which one of the two C2 threads did nothing else.
+  With the lower limits, 11 nights in a warm JVM took 11.8 and 12.6 s, against 11.5 and 12.7 s.
+- **C1 only** was rejected in [cold-start.md](cold-start.md) because of the migration search, which now runs in tasks. At 10,000 VMs the time
+  outside rounds fell from 2.5 to 2.0 s, and the merges of a 17 s run on an open night took 0.55 against 0.58 s.
+- **picocli** has class files of Java 5. The dump linked them for four lambdas, and then skipped them with a warning.
+
+## What did not help
+
+| Option for the workers | Hard (s), without and with |
+|---|---|
+| C1 only | 2.67, 3.66 |
+| C2 only | 2.67, 2.90 |
+| All thresholds times 0.3 | 2.67, 2.87 |
+| Only C2's thresholds at a third | 2.41, 2.46 |
+| Later on-stack replacement | 2.41, 2.42 |
+| Six compiler threads, not four | 2.32, 2.32 |
+| No profiling while C2 has a queue | 2.95, 3.19 |
+| No uncommon traps | 2.95, 3.10 |
+| Fewer loop optimizations | 2.94, 3.07 |
+| AVX2, not AVX-512 | 2.00, 2.09 |
+| A young generation of 32 MB | 2.32, 2.33 |
+| One of 256 MB, in huge pages | 2.70, 2.93 |
+
+For the command, the serial collector and skipping bytecode verification each gained about 0.03 s, which is within the noise. The first
+also conflicts with a collector in `JAVA_TOOL_OPTIONS`.
