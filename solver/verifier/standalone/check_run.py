@@ -101,8 +101,10 @@ def replay_moves(instance, result, moves, final_hosts):
             is_allowed = len(moving_vms) <= result["max_parallel_moves"] or (len(groups) == 1 and None not in groups)
             check_condition(is_allowed, f"step {step}: host {host!r} has {len(moving_vms)} moves at once")
         for group in {vms[name].get("affinity_group") for name in targets} - {None}:
-            names = [name for name in names_by_group[group] if name in targets or host_by_name[name] != final_hosts[name]]
-            is_together = len({targets.get(name) for name in names}) == 1
+            names = names_by_group[group]
+            moving_names = names & targets.keys()
+            away_names = {name for name in names if host_by_name[name] != final_hosts[name]}
+            is_together = moving_names in (names, away_names) and len({targets[name] for name in moving_names}) == 1
             check_condition(is_together, f"step {step}: affinity group {group!r} does not move as one")
         for name, target in targets.items():
             del vms_by_host[host_by_name[name]][name]

@@ -78,8 +78,8 @@ public final class ResultFiles {
         CommittedRun run = new CommittedRun(directory.getStore());
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         ByteString plans = run.readRefinement(round.round());
-        if (plans.isEmpty()) {
-            plans = DeliveredPlan.computeContent(workload, problem, run.readIncumbent(round.round()));
+        if (round.refinement().getCompletedRoundCount() == 0) {
+            plans = DeliveredPlan.computeContent(workload, problem, run.readIncumbent(round.round()), plans);
         }
         DeliveredPlan delivered = DeliveredPlan.fromContent(workload, problem, plans);
         ResultRecord record = ResultRecord.newBuilder()

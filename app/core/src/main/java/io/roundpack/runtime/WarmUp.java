@@ -1,6 +1,7 @@
 package io.roundpack.runtime;
 
 import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
@@ -89,7 +90,9 @@ public final class WarmUp {
             CommittedRun run = solveWorkload(workload, SMALL_BUDGET);
             ProblemRecord problem = ProblemRecord.parseFrom(run.readSpec().getProblem());
             Plan plan = DeliveredPlan.fromContent(
-                            workload, problem, DeliveredPlan.computeContent(workload, problem, run.readIncumbent(0)))
+                            workload,
+                            problem,
+                            DeliveredPlan.computeContent(workload, problem, run.readIncumbent(0), ByteString.EMPTY))
                     .plan();
             PlanCsv.formatPlacement(plan);
             RootPrices.formatCertificate(workload.getInstance(), run.readRootCertificate(0));

@@ -66,8 +66,8 @@ final class RoundClock {
 
     /** Withholds from both limits what {@code roundCount} later rounds need to run with their whole {@code budget}. */
     void reserveRounds(int roundCount, long budget, int slotCount, int workerCount) {
-        // The last of them is planned for only a share of what remains.
-        double budgetCount = roundCount == 0 ? 0 : roundCount - 1 + 1 / DEADLINE_SHARE;
+        // The last of them is planned for only a share of what remains, and the first runs cold code.
+        double budgetCount = roundCount == 0 ? 0 : roundCount + 1 / DEADLINE_SHARE;
         refinementNanos = (long) Math.min(
                 MAX_REFINEMENT_SHARE * timeLimitNanos,
                 (double) roundCount * (launchNanos + getCommitReserveNanos())

@@ -33,12 +33,13 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
     private static final long BALANCING_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
 
     /**
-     * Returns the content of the migration phase for a run that has committed none, after a small, fixed amount of work.
+     * Completes the {@code content}, possibly empty, of a run without a full migration round, with a small, fixed amount of work.
      * Without current hosts it only balances the free capacity, which saves moves in the next run.
      */
-    public static ByteString computeContent(Workload workload, ProblemRecord stored, Solution incumbent) {
+    public static ByteString computeContent(
+            Workload workload, ProblemRecord stored, Solution incumbent, ByteString content) {
         if (workload.hasCurrentHosts()) {
-            return new MigrationProblem(completeRecord(workload, stored)).computeFallback(incumbent);
+            return new MigrationProblem(completeRecord(workload, stored)).computeFallback(incumbent, content);
         }
         int[] hosts = PackingRecords.toHosts(incumbent);
         HeadroomBalancer.balanceHosts(new Fleet(stored), hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));

@@ -39,7 +39,7 @@ public final class MigrationProblem implements Refinement {
 
     /** The driver's work for ordering the moves of merged parts. */
     private static final long MERGE_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
-    /** The client's work if no round has run. */
+    /** The client's work if no round has had its whole budget. */
     private static final long FALLBACK_BUDGET_PER_ITEM = 20_000;
 
     private final Fleet fleet;
@@ -124,11 +124,11 @@ public final class MigrationProblem implements Refinement {
         return new Solution(plans.selectPlan().getMovesCount(), plans.toByteString());
     }
 
-    /** Returns the content after very short repairs, which the caller's thread runs. It depends on no clock. */
-    public ByteString computeFallback(Solution incumbent) {
-        SearchState state = new SearchState(incumbent, 0, ByteString.EMPTY);
+    /** Adds to {@code content} the plans of very short repairs, which the caller's thread runs. It depends on no clock. */
+    public ByteString computeFallback(Solution incumbent, ByteString content) {
+        SearchState state = new SearchState(incumbent, 0, content);
         MigrationTask.Builder task = MigrationTask.newBuilder();
-        for (MigrationTask selected : selectTasks(state, 1, MIN_TASK_COUNT)) {
+        for (MigrationTask selected : selectTasks(new SearchState(incumbent, 0, ByteString.EMPTY), 1, MIN_TASK_COUNT)) {
             selected.getRepairedHostCountsList().stream()
                     .filter(hostCount -> fleet.getRecord().hasMaxMoves() || hostCount == incumbent.objective())
                     .forEach(task::addRepairedHostCounts);

@@ -42,8 +42,11 @@ record TaskRunner(Fleet fleet, MoveBound bound, PlanSet plans, int[] incumbent, 
     private void improvePlan(MigrationTask task, WorkBudget budget, MigrationResult.Builder result) {
         int[] start = findPlacement(task.getImprovedHostCount());
         int[] hostByItem = start.clone();
-        int[] hosts = BlockSearch.partitionHosts(
-                fleet, start, task.getPartCount(), new SeededRandom(task.getPartitionSeed()))[task.getPartIndex()];
+        int[] hosts = task.getPartCount() == 1
+                ? BlockSearch.selectHosts(fleet, start, task.getImprovedHostCount())
+                : BlockSearch.partitionHosts(
+                        fleet, start, task.getPartCount(), new SeededRandom(task.getPartitionSeed()))[
+                        task.getPartIndex()];
         BlockSearch.improvePlacement(
                 fleet, hostByItem, hosts, bound.computeBound(task.getImprovedHostCount()), random, sliceSearch(budget));
         if (task.getPartCount() == 1) {

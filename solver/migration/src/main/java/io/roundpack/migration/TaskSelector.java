@@ -34,9 +34,18 @@ record TaskSelector(Fleet fleet, MoveBound bound, PlanSet plans, int minHostCoun
             }
         }
         int hostCount = selected.getHostCount();
-        return selected.getMovesCount() <= bound.computeBound(hostCount) && selected.getTemporaryHostCount() == 0
-                ? List.of()
-                : fillRound(createImprovements(hostCount, (taskCount + 1) / 2), hostCount);
+        if (selected.getMovesCount() <= bound.computeBound(hostCount) && selected.getTemporaryHostCount() == 0) {
+            return List.of();
+        }
+        List<MigrationTask> tasks = createImprovements(hostCount, (taskCount + 1) / 2);
+        // Where repairs fail, the trade-off table gets its rows by giving the best plan further hosts.
+        for (int step = TRADE_OFF_RANGE; step > 1 && tasks.size() < taskCount; step /= 2) {
+            int relaxedHostCount = Math.min(fleet.getItemCount(), hostCount + step);
+            if (plans.findPlan(relaxedHostCount).orElseThrow().getHostCount() == hostCount) {
+                tasks.addAll(createImprovements(relaxedHostCount, 1));
+            }
+        }
+        return fillRound(tasks, hostCount);
     }
 
     /** Tries the host counts 1, 2, 4 and so on above the minimum with a quarter of the tasks. */
@@ -66,11 +75,14 @@ record TaskSelector(Fleet fleet, MoveBound bound, PlanSet plans, int minHostCoun
             low++;
         }
         List<MigrationTask> tasks = new ArrayList<>();
-        if (low <= high) {
-            tasks.addAll(createImprovements(high, 1));
-            for (int task = 1; task < taskCount; task++) {
-                tasks.add(createRepair(high - (int) ((high - low + 1L) * (task - 1) / (taskCount - 1))));
-            }
+        // Each host count gets a repair and an improvement. Rounds alternate, so that few tasks try more counts.
+        int levelCount = (taskCount + 1) / 2;
+        for (int task = 0; task < taskCount && low <= high; task++) {
+            int hostCount = high - (int) ((high - low + 1L) * (task / 2 * 2 + round % 2) / (2 * levelCount));
+            tasks.add(
+                    task % 2 == 0
+                            ? createRepair(hostCount)
+                            : createImprovements(hostCount, 1).get(0));
         }
         return tasks;
     }

@@ -7,7 +7,9 @@ import io.roundpack.packing.PackingRecords;
 import io.roundpack.records.packing.ProblemRecord;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** An instance with its hosts and running VMs. Immutable. Hosts from {@link #getHostCount()} on do not exist. */
@@ -80,6 +82,17 @@ public final class Fleet {
     /** Returns without end the hosts that accept VMs: those that are on, then off, then those that do not exist. */
     public IntStream streamAvailableHosts() {
         return IntStream.iterate(0, host -> host + 1).filter(this::acceptsVms);
+    }
+
+    /** Returns the {@code count} hosts below {@code hostLimit} that accept VMs and have the highest value, or else come first. */
+    public int[] selectHosts(int hostLimit, int count, IntToDoubleFunction value) {
+        return IntStream.range(0, hostLimit)
+                .filter(this::acceptsVms)
+                .boxed()
+                .sorted(Comparator.comparingDouble(host -> -value.applyAsDouble(host)))
+                .limit(count)
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     /** Returns the host on which most VMs of {@code item} can stay, or {@link #NO_HOST}. */

@@ -2,6 +2,7 @@ package io.roundpack.migration.search;
 
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class Annealer {
     private static final int MIN_SWEEP_WORK_FACTOR = 3;
 
     private static final float MAX_RATE_FACTOR = 40;
+    private static final int STEPS_PER_BIN_SWAP = 2;
     private static final int MIN_SWEEP_LENGTH = 20;
     /** An exchange that is worse by this many temperatures is practically never drawn. */
     private static final int NOISE_RANGE = 6;
@@ -115,6 +117,9 @@ final class Annealer {
                     ? activeEntries[random.nextInt(overloadedCount)]
                     : activeEntries[activeEntries.length - 1 - random.nextInt(displacedCount)];
             if (isActive(entry)) {
+                if (random.nextInt(STEPS_PER_BIN_SWAP) == 0) {
+                    trySwapWithOrigin(entry, temperature);
+                }
                 runStep(entry, selectCompanion(entry), temperature);
             }
         }
@@ -140,6 +145,43 @@ final class Annealer {
         return companion == Block.NONE || companion == entry || block.isPinned(companion) ? Block.NONE : companion;
     }
 
+    /** Exchanges the whole load of the entry's bin with that of its origin, which changes no overload. */
+    private void trySwapWithOrigin(int entry, float temperature) {
+        int bin = block.getBin(entry);
+        int origin = block.origins[entry];
+        if (origin == Block.NONE || origin == bin) {
+            return;
+        }
+        int memberCount = block.countMembers(bin) + block.countMembers(origin);
+        unchargedWork += 20 + 4L * memberCount;
+        float score = computeTransferCost(bin, origin) + computeTransferCost(origin, bin) - temperature * drawNoise();
+        if (score < -temperature * drawNoise()) {
+            int[] originMembers = Arrays.copyOfRange(block.getMembers(origin), 1, block.countMembers(origin));
+            while (block.countMembers(bin) > 1) {
+                block.moveEntry(block.getMembers(bin)[1], origin);
+            }
+            for (int member : originMembers) {
+                block.moveEntry(member, bin);
+            }
+            penalties.swapBins(bin, origin);
+            unchargedWork += 100 + 10L * block.dimensionCount * memberCount;
+            recordState();
+        }
+    }
+
+    private float computeTransferCost(int bin, int otherBin) {
+        float cost = 0;
+        for (int index = 1; index < block.countMembers(bin); index++) {
+            int member = block.getMembers(bin)[index];
+            if (block.origins[member] == bin) {
+                cost += block.isPinned(member) ? Float.POSITIVE_INFINITY : block.moveCosts[member];
+            } else if (block.origins[member] == otherBin) {
+                cost -= block.moveCosts[member];
+            }
+        }
+        return cost;
+    }
+
     private void runStep(int first, int second, float temperature) {
         int bin = block.getBin(first);
         // An entry's own table holds the other items of its origin, and hence most of its returns.
@@ -153,7 +195,7 @@ final class Annealer {
         unchargedWork += 100
                 + 6L * block.countMembers(bin)
                 + block.dimensionCount * 25L
-                + table.scores.length * (block.dimensionCount + 1L) * 3 / 10;
+                + table.scores.length * (block.dimensionCount + 1L) * 4 / 10;
 
         int partner = drawPartner(table, first, second, limit, temperature);
         if (partner != Block.NONE) {

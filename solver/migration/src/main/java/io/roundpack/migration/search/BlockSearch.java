@@ -17,9 +17,21 @@ public final class BlockSearch {
     private static final long WORK_PER_SQUARED_ENTRY = 500;
     /** The first passes through small overloads. The second allows almost none, which suits the tightest packings. */
     private static final List<Annealer.Schedule> SCHEDULES =
-            List.of(new Annealer.Schedule(300, 0.05f, 0.002f, 0.2f), new Annealer.Schedule(100_000, 0.05f, 0, 0.25f));
+            List.of(new Annealer.Schedule(300, 0.05f, 0.002f, 0.3f), new Annealer.Schedule(100_000, 0.05f, 0, 0.3f));
 
     private BlockSearch() {}
+
+    /** Returns {@code hostCount} hosts: those of {@code hostByItem}, and the others to which the most VMs could return. */
+    public static int[] selectHosts(Fleet fleet, int[] hostByItem, int hostCount) {
+        long[] values = new long[Indexes.findHostLimit(hostByItem, fleet.getHostCount()) + hostCount];
+        for (int item = 0; item < hostByItem.length; item++) {
+            values[hostByItem[item]] += Integer.MAX_VALUE;
+            if (fleet.getOrigin(item) != Fleet.NO_HOST) {
+                values[fleet.getOrigin(item)] += fleet.getMoveCost(item);
+            }
+        }
+        return fleet.selectHosts(values.length, hostCount, host -> (double) values[host]);
+    }
 
     /** Returns {@code partCount} disjoint sets of the used hosts, such that many moves stay within one set. */
     public static int[][] partitionHosts(Fleet fleet, int[] hostByItem, int partCount, SeededRandom random) {
@@ -50,9 +62,10 @@ public final class BlockSearch {
      */
     private static int[] listRelatedHosts(
             Fleet fleet, int[] hostByItem, int[] hosts, int itemCount, SeededRandom random) {
-        int[][] itemsByHost = Indexes.groupIndexes(hostByItem, Indexes.findHostLimit(hostByItem, fleet.getHostCount()));
+        int[][] itemsByHost =
+                Indexes.groupIndexes(hostByItem, Indexes.findHostLimit(hostByItem, Indexes.findHostLimit(hosts, 0)));
         BitSet unvisited = new BitSet();
-        Arrays.stream(hosts).filter(host -> host < itemsByHost.length).forEach(unvisited::set);
+        Arrays.stream(hosts).forEach(unvisited::set);
         int[] roots = unvisited.stream().toArray();
         random.shuffle(roots, roots.length);
         int[] candidates = new int[hostByItem.length];

@@ -19,8 +19,8 @@ final class Indexes {
         return groups;
     }
 
-    /** Returns a bound on the host indexes of {@code hostByItem} and of the existing hosts. */
-    static int findHostLimit(int[] hostByItem, int existingHostCount) {
-        return Math.max(existingHostCount, Arrays.stream(hostByItem).max().orElseThrow() + 1);
+    /** Returns a number above every index in {@code hosts}, and at least {@code minLimit}. */
+    static int findHostLimit(int[] hosts, int minLimit) {
+        return Math.max(minLimit, Arrays.stream(hosts).max().orElseThrow() + 1);
     }
 }

@@ -132,6 +132,19 @@ final class OverloadPenalties {
         }
     }
 
+    /** Lets the bins' own weights follow their loads, after two bins have exchanged all their items. */
+    void swapBins(int firstBin, int secondBin) {
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            int first = block.getMembers(firstBin)[0] * dimensionCount + dimension;
+            int second = block.getMembers(secondBin)[0] * dimensionCount + dimension;
+            float weight = entryWeights[first];
+            entryWeights[first] = entryWeights[second];
+            entryWeights[second] = weight;
+        }
+        updateBin(firstBin);
+        updateBin(secondBin);
+    }
+
     /** Brings the tables up to date after the members of {@code bin} have changed. */
     void updateBin(int bin) {
         int[] members = block.getMembers(bin);

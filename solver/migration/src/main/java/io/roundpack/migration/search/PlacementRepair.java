@@ -4,7 +4,6 @@ import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -59,13 +58,7 @@ public final class PlacementRepair {
                         : fleet.getMoveCost(item) + sizeWeight * sizes.length * sizes[item] / totalSize;
             }
         }
-        return IntStream.range(0, costs.length)
-                .filter(fleet::acceptsVms)
-                .boxed()
-                .sorted(Comparator.comparingDouble(host -> -costs[host]))
-                .limit(hostCount)
-                .mapToInt(Integer::intValue)
-                .toArray();
+        return fleet.selectHosts(costs.length, hostCount, host -> costs[host]);
     }
 
     /** Removes the conflicts and assigns every entry. Returns false if one conflicts with every bin. */

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,33 +98,45 @@ public final class MigrationReplay {
 
     /** Every VM of a step occupies both its hosts until the step ends. */
     private void runStep(List<Migration> migrations) {
-        Set<String> movingVms = new HashSet<>();
+        Map<String, String> targets = new HashMap<>();
         ListMultimap<String, Vm> vmsByHost =
                 MultimapBuilder.linkedHashKeys().arrayListValues().build();
         List<Vm> vms = new ArrayList<>();
         for (Migration migration : migrations) {
             Vm vm = checkSource(migration);
-            checkCondition(movingVms.add(vm.name()), "VM %s moves twice at once", quoteText(vm.name()));
+            checkCondition(
+                    targets.put(vm.name(), migration.toHost()) == null,
+                    "VM %s moves twice at once",
+                    quoteText(vm.name()));
             enterHost(vm, migration.toHost());
             vmsByHost.put(migration.fromHost(), vm);
             vmsByHost.put(migration.toHost(), vm);
             vms.add(vm);
         }
+        vmsByHost.keySet().forEach(host -> checkParallelMoves(host, vmsByHost.get(host)));
+        vms.stream()
+                .map(Vm::affinityGroup)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(group -> checkAffinityGroup(group, targets));
         for (int index = 0; index < vms.size(); index++) {
             changeLoad(vms.get(index), migrations.get(index).fromHost(), false);
-            hostByVm.put(vms.get(index).name(), migrations.get(index).toHost());
         }
-        vmsByHost.keySet().forEach(host -> checkParallelMoves(host, vmsByHost.get(host)));
-        vms.stream().map(Vm::affinityGroup).filter(Objects::nonNull).distinct().forEach(group -> {
-            // Only a group that was split to begin with has members that stay behind, on its final host.
-            Set<String> targets = new HashSet<>();
-            for (String name : affinityGroups.get(group)) {
-                if (movingVms.contains(name) || !Objects.equals(hostByVm.get(name), finalHosts.get(name))) {
-                    targets.add(movingVms.contains(name) ? hostByVm.get(name) : null);
-                }
-            }
-            checkCondition(targets.size() == 1, "affinity_group %s does not move as one", quoteText(group));
-        });
+        hostByVm.putAll(targets);
+    }
+
+    /** Only a group that was split to begin with has members that stay behind: all those on its final host. */
+    private void checkAffinityGroup(String group, Map<String, String> targets) {
+        Set<String> names = affinityGroups.get(group);
+        List<String> awayNames = names.stream()
+                .filter(name -> !Objects.equals(hostByVm.get(name), finalHosts.get(name)))
+                .toList();
+        List<String> movingNames = names.stream().filter(targets::containsKey).toList();
+        checkCondition(
+                (movingNames.size() == names.size() || movingNames.equals(awayNames))
+                        && movingNames.stream().map(targets::get).distinct().count() == 1,
+                "affinity_group %s does not move as one",
+                quoteText(group));
     }
 
     private Vm checkSource(Migration migration) {

@@ -19,6 +19,7 @@ import io.roundpack.system.harness.TestCluster;
 import io.roundpack.system.harness.TestInstance;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
@@ -89,6 +90,31 @@ class ClusterRunTest extends CommandTestBase {
         assertThat(RunOutput.parseJson(commitLine).at("/mdc/run_id").textValue())
                 .isEqualTo(runId);
         assertThat(metrics + masterLog + worker.readStderr()).doesNotContain(TestInstance.NAME_PREFIX);
+    }
+
+    @Test
+    void theClusterFinishesTheMigrationPhaseOfADetachedRun() throws IOException {
+        Path file = Files.writeString(
+                harness.resolvePath("swap.csv"), "name,memory,current_host\na,60,h1\nb,45,h1\nc,55,h2\nd,40,h2\n");
+        String runId = harness.runCommand(
+                        "solve",
+                        file,
+                        "--host=memory=100",
+                        "-o",
+                        harness.resolvePath("submitted"),
+                        cluster.getClusterOption(),
+                        "--detach")
+                .readStdout()
+                .strip();
+        ClusterClient client = cluster.getClient();
+        waitUntil("the end of the run", () -> client.getRunStatus(runId).hasStop());
+        assertThat(client.getRunStatus(runId).getLastManifest().getRefinement())
+                .matches(refinement -> refinement.getFinished() && refinement.getObjective() == 3);
+
+        harness.runCommand("fetch", runId, "-o", output, cluster.getClusterOption());
+
+        assertThat(output.readResult().get("stop_reason").textValue()).isEqualTo("optimal");
+        assertThat(harness.runCommand("verify", output).readStdout()).contains("Replayed the 3 moves");
     }
 
     @Test

@@ -65,8 +65,10 @@ class MigrationPhaseTest {
                 .startRun(options, RunLimits.NONE.withMaxRound(2), round -> {});
         assertThat(outcome.lastTaskError()).isEmpty();
         assertThat(LedgerAudit.auditRun(store).manifests()).hasSizeGreaterThan(1);
-        var unused =
-                replayContent(workload, problem, DeliveredPlan.computeContent(workload, problem, outcome.incumbent()));
+        var unused = replayContent(
+                workload,
+                problem,
+                DeliveredPlan.computeContent(workload, problem, outcome.incumbent(), ByteString.EMPTY));
         return replayContent(
                 workload,
                 problem,

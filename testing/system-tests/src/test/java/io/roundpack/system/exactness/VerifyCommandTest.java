@@ -154,6 +154,25 @@ class VerifyCommandTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            large1,h1,h2,1                   | capacity x overcommit
+            primary,h2,h3,1                  | joins
+            web,h1,h5,1                      | does not move as one
+            idle,h4,h1,1                     | cannot move from
+            idle,h5,h1,1;primary,h2,h1,1;web,h1,h5,1;cache,h1,h5,1 | moves at once
+            """)
+    void bothCheckersRejectAnOrderThatCannotBeExecuted(String moves, String expectedMessage) throws IOException {
+        copyRun();
+
+        editFile("migrations.csv", "idle,.*", moves.replace(';', '\n'));
+        editFile("result.json", "(migrations\"\\D*)1", "$1" + moves.split(";", -1).length);
+
+        assertThatThrownBy(this::auditCopy).hasMessageContaining(expectedMessage);
+        assertThat(harness.startProcess(STANDALONE_CHECKER, copy).expectExit(1).readStderr())
+                .contains(expectedMessage);
+    }
+
     @Test
     void standaloneCheckerStatesWhatAPriceBoundRestsOn() {
         assertThat(harness.startProcess(STANDALONE_CHECKER, original)

@@ -1,0 +1,39 @@
+package io.roundpack.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Plan;
+import io.roundpack.model.input.WorkloadReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ResourceRowTest {
+    /** Twenty equal VMs fill five hosts. */
+    @ParameterizedTest
+    @CsvSource({"25, 10, saves a host, saves no host", "25, 24, saves no host, saves no host"})
+    void resourceIsBindingOnlyIfMoreOfItSavesAHost(
+            int cpu, int memory, String expectedCpuEffect, String expectedMemoryEffect, @TempDir Path directory)
+            throws IOException {
+        String rows = IntStream.range(0, 20)
+                .mapToObj(vm -> "vm" + vm + "," + cpu + "," + memory + "\n")
+                .collect(Collectors.joining());
+        Plan plan = Plan.fromItemHosts(
+                WorkloadReader.readWorkload(
+                        Files.writeString(directory.resolve("vms.csv"), "name,cpu,memory\n" + rows),
+                        InputOptions.forHost(Map.of("cpu", "100", "memory", "100"))),
+                IntStream.range(0, 20).map(vm -> vm / 4).toArray());
+
+        assertThat(ResourceRow.createRows(plan, 5, 0))
+                .allMatch(row -> row.binding() == row.effect().equals("saves a host"))
+                .allMatch(row ->
+                        row.effect().equals(row.name().equals("cpu") ? expectedCpuEffect : expectedMemoryEffect));
+    }
+}
