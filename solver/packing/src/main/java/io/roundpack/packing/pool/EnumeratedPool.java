@@ -20,11 +20,15 @@ record EnumeratedPool(
         List<Pattern> patterns, LpStart start, @Nullable PoolArgument argument) {
     static final int MAX_SIZE = 400_000;
 
+    static long computeMinDualValue(double maxReducedCost) {
+        return Math.max(1, (long) ((1 - maxReducedCost) * PriceVector.HOST_DUAL_VALUE));
+    }
+
     /** Returns the definition of the patterns with a reduced cost of at most {@code maxReducedCost} hosts. */
     static PoolDefinition createDefinition(PriceArgument prices, double maxReducedCost) {
         return PoolDefinition.newBuilder()
                 .setPrices(prices)
-                .setMinDualValue(Math.max(1, (long) ((1 - maxReducedCost) * PriceVector.HOST_DUAL_VALUE)))
+                .setMinDualValue(computeMinDualValue(maxReducedCost))
                 .build();
     }
 

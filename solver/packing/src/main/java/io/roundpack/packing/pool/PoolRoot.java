@@ -33,6 +33,11 @@ public final class PoolRoot {
     /** A pool grows with about this power of its gap. */
     private static final double POOL_SIZE_EXPONENT = 3;
 
+    private static final double ENUMERATION_SHARE = 0.4;
+    private static final double CORE_GAP_FACTOR = 0.75;
+    /** With a smaller core, the duals of inner nodes leave it and their LP values mean nothing. */
+    private static final double MIN_CORE_GAP = 0.015;
+
     private static final double INITIAL_DISCOUNT = 1e-3;
     private static final int CUT_ROUND_COUNT = 12;
     private static final int CUTS_PER_ROUND = 100;
@@ -45,7 +50,11 @@ public final class PoolRoot {
 
     /** Returns the work units that a subtree should take whose LP value is {@code gap} hosts below the target. */
     public static double estimateWork(PoolRootRecord root, double gap) {
-        return NODE_WORK_PER_TYPE * root.getPricing().getPricesCount() * StrictMath.pow(2, gap / root.getLevelGain());
+        double nodeWork = NODE_WORK_PER_TYPE * root.getPricing().getPricesCount();
+        double enumerationGap = Math.min(gap, root.getCoreGap());
+        double enumerationWork = root.hasDefinition() ? 0 : 2.0 * root.getEnumerationWork();
+        return nodeWork * StrictMath.pow(2, gap / root.getLevelGain())
+                + enumerationWork * StrictMath.pow(2, (gap - enumerationGap) / root.getLevelGain());
     }
 
     /** Solves the root and scores the pairs of {@code part}. The result has no root if the core does not fit {@code budget}. */
@@ -61,14 +70,21 @@ public final class PoolRoot {
                 .map(price -> price < MIN_PRICE ? 0 : price)
                 .toArray();
         CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices, List.of()), random);
-        long threshold = (long) ((1 - TYPICAL_GAP) * PriceVector.HOST_DUAL_VALUE);
-        if (draft.selectMultipliers(threshold, budget) > budget.getRemaining()) {
-            return result.build();
+        double gap = Math.max(0, target - master.getSolution().computeObjective(root));
+        double coreGap = selectCoreGap(draft, gap + PoolSolver.CORE_MARGIN, budget);
+        if (coreGap < Math.min(gap, MIN_CORE_GAP)) {
+            double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);
+            return result.setNeededBudget(work / ENUMERATION_SHARE).build();
         }
         PriceArgument pricing = draft.toCertificate(target + 1).getPrices();
-        double gap = target - master.getSolution().computeObjective(root);
         long initialWork = budget.getUsed();
-        PoolEnumerator.Enumeration core = enumerateCore(root, pricing, gap, budget);
+        PoolEnumerator.Enumeration core = PoolEnumerator.enumeratePatterns(
+                root,
+                pricing,
+                EnumeratedPool.computeMinDualValue(coreGap),
+                CORE_SIZE,
+                pattern -> true,
+                budget.createSlice(budget.getRemaining() * 2 / 3));
         long enumerationWork = budget.getUsed() - initialWork;
         if (!core.isComplete()) {
             return result.build();
@@ -139,15 +155,14 @@ public final class PoolRoot {
         Arrays.stream(start.basis().weights()).forEach(weight -> record.addBasisWeights((float) weight));
     }
 
-    private static PoolEnumerator.Enumeration enumerateCore(
-            PackingNode root, PriceArgument pricing, double gap, WorkBudget budget) {
-        return PoolEnumerator.enumeratePatterns(
-                root,
-                pricing,
-                EnumeratedPool.createDefinition(pricing, Math.max(0, gap) + PoolSolver.CORE_MARGIN)
-                        .getMinDualValue(),
-                CORE_SIZE,
-                pattern -> true,
-                budget.createSlice(budget.getRemaining() / 2));
+    /** Selects multipliers, and lowers {@code maxGap} until an enumeration up to it should fit a part of {@code budget}. */
+    private static double selectCoreGap(CertificateDraft draft, double maxGap, WorkBudget budget) {
+        draft.selectMultipliers(EnumeratedPool.computeMinDualValue(Math.min(maxGap, TYPICAL_GAP)), budget);
+        double maxWork = ENUMERATION_SHARE * (double) budget.getRemaining();
+        double gap = maxGap;
+        while (gap >= MIN_CORE_GAP && draft.estimateWork(EnumeratedPool.computeMinDualValue(gap), budget) > maxWork) {
+            gap *= CORE_GAP_FACTOR;
+        }
+        return gap;
     }
 }

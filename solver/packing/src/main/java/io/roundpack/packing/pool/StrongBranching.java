@@ -25,6 +25,10 @@ final class StrongBranching {
 
     private static final double FIRST_ITERATIONS_PER_TYPE = 0.1;
     private static final int MIN_ITERATION_COUNT = 10;
+    /** Times the squared type count, the work after which no further candidate is scored. Later stages take as much. */
+    private static final double SCORING_WORK_FACTOR = 1300;
+
+    private static final double MIN_SCORING_WORK = 1e8;
     private static final int REDUCTION_FACTOR = 3;
     private static final double BALANCE_EXPONENT = 0.6;
     private static final double MIN_GAIN = 1e-6;
@@ -90,6 +94,8 @@ final class StrongBranching {
                 .filter(pair -> !pseudoCosts.hasScore(pair.firstType(), pair.secondType()))
                 .limit((int) (EXPLORATION_SHARE * rankedCount));
         int iterationLimit = countFirstIterations(lp);
+        double typeCount = lp.pool.counts.length;
+        double endWork = budget.getUsed() + Math.max(MIN_SCORING_WORK, SCORING_WORK_FACTOR * typeCount * typeCount);
         List<Candidate> candidates = new ArrayList<>();
         for (Pair pair :
                 Stream.concat(pairs.stream().limit(rankedCount), untriedPairs).toList()) {
@@ -98,6 +104,9 @@ final class StrongBranching {
                 return Optional.of(toBranching(candidate));
             }
             candidates.add(candidate);
+            if (budget.getUsed() > endWork) {
+                break;
+            }
         }
         while (true) {
             candidates.sort(Comparator.comparingDouble(candidate -> -candidate.gain));

@@ -155,7 +155,7 @@ public final class DualSimplex {
                 return Status.UNFINISHED;
             }
             budget.charge(3 * factors.getSolveWork()
-                    + (long) rowCount * (15 + updates.size())
+                    + (long) rowCount * (12 + updates.size() * 2 / 3)
                     + 3L * pivotRow.length
                     + program.columns().getEntryCount());
             if (!runIteration(position, objectiveLimit)) {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  */
 final class LuFactorization {
     /** A sparse update costs this many dense ones, counting the solves that follow. */
-    private static final int SPARSE_COST_FACTOR = 50;
+    private static final int SPARSE_COST_FACTOR = 150;
 
     private static final double MIN_PIVOT = 1e-9;
 
@@ -75,7 +75,7 @@ final class LuFactorization {
 
     /** Returns the work units of one solve. */
     long getSolveWork() {
-        return 12L * pivotRows.length
+        return 7L * pivotRows.length
                 + lower.getEntryCount()
                 + upper.getEntryCount()
                 + (long) kernelRows.length * kernelRows.length / 5;

@@ -35,6 +35,12 @@ final class PoolTreeTasks implements TaskKind {
     /** With a larger gap the root waits longer, because a dive is then more likely to find a placement. */
     private static final double MAX_PROMPT_GAP = 0.2;
 
+    /** Any tree goes on slowly, so that every night is proven in the end. */
+    private static final double MIN_WEIGHT = 0.02;
+
+    private static final long LONG_ATTEMPT_FACTOR = 4;
+    private static final int MIN_LONG_ATTEMPT_SLOT_COUNT = 64;
+
     /** Returns whether the main tree's slots are this kind's to plan. */
     static boolean hasRoot(PlanningContext context) {
         return context.hints().getPoolTree().hasRoot();
@@ -48,16 +54,19 @@ final class PoolTreeTasks implements TaskKind {
     @Override
     public double getWeight(PlanningContext context) {
         SolverParameters parameters = context.parameters();
-        if (context.getPhase() != Phase.SEARCH || context.hints().getProof().hasOpenRoundCount()) {
+        if (context.getPhase() != Phase.SEARCH) {
             return 0;
         }
         if (!hasRoot(context)) {
             return needsRoot(context) ? parameters.getProofWeight() : 0;
         }
+        if (context.hints().getProof().hasOpenRoundCount()) {
+            return 0;
+        }
         double secondsPerSlot = estimateWork(context) / context.limits().slotCount() / WorkBudget.UNITS_PER_SECOND;
         return Doubles.constrainToRange(
                 StrictMath.pow(parameters.getPoolTreeSeconds() / secondsPerSlot, 2),
-                Math.min(parameters.getLargePackingTreeWeight(), parameters.getMaxPoolTreeWeight()),
+                Math.min(MIN_WEIGHT, parameters.getMaxPoolTreeWeight()),
                 parameters.getMaxPoolTreeWeight());
     }
 
@@ -65,7 +74,8 @@ final class PoolTreeTasks implements TaskKind {
     public long getMinBudget(PlanningContext context) {
         SolverParameters parameters = context.parameters();
         if (!hasRoot(context)) {
-            return context.scaleBudget(parameters.getPoolRootBudget());
+            long budget = context.scaleBudget(parameters.getPoolRootBudget());
+            return deservesLongAttempt(context) ? LONG_ATTEMPT_FACTOR * budget : budget;
         }
         if (getWeight(context) < 1) {
             return 0;
@@ -125,7 +135,8 @@ final class PoolTreeTasks implements TaskKind {
                 next.clearRoot();
             }
             if (summary.getPoolTree().getAttemptedTarget() > 0) {
-                next.setAttemptRound(conclusion.hints.getSearchRoundCount());
+                next.setAttemptRound(conclusion.hints.getSearchRoundCount())
+                        .setNeededBudget(previous.getAttemptedTarget() > 0 ? 0 : next.getNeededBudget());
             }
             conclusion.hints.setPoolTree(next);
         }
@@ -148,6 +159,7 @@ final class PoolTreeTasks implements TaskKind {
                         records.stream().map(PoolTreeRecord::getOpenGaps).toList()));
         for (PoolTreeRecord record : records) {
             combined.setAttemptedTarget(Math.max(combined.getAttemptedTarget(), record.getAttemptedTarget()));
+            combined.setNeededBudget(Math.max(combined.getNeededBudget(), record.getNeededBudget()));
         }
         // Only the first part has a basis, and the others may have found a better pair.
         List<PoolRootRecord> roots = records.stream()
@@ -175,13 +187,24 @@ final class PoolTreeTasks implements TaskKind {
                 : 4 * tree.getAttemptRound() + parameters.getRetryPeriod();
         long singleTypeCount =
                 Arrays.stream(root.copyCounts()).filter(count -> count == 1).count();
-        return context.hints().getSearchRoundCount() >= dueRound
+        return (context.hints().getSearchRoundCount() >= dueRound || deservesLongAttempt(context))
                 && gap > parameters.getMinPoolGap()
                 && gap <= parameters.getMaxPoolGap()
                 && context.getPatternSize() <= parameters.getMaxPoolPatternSize()
                 && root.getTypeCount() > parameters.getMaxSmallTypeCount()
                 && root.getTypeCount() <= parameters.getMaxCutLpTypeCount()
                 && singleTypeCount >= parameters.getMinPoolSingleTypeShare() * root.getTypeCount();
+    }
+
+    /** Where enumerations are slow, only a large cluster can close the tree, and only if the gap is small. */
+    private static boolean deservesLongAttempt(PlanningContext context) {
+        double neededBudget = context.hints().getPoolTree().getNeededBudget();
+        return neededBudget > 0
+                && neededBudget
+                        <= LONG_ATTEMPT_FACTOR
+                                * context.scaleBudget(context.parameters().getPoolRootBudget())
+                && context.limits().slotCount() >= MIN_LONG_ATTEMPT_SLOT_COUNT
+                && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_PROMPT_GAP;
     }
 
     /** Returns the work units that the open subtrees should take. */

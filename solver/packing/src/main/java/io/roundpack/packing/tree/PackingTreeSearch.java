@@ -124,6 +124,7 @@ public final class PackingTreeSearch {
         final List<BoundTree> boundTrees = new ArrayList<>();
         private final WorkBudget budget;
         private final CertificateSink certificates;
+        private long lastPoolNodeWork;
 
         Traversal(OpenSubtree input, WorkBudget budget, CertificateSink certificates) {
             this.budget = budget;
@@ -138,7 +139,11 @@ public final class PackingTreeSearch {
             }
         }
 
+        /** A pool node cannot be interrupted, so none starts that would mostly run beyond the budget. */
         boolean hasNextNode() {
+            if (budget.getRemaining() < lastPoolNodeWork / 2) {
+                budget.charge(budget.getRemaining());
+            }
             return !stack.isEmpty()
                     && (!budget.isExhausted()
                             || (pool != null
@@ -157,7 +162,9 @@ public final class PackingTreeSearch {
             if (brancher.getTarget() != incumbent.getHostCount() - 1) {
                 return false;
             }
+            long initialWork = budget.getUsed();
             PoolSolver.Outcome outcome = brancher.solveNode(path, budget);
+            lastPoolNodeWork = budget.getUsed() - initialWork;
             if (outcome instanceof PoolSolver.Closed proven) {
                 closeNode(path, proven.certificate());
                 return true;
