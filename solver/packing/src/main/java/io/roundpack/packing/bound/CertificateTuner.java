@@ -19,7 +19,7 @@ final class CertificateTuner {
     /** Tuning is serial and the tree is parallel, so tuning stops at this share of the tree's work. */
     private static final double MAX_TUNING_SHARE = 0.1;
 
-    private static final double DISCOUNT_SHARE = 0.75;
+    private static final double DISCOUNT_SHARE = 0.6;
     /** The share of the slack that pays for patterns which the LP did not know. */
     private static final double REPAIR_SHARE = 0.15;
 
@@ -70,10 +70,13 @@ final class CertificateTuner {
             work = draft.estimateWork(threshold, budget);
         } while (work > goal.maxWork());
         WorkBudget repair = budget.createSlice((long) (4 * work + MIN_REPAIR_WORK));
+        long unrepairedTotal = prices.computeTotal();
         boolean isSearched = draft.repairPrices(threshold, repair, violatedPatterns);
         int repairedBound = Math.min(bound, prices.computeBound(threshold));
         return Optional.of(new Proposal(
-                draft.toCertificate(repairedBound), Math.max(isSearched ? 0 : work, (double) repair.getUsed())));
+                draft.toCertificate(repairedBound),
+                Math.max(isSearched ? 0 : work, (double) repair.getUsed()),
+                !isSearched && prices.computeTotal() < unrepairedTotal));
     }
 
     private void spendSlack(double slack, WorkBudget budget) {

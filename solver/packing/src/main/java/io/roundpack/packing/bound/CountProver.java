@@ -28,11 +28,17 @@ public final class CountProver {
     private int bound;
     private @Nullable PriceVector provenPrices;
     private long provenWork;
+    private boolean hasCatalogue = true;
 
     /** Creates a prover of bounds above {@code lowerBound}. */
     public CountProver(PackingNode root, int lowerBound) {
         this.root = root;
         bound = Math.max(1, lowerBound);
+    }
+
+    /** Returns false if the last attempt found no size classes. */
+    public boolean hasCatalogue() {
+        return hasCatalogue;
     }
 
     public int getBound() {
@@ -76,8 +82,9 @@ public final class CountProver {
         List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();
         columns.forEach(column -> prices.repairPrices(column.pattern(), threshold));
         budget.charge(200L * columns.size());
-        if (!new CountRepair(prices, pass)
-                .repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn)) {
+        CountRepair repair = new CountRepair(prices, pass);
+        hasCatalogue = repair.hasCatalogue();
+        if (!repair.repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn)) {
             return false;
         }
         int provenBound = prices.computeBound(threshold);
@@ -92,6 +99,7 @@ public final class CountProver {
     /** Returns the certificate of the highest bound, if that is above the initial one. */
     public Optional<Proposal> createProposal(WorkBudget budget) {
         return Optional.ofNullable(provenPrices)
-                .map(prices -> new Proposal(CountRepair.createCertificate(prices, bound, budget), (double) provenWork));
+                .map(prices ->
+                        new Proposal(CountRepair.createCertificate(prices, bound, budget), (double) provenWork, false));
     }
 }

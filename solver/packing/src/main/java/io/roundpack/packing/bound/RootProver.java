@@ -56,13 +56,17 @@ public final class RootProver {
         long lpWork = INITIAL_LP_WORK_PER_TYPE * root.getTypeCount();
         do {
             annealPrices(lp, budget.createSlice(Math.min(lpWork, budget.getRemaining() / 2)));
-            PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices(), List.of());
-            if (proposeCertificate(prices, lp.createSnapshot(2), budget, violatedPatterns.andThen(lp::addColumn))
-                    && best != null) {
+            if (attemptProof(lp, budget) && best != null) {
                 return;
             }
             lpWork *= 4;
         } while (budget.getRemaining() > lpWork / 4);
+    }
+
+    /** Tunes the present prices of {@code lp}, and returns whether they promise no higher bound than is proposed. */
+    public boolean attemptProof(ColumnGeneration lp, WorkBudget budget) {
+        PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices(), List.of());
+        return proposeCertificate(prices, lp.createSnapshot(2), budget, violatedPatterns.andThen(lp::addColumn));
     }
 
     /** Long steps cross the flat parts of the objective, and short ones leave few known patterns above a dual value of 1. */

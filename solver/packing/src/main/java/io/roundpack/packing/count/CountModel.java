@@ -93,8 +93,13 @@ final class CountModel {
         return node.getConflictGroups(knapsack.types[position]);
     }
 
+    /** A group without a row id is enforced by branching alone. */
+    boolean hasGroupRow(int group) {
+        return group >= 0 && group <= Integer.MAX_VALUE - rows.length;
+    }
+
     int toGroupRowId(int group) {
-        return rows.length + group;
+        return Math.addExact(rows.length, group);
     }
 
     Row getListedRow(int index) {

@@ -29,11 +29,13 @@ public final class CountRepair {
 
     private final PriceVector prices;
     private final CountSearch search;
+    private final boolean hasCatalogue;
 
     /** Creates a repair that modifies {@code prices}, which must have no cuts and a positive total. */
     public CountRepair(PriceVector prices, WorkBudget budget) {
         this.prices = prices;
         SizeClasses classes = new SizeClasses(prices, budget);
+        hasCatalogue = classes.hasCatalogue;
         search = new CountSearch(new CountModel(new Knapsack(prices, classes.order), classes.rows));
     }
 
@@ -70,6 +72,11 @@ public final class CountRepair {
             search.chargeWork(budget);
         }
         return !isOpen;
+    }
+
+    /** Returns whether the VMs have the size classes that make a count tree small. */
+    public boolean hasCatalogue() {
+        return hasCatalogue;
     }
 
     private void applyDiscount(double discount) {

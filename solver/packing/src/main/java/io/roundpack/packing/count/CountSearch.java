@@ -185,7 +185,7 @@ final class CountSearch {
             solution.readFrom(lp);
             ratioTest.work += lp.columns.size() / 2 + 20L * solution.size;
             int group = solution.findViolatedGroup(MIN_GROUP_COUNT);
-            if (group >= 0) {
+            if (model.hasGroupRow(group)) {
                 lp.restrictRow(model.toGroupRowId(group), 0, 1);
                 solution.size = 0;
                 status = lp.solve(cutoff, MAX_ITERATION_COUNT);

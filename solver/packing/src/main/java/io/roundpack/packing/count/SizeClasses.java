@@ -43,6 +43,10 @@ final class SizeClasses {
     final int[] order;
 
     final List<CountRow> rows = new ArrayList<>();
+
+    /** Whether most VMs are in separate clusters of one full resource, as catalogue sizes are. */
+    boolean hasCatalogue;
+
     private final PackingNode node;
     private final WorkBudget budget;
 
@@ -76,7 +80,7 @@ final class SizeClasses {
         splitClass(0, order.length);
         for (int dimension : dimensions) {
             if (dimension == dimensions.get(0) || utilizations[dimension] > MIN_UNIT_UTILIZATION) {
-                addUnitRows(listSizes(type -> node.getRelativeDemand(type, dimension)));
+                hasCatalogue |= addUnitRows(listSizes(type -> node.getRelativeDemand(type, dimension)));
             }
         }
         addUnitRows(listSizes(type -> (double) prices.getPrice(type) / PriceVector.HOST_DUAL_VALUE));
@@ -130,8 +134,8 @@ final class SizeClasses {
         return sorted;
     }
 
-    /** Adds a row for each of the largest clusters of {@code sizes}, which are shares of a host by type. */
-    private void addUnitRows(float[] sizes) {
+    /** Adds a row for each of the largest clusters of {@code sizes}, which are shares of a host by type. Returns whether they hold most VMs. */
+    private boolean addUnitRows(float[] sizes) {
         int[] sorted = sortTypes(order, sizes);
         double[] clusterSizes = new double[sizes.length];
         List<Cluster> clusters = new ArrayList<>();
@@ -167,6 +171,7 @@ final class SizeClasses {
             rows.add(row.build());
             budget.charge(20L * order.length);
         }
+        return 2 * clusters.stream().mapToInt(Cluster::copyCount).sum() > node.countItems();
     }
 
     private static boolean isGapBefore(int index, int[] sortedTypes, float[] sizes) {

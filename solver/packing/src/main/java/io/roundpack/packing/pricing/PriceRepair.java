@@ -1,5 +1,6 @@
 package io.roundpack.packing.pricing;
 
+import io.roundpack.packing.hints.RepairPart;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.records.packing.BoundCertificate;
@@ -13,40 +14,74 @@ import java.util.function.Consumer;
  * over different parts of a tree combine by the minimum of each price.
  */
 public final class PriceRepair {
-    /** The share of the threshold's excess over a host's dual value that pays for the lowered prices. */
-    private static final double RESERVE_SHARE = 0.25;
+    /** The shares of the threshold's excess over a host's dual value that may pay for the lowered prices. */
+    private static final double MIN_RESERVE_SHARE = 0.25;
+
+    private static final double MAX_RESERVE_SHARE = 0.8;
+
+    /** The hosts of bound that a pass typically costs. A larger reserve than needed makes the pass far longer. */
+    private static final double EXPECTED_LOSS = 0.05;
 
     private PriceRepair() {}
 
     /**
-     * Repairs the part of the tree from {@code startShare} to {@code endShare}, both in [0, 1], as far as {@code budget}
-     * allows. The parts divide the nodes of depth 2 by a hash, so their sizes are proportional to their shares.
+     * The certificate after the repair of a part.
+     *
+     * @param remainder what the budget did not cover
      */
-    public static BoundCertificate repairPart(
+    public record Result(BoundCertificate repaired, Optional<RepairPart> remainder) {}
+
+    /**
+     * Repairs one part of the tree, as far as {@code budget} allows. Parts divide the nodes of depth 2 by a hash, so their
+     * sizes are proportional to their shares.
+     */
+    public static Result repairPart(
             PackingNode node,
             BoundCertificate certificate,
-            double startShare,
-            double endShare,
+            RepairPart part,
             WorkBudget budget,
             Consumer<Pattern> violatedPatterns) {
         Knapsack knapsack = PriceCertificates.readKnapsack(node, certificate);
         long threshold = computeRepairThreshold(node, certificate);
         PatternStack stack = new PatternStack(knapsack, PriceCertificates.readBounds(knapsack, certificate));
-        for (int first = 0; first < knapsack.size() && !budget.isExhausted(); first++) {
-            stack.reset(threshold);
-            if (!stack.push(first)) {
-                continue;
-            }
-            repairCurrentPattern(stack, budget, violatedPatterns);
-            for (int second : stack.listChildren()) {
-                double share = ((((long) first * knapsack.size() + second) * 0x9E3779B97F4A7C15L) >>> 11) * 0x1.0p-53;
-                budget.charge(3);
-                if (startShare <= share && share < endShare) {
-                    repairChild(stack, second, budget.createSlice(budget.getRemaining() / 4), violatedPatterns);
-                }
+        int first = part.getFirstPosition();
+        while (first < knapsack.size()
+                && repairRootChild(stack, threshold, first, knapsack.size(), part, budget, violatedPatterns)) {
+            first++;
+        }
+        // A child that exceeds a whole budget is skipped, so that every pass ends.
+        int next = Math.max(first, part.getFirstPosition() + 1);
+        return new Result(
+                PriceCertificates.replacePrices(certificate, knapsack).build(),
+                next < knapsack.size()
+                        ? Optional.of(part.toBuilder().setFirstPosition(next).build())
+                        : Optional.empty());
+    }
+
+    /** Repairs the share of {@code part} below the root's child {@code first}, and returns whether the budget sufficed. */
+    private static boolean repairRootChild(
+            PatternStack stack,
+            long threshold,
+            int first,
+            int childCount,
+            RepairPart part,
+            WorkBudget budget,
+            Consumer<Pattern> violatedPatterns) {
+        stack.reset(threshold);
+        if (!stack.push(first)) {
+            return true;
+        }
+        repairCurrentPattern(stack, budget, violatedPatterns);
+        for (int second : stack.listChildren()) {
+            double share = ((((long) first * childCount + second) * 0x9E3779B97F4A7C15L) >>> 11) * 0x1.0p-53;
+            budget.charge(3);
+            if (part.getStartShare() <= share
+                    && share < part.getEndShare()
+                    && repairChild(stack, second, budget, violatedPatterns).isPresent()) {
+                return false;
             }
         }
-        return PriceCertificates.replacePrices(certificate, knapsack).build();
+        return true;
     }
 
     /** Returns {@code first} with the lower price of each type, for two repairs of one certificate. */
@@ -102,6 +137,9 @@ public final class PriceRepair {
 
     private static long computeRepairThreshold(PackingNode node, BoundCertificate certificate) {
         long threshold = PriceCertificates.readPrices(node, certificate).computeThreshold(certificate.getBound());
-        return threshold - (long) (RESERVE_SHARE * (double) Math.max(0, threshold - PriceVector.HOST_DUAL_VALUE));
+        double excess = (double) Math.max(0, threshold - PriceVector.HOST_DUAL_VALUE);
+        double expectedLoss = EXPECTED_LOSS * PriceVector.HOST_DUAL_VALUE / (certificate.getBound() - 1);
+        return threshold
+                - (long) Math.max(MIN_RESERVE_SHARE * excess, Math.min(MAX_RESERVE_SHARE * excess, expectedLoss));
     }
 }

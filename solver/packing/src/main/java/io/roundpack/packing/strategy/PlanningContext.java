@@ -28,6 +28,11 @@ public record PlanningContext(
         return hints.getRootLp().getObjective();
     }
 
+    /** Returns the last change of the LP estimate. */
+    public double getLpDrift() {
+        return Math.abs(getLpEstimate() - hints.getRootLp().getPreviousObjective());
+    }
+
     /** Returns the mean number of VMs per host. */
     public double getPatternSize() {
         return (double) root.countItems() / getHostCount();
@@ -53,9 +58,7 @@ public record PlanningContext(
         double error = 0;
         if (hints.getSearchRoundCount() > 0 && !hints.hasProof()) {
             // An estimate that has stopped falling is nearly exact.
-            double drift = Math.abs(
-                    hints.getRootLp().getObjective() - hints.getRootLp().getPreviousObjective());
-            error = Math.min(parameters.getMaxEstimateError(), parameters.getMinEstimateError() + drift);
+            error = Math.min(parameters.getMaxEstimateError(), parameters.getMinEstimateError() + getLpDrift());
         }
         return getPhase() == Phase.SEARCH && !isLpBoundTight(error);
     }

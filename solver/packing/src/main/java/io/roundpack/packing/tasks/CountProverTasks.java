@@ -2,6 +2,7 @@ package io.roundpack.packing.tasks;
 
 import io.roundpack.packing.bound.CountProver;
 import io.roundpack.packing.bound.Proposal;
+import io.roundpack.packing.bound.RootProver;
 import io.roundpack.packing.hints.CountProverRecord;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.ProofGoal;
@@ -34,10 +35,11 @@ final class CountProverTasks implements TaskKind {
 
     @Override
     public double getWeight(PlanningContext context) {
+        CountProverRecord history = context.hints().getCountProver();
         // Longer rounds and better prices may still make a tree fit.
-        boolean isPromising = context.hints().getCountProver().getFailedRoundCount()
-                        < context.parameters().getMaxFailedCountRoundCount()
-                || context.isRetryRound();
+        boolean isPromising = !history.getLacksCatalogue()
+                && (history.getFailedRoundCount() < context.parameters().getMaxFailedCountRoundCount()
+                        || context.isRetryRound());
         boolean hasWork = context.getPhase() == Phase.RELAXATION
                 || (context.getPhase() == Phase.SEARCH && context.getLpEstimate() > selectMinBound(context) - 1);
         return hasWork && isPromising ? context.parameters().getProofWeight() : 0;
@@ -70,7 +72,8 @@ final class CountProverTasks implements TaskKind {
 
     /**
      * Improves the root LP, rounds it and proves its bound, until placement and bound meet. Unconverged prices have huge
-     * trees, so an attempt gets only {@code proofWorkRatio} times the work of the LP before it.
+     * trees, so an attempt gets only {@code proofWorkRatio} times the work of the LP before it. Without size classes, a small
+     * pricing tree is tried instead.
      */
     static void proveBound(
             TaskContext task, int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
@@ -78,6 +81,7 @@ final class CountProverTasks implements TaskKind {
         CountProver prover = new CountProver(task.root, minBound - 1);
         boolean isFinished;
         boolean isLast;
+        boolean lacksCatalogue;
         double lpWork = firstLpWork;
         do {
             solver.improveSolution(budget.createSlice((long) Math.min(lpWork, 0.6 * budget.getRemaining())));
@@ -87,13 +91,27 @@ final class CountProverTasks implements TaskKind {
             isLast = budget.getRemaining() < proofWork + 1.5 * lpWork;
             isFinished = prover.attemptProof(
                     solver.lp, task.incumbent.getHostCount(), isLast ? budget : budget.createSlice(proofWork));
-        } while (!isLast && !budget.isExhausted() && prover.getBound() < task.incumbent.getHostCount());
-        solver.reportSolution();
+            lacksCatalogue = !isFinished && !prover.hasCatalogue();
+        } while (!isLast
+                && !lacksCatalogue
+                && !budget.isExhausted()
+                && prover.getBound() < task.incumbent.getHostCount());
         Optional<Proposal> proposal = prover.createProposal(budget);
+        if (lacksCatalogue && !budget.isExhausted()) {
+            solver.improveSolution(budget.createSlice(budget.getRemaining() / 2));
+            solver.roundSolution(budget);
+            RootProver.Goal goal = new RootProver.Goal(
+                    prover.getBound() + 1, task.incumbent.getHostCount(), (double) budget.getRemaining());
+            RootProver pricingProver = new RootProver(task.root, goal, task.random, solver.lp::addColumn);
+            pricingProver.attemptProof(solver.lp, budget);
+            proposal = pricingProver.getProposal().isPresent() ? pricingProver.getProposal() : proposal;
+        }
+        solver.reportSolution();
         proposal.ifPresent(found -> RootTreeTasks.reportProposal(task, found));
         task.summary
                 .getCountProverBuilder()
                 .setHasUnfinishedTree(!isFinished)
+                .setLacksCatalogue(lacksCatalogue)
                 .setFailedRoundCount(proposal.isPresent() ? 0 : 1);
     }
 
@@ -104,6 +122,7 @@ final class CountProverTasks implements TaskKind {
                 .map(TaskSummary::getCountProver)
                 .reduce((first, second) -> first.toBuilder()
                         .setHasUnfinishedTree(first.getHasUnfinishedTree() || second.getHasUnfinishedTree())
+                        .setLacksCatalogue(first.getLacksCatalogue() && second.getLacksCatalogue())
                         .setFailedRoundCount(Math.min(first.getFailedRoundCount(), second.getFailedRoundCount()))
                         .build())
                 .ifPresent(combined::setCountProver);
@@ -115,6 +134,7 @@ final class CountProverTasks implements TaskKind {
             CountProverRecord.Builder history = conclusion.hints.getCountProverBuilder();
             history.setRoundCount(history.getRoundCount() + 1)
                     .setHasUnfinishedTree(summary.getCountProver().getHasUnfinishedTree())
+                    .setLacksCatalogue(summary.getCountProver().getLacksCatalogue())
                     .setFailedRoundCount(
                             summary.getCountProver().getFailedRoundCount() * (history.getFailedRoundCount() + 1));
         }

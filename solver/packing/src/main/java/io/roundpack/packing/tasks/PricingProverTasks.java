@@ -34,7 +34,8 @@ final class PricingProverTasks implements TaskKind {
                         < 2 * context.parameters().getRetryPeriod()
                 || context.isRetryRound();
         CountProverRecord countProver = context.hints().getCountProver();
-        boolean hasCountProverFailed = (countProver.getHasUnfinishedTree() && countProver.getRoundCount() > 1)
+        boolean hasCountProverFailed = countProver.getLacksCatalogue()
+                || (countProver.getHasUnfinishedTree() && countProver.getRoundCount() > 1)
                 || context.hints().getSearchRoundCount() > 1;
         boolean seeksProof = context.getPhase() == Phase.SEARCH
                 && RootTreeTasks.needsProposal(context)
@@ -90,6 +91,11 @@ final class PricingProverTasks implements TaskKind {
         double workPerSlot = Math.min(
                 parameters.getMaxTreeSeconds() * WorkBudget.UNITS_PER_SECOND,
                 round.getBudget() * StrictMath.pow(parameters.getTreeEscalationFactor(), history.getRoundCount()) / 2);
+        // Prices that still move have trees hundreds of times larger than the final ones, and refuted ones too.
+        double excess = context.getLpEstimate() - lowerBound;
+        if (context.getLpDrift() > parameters.getMaxLpDriftShare() * excess) {
+            workPerSlot = Math.min(workPerSlot, round.getBudget() / 2.0);
+        }
         boolean needsCheapBound = history.getFailedRoundCount() == 0
                 && context.getLpEstimate() > (1 + parameters.getMaxInitialGap()) * lowerBound + 1;
         return ProofGoal.newBuilder()

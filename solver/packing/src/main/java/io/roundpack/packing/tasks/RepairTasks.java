@@ -22,7 +22,9 @@ import java.util.List;
  */
 final class RepairTasks implements TaskKind {
     /** Parts are planned at this share of a task's budget, because their sizes are only estimated. */
-    private static final double PLANNED_BUDGET_SHARE = 0.6;
+    private static final double PLANNED_BUDGET_SHARE = 0.7;
+
+    private static final double MIN_PART_BUDGET_SHARE = 0.1;
 
     @Override
     public String getName() {
@@ -42,9 +44,21 @@ final class RepairTasks implements TaskKind {
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         RootProof proof = context.hints().getProof();
-        double partShare = Math.min(2.0 / slotCount, PLANNED_BUDGET_SHARE * round.getBudget() / proof.getWork());
-        double start = proof.getRepair().getEndShare();
-        for (int part = 0; part < slotCount && start < 1; part++, start += partShare) {
+        RepairProgress progress = proof.getRepair();
+        int resumedCount = Math.min(slotCount, progress.getRemaindersCount());
+        for (int index = 0; index < resumedCount; index++) {
+            round.addTasks(
+                    TaskInput.newBuilder()
+                            .setRepair(progress.getRemainders(index).toBuilder().setResumedCount(index + 1)),
+                    1);
+        }
+        double start = progress.getEndShare();
+        double work = start > 0 ? Math.max(1, progress.getWork()) / start : proof.getWork();
+        double partShare = Math.min(
+                1.0001 * (1 - start) / Math.max(1, slotCount - resumedCount),
+                PLANNED_BUDGET_SHARE * round.getBudget() / work);
+        partShare = Math.max(partShare, MIN_PART_BUDGET_SHARE * round.getBudget() / work);
+        for (int part = resumedCount; part < slotCount && start < 1; part++, start += partShare) {
             round.addTasks(
                     TaskInput.newBuilder()
                             .setRepair(
@@ -56,14 +70,15 @@ final class RepairTasks implements TaskKind {
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         RepairPart part = input.getRepair();
-        BoundCertificate repaired = PriceRepair.repairPart(
-                task.root,
-                task.getHints().getProof().getCertificate(),
-                part.getStartShare(),
-                part.getEndShare(),
-                budget,
-                task::addRootColumn);
-        task.summary.getRepairBuilder().setRepaired(repaired).setEndShare(part.getEndShare());
+        PriceRepair.Result result = PriceRepair.repairPart(
+                task.root, task.getHints().getProof().getCertificate(), part, budget, task::addRootColumn);
+        task.summary
+                .getRepairBuilder()
+                .setRepaired(result.repaired())
+                .setEndShare(part.getEndShare())
+                .setWork((double) budget.getUsed())
+                .setResumedCount(part.getResumedCount());
+        result.remainder().ifPresent(task.summary.getRepairBuilder()::addRemainders);
     }
 
     @Override
@@ -79,6 +94,10 @@ final class RepairTasks implements TaskKind {
         return RepairProgress.newBuilder()
                 .setRepaired(PriceRepair.combineParts(first.getRepaired(), second.getRepaired()))
                 .setEndShare(Math.max(first.getEndShare(), second.getEndShare()))
+                .setWork(first.getWork() + second.getWork())
+                .addAllRemainders(first.getRemaindersList())
+                .addAllRemainders(second.getRemaindersList())
+                .setResumedCount(Math.max(first.getResumedCount(), second.getResumedCount()))
                 .build();
     }
 
@@ -89,15 +108,23 @@ final class RepairTasks implements TaskKind {
             return;
         }
         RootProof proof = conclusion.hints.getProof();
-        RepairProgress total = combineProgress(proof.getRepair(), summary.getRepair());
-        if (total.getEndShare() < 1) {
+        List<RepairPart> remainders = proof.getRepair().getRemaindersList();
+        RepairProgress previous = proof.getRepair().toBuilder()
+                .clearRemainders()
+                .addAllRemainders(remainders.subList(summary.getRepair().getResumedCount(), remainders.size()))
+                .build();
+        RepairProgress total = combineProgress(previous, summary.getRepair());
+        BoundCertificate repaired =
+                PriceRepair.finishRepair(conclusion.root, proof.getCertificate(), total.getRepaired());
+        // A pass that has lost its use stops early. Its patterns are in the root LP, so the next prices are better.
+        if ((total.getEndShare() < 1 || total.getRemaindersCount() > 0)
+                && repaired.getBound() > conclusion.state.lowerBound()) {
             conclusion.hints.getProofBuilder().setRepair(total);
             return;
         }
-        // If this tree is refuted too, some part exceeded its budget, so the next pass needs smaller parts.
         conclusion.hints.setProof(RootProof.newBuilder()
-                .setCertificate(PriceRepair.finishRepair(conclusion.root, proof.getCertificate(), total.getRepaired()))
-                .setWork(2 * proof.getWork())
+                .setCertificate(repaired)
+                .setWork(total.getWork())
                 .setRepairCount(proof.getRepairCount() + 1));
     }
 }

@@ -11,6 +11,11 @@ import io.roundpack.search.WorkBudget;
 final class RootLpSolver {
     private static final double FINAL_STEP_SIZE = 0.001;
     private static final double RESTART_STEP_SIZE = 0.25;
+
+    /** After this many iterations the LP lacks only rare patterns, and long steps would add noise to its prices. */
+    private static final int MATURE_ITERATION_COUNT = 400;
+
+    private static final double MATURE_STEP_SIZE = 0.02;
     private static final int MAX_MOVE_COUNT = 10;
     private static final int MAX_UPDATE_COUNT = 12;
     private static final int REPORTED_COLUMNS_PER_TYPE = 2;
@@ -29,14 +34,14 @@ final class RootLpSolver {
     void improveSolution(WorkBudget budget) {
         int priorIterationCount = iterationCount;
         int maxIterationCount = 100 + task.root.getTypeCount();
+        double firstStepSize = iterationCount < MATURE_ITERATION_COUNT ? RESTART_STEP_SIZE : MATURE_STEP_SIZE;
         double totalWork = Math.max(1, budget.getRemaining());
         do {
             // Shifting dual value between resources needs large steps, and precise prices need small ones.
             double progress = Math.max(
                     1 - budget.getRemaining() / totalWork,
                     (double) (iterationCount - priorIterationCount) / maxIterationCount);
-            double stepSize =
-                    RESTART_STEP_SIZE * StrictMath.pow(FINAL_STEP_SIZE / RESTART_STEP_SIZE, progress * progress);
+            double stepSize = firstStepSize * StrictMath.pow(FINAL_STEP_SIZE / firstStepSize, progress * progress);
             // While the pool is poor, long walks are wasted.
             lp.generateColumns(Math.min(MAX_MOVE_COUNT, 1 + iterationCount / 30), budget);
             lp.solveMaster(stepSize, Math.min(MAX_UPDATE_COUNT, 8 + iterationCount / 10), budget);

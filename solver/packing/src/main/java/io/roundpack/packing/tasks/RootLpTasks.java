@@ -23,6 +23,8 @@ import java.util.List;
 final class RootLpTasks implements TaskKind {
     private static final int SHARED_COLUMNS_PER_TYPE = 6;
 
+    private static final long MIN_DIVIDED_WORK_PER_TYPE = 1_200_000;
+
     /** The part of a task's budget that is left for rounding. */
     private static final double ROUNDING_SHARE = 0.1;
 
@@ -35,16 +37,31 @@ final class RootLpTasks implements TaskKind {
     public double getWeight(PlanningContext context) {
         return switch (context.getPhase()) {
             case RELAXATION -> 1;
-            // The provers improve the LP too, so it needs no slots until a whole round has failed.
-            case SEARCH ->
-                context.hints().getSearchRoundCount() > 1 ? context.parameters().getRootLpWeight() : 0;
+            case SEARCH -> getSearchWeight(context);
             case OPENING, PROOF, UNRECOGNIZED -> 0;
         };
     }
 
+    private static double getSearchWeight(PlanningContext context) {
+        // The count provers improve the LP too, so beside them it needs no slots until two rounds have failed.
+        if (context.hints().getSearchRoundCount() < 2) {
+            return context.hints().getCountProver().getLacksCatalogue()
+                    ? context.parameters().getEarlyLpWeight()
+                    : 0;
+        }
+        boolean delaysProof =
+                context.isBoundShort() && context.hints().getCountProver().getHasUnfinishedTree();
+        return delaysProof
+                ? context.parameters().getShortBoundLpWeight()
+                : context.parameters().getRootLpWeight();
+    }
+
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        round.addTasks(TaskInput.newBuilder().setRootLp(NoInput.getDefaultInstance()), slotCount);
+        round.addDividedTasks(
+                TaskInput.newBuilder().setRootLp(NoInput.getDefaultInstance()),
+                slotCount,
+                MIN_DIVIDED_WORK_PER_TYPE * context.root().getTypeCount());
     }
 
     @Override

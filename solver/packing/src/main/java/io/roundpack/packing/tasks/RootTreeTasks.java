@@ -37,6 +37,9 @@ final class RootTreeTasks implements TaskKind {
 
     static void reportProposal(TaskContext task, Proposal proposal) {
         task.summary.getProposalBuilder().setCertificate(proposal.certificate()).setWork(proposal.work());
+        if (proposal.needsRepair()) {
+            task.summary.getProposalBuilder().getRepairBuilder().setRepaired(proposal.certificate());
+        }
     }
 
     @Override

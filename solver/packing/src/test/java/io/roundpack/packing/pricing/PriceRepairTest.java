@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.roundpack.model.Instance;
+import io.roundpack.packing.hints.RepairPart;
+import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.RandomInstances;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.BoundCertificate;
@@ -12,7 +15,9 @@ import io.roundpack.records.packing.SubsetRowCut;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Assume;
@@ -43,8 +48,7 @@ class PriceRepairTest {
         double share = random.nextDouble();
 
         BoundCertificate combined = PriceRepair.combineParts(
-                PriceRepair.repairPart(knapsack.node, original, 0, share, budget, pattern -> {}),
-                PriceRepair.repairPart(knapsack.node, original, share, 1, budget, pattern -> {}));
+                repairShare(knapsack.node, original, 0, share), repairShare(knapsack.node, original, share, 1));
         BoundCertificate repaired = PriceRepair.finishRepair(knapsack.node, original, combined);
 
         assertThat(repaired.getBound() < 2 || knapsack.isProvenBy(repaired)).isTrue();
@@ -60,6 +64,43 @@ class PriceRepairTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> new PricingTree(node, certificate.build()))
                 .withMessageContaining("each of the 3 priced types");
+    }
+
+    @Test
+    void aPartThatExceedsItsBudgetContinuesInItsRemainder() {
+        PackingNode node = new RootTypes(RandomInstances.create(1, 120, 5, 1000, 4)).getNode();
+        double[] prices = WarmStart.createCold(node).copyPrices();
+        Arrays.setAll(prices, type -> 1.2 * prices[type]);
+        int bound = PriceVector.roundPrices(node, prices, List.of()).computeBound(PriceVector.HOST_DUAL_VALUE) - 1;
+        BoundCertificate original =
+                PriceCertificates.createCertificate(node, prices, bound).orElseThrow();
+        WorkBudget wholePass = new WorkBudget(Long.MAX_VALUE);
+        Optional<RepairPart> part =
+                Optional.of(RepairPart.newBuilder().setEndShare(1).build());
+        PriceRepair.repairPart(node, original, part.orElseThrow(), wholePass, pattern -> {});
+
+        BoundCertificate combined = original;
+        int taskCount = 0;
+        for (; part.isPresent(); taskCount++) {
+            PriceRepair.Result result = PriceRepair.repairPart(
+                    node, original, part.orElseThrow(), new WorkBudget(wholePass.getUsed() * 3 / 4), pattern -> {});
+            combined = PriceRepair.combineParts(combined, result.repaired());
+            part = result.remainder();
+        }
+
+        assertThat(taskCount).isGreaterThan(1);
+        assertThat(new PricingTree(node, original).search(Subtree.ROOT, budget, pattern -> {}))
+                .isInstanceOf(BoundTreeResult.Refuted.class);
+        assertThat(new PricingTree(node, PriceRepair.finishRepair(node, original, combined))
+                        .search(Subtree.ROOT, budget, pattern -> {}))
+                .isInstanceOf(BoundTreeResult.Searched.class);
+    }
+
+    private BoundCertificate repairShare(PackingNode node, BoundCertificate certificate, double start, double end) {
+        RepairPart part =
+                RepairPart.newBuilder().setStartShare(start).setEndShare(end).build();
+        return PriceRepair.repairPart(node, certificate, part, budget, pattern -> {})
+                .repaired();
     }
 
     private BoundCertificate createCertificateWithCuts(RandomKnapsack knapsack, SeededRandom random) {

@@ -1,0 +1,119 @@
+package io.roundpack.packing.strategy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.RandomInstances;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.tasks.TaskKinds;
+import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.RoundConclusion;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
+import io.roundpack.search.WorkBudget;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The planner on 1,000 distinct VMs, with an incumbent of 200 hosts. */
+class StrategyTest {
+    private static final int HOST_COUNT = 200;
+    private static final PackingNode ROOT = new RootTypes(RandomInstances.create(1, 1000, 5, 1000, 5)).getNode();
+    private static final FrontierSummary FRONTIER = new FrontierSummary(1, List.of());
+
+    private final Strategy strategy = new Strategy(ROOT, SolverParameters.getDefaultInstance(), TaskKinds.ALL);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # situation | round | slots | bound | hints | kinds with slots
+            opening | 1 | 400 | 190 | | opening
+            LP still rough | 2 | 8 | 190 | phase: RELAXATION | count_prover root_lp
+            only the proof is missing | 2 | 8 | 190 | phase: SEARCH root_lp {objective: 199.5} | count_prover
+            only the placement is missing | 2 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2} | backtracking_dive local_search
+            count trees are too large | 3 | 32 | 190 | phase: SEARCH root_lp {objective: 199.5} count_prover {round_count: 2 has_unfinished_tree: true} | count_prover pricing_prover
+            a tree would prove the incumbent | 2 | 400 | 190 | phase: PROOF proof {certificate {bound: 200} work: 1e7 open_round_count: 0} | bound_tree
+            the prices were refuted | 5 | 32 | 199 | phase: SEARCH root_lp {objective: 199.5} count_prover {failed_round_count: 3} proof {certificate {bound: 200} work: 1e12 repair {}} | repair
+            dives have failed | 6 | 400 | 199 | phase: SEARCH search_round_count: 4 root_lp {objective: 198.2} | backtracking_dive cut_prover local_search root_lp staged_dive
+            """)
+    void plansTheKindsThatHaveWork(
+            String situation, int round, int slotCount, int lowerBound, @Nullable String hints, String expectedKinds)
+            throws IOException {
+        RoundRequest request = planRound(round, slotCount, 0, lowerBound, hints == null ? "" : hints);
+
+        Set<String> kinds = new TreeSet<>();
+        request.heuristics().forEach(task -> kinds.add(task.kind()));
+        if (request.boundTreeSlotCount() > 0) {
+            kinds.add("bound_tree");
+        }
+        assertThat(String.join(" ", kinds)).as(situation).isEqualTo(expectedKinds);
+        assertThat(request.countSlots()).isBetween(1, slotCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0, 8", "3, 0, 32", "4, 0, 128", "5, 0, 400", "2, 30, 400"})
+    void roundsWidenUnlessLaunchesAreSlow(int round, int launchSeconds, int expectedSlotCount) throws IOException {
+        RoundRequest request = planRound(
+                round,
+                400,
+                launchSeconds * WorkBudget.UNITS_PER_SECOND,
+                198,
+                "phase: SEARCH root_lp {objective: 197.2}");
+
+        assertThat(request.countSlots()).isEqualTo(expectedSlotCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # summary | next phase
+            root_lp {iteration_count: 5} | RELAXATION
+            root_lp {iteration_count: 50} | SEARCH
+            root_lp {iteration_count: 50} proposal {certificate {bound: 199 prices {count_branching {}}}} | SEARCH
+            root_lp {iteration_count: 5} proposal {certificate {bound: 200 prices {count_branching {}}}} | PROOF
+            """)
+    void theOpeningEndsInThePhaseOfItsResult(String summary, Phase expectedPhase) throws IOException {
+        RoundConclusion conclusion = strategy.concludeRound(
+                createState(190),
+                SearchHints.getDefaultInstance(),
+                FRONTIER,
+                TextFormat.parse(summary, TaskSummary.class));
+
+        assertThat(SearchHints.parseFrom(conclusion.hints()).getPhase()).isEqualTo(expectedPhase);
+        assertThat(conclusion.openedTrees()).hasSize(summary.contains("proposal") ? 1 : 0);
+    }
+
+    @Test
+    void oneSlotIsSharedOverTheRounds() {
+        assertThat(IntStream.range(0, 100)
+                        .map(round -> SlotAllocator.countSlots(0.3, 1, round))
+                        .sum())
+                .isBetween(29, 31);
+    }
+
+    private RoundRequest planRound(int round, int slotCount, long minBudget, int lowerBound, String hints)
+            throws IOException {
+        return strategy.planRound(
+                        createState(lowerBound),
+                        TextFormat.parse(hints, SearchHints.class),
+                        FRONTIER,
+                        new RoundLimits(round, slotCount, minBudget, Math.max(minBudget, WorkBudget.UNITS_PER_SECOND)))
+                .orElseThrow();
+    }
+
+    private static SearchState createState(int lowerBound) {
+        return new SearchState(new Solution(HOST_COUNT, ByteString.EMPTY), lowerBound, ByteString.EMPTY);
+    }
+}
