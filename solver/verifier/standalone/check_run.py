@@ -134,7 +134,7 @@ def check_plan(directory, instance, result, rows):
     for _, _, host, _ in moves:
         check_condition(actions.get(host, "off") != "off", f"hosts.csv does not provide host {host!r} for a move")
     headroom_move_count = replay_moves(instance, result, moves, dict(rows))
-    check_condition(result["headroom_moves"] >= headroom_move_count, "result.json: headroom_moves is too low")
+    check_condition(result["headroom_moves"] == headroom_move_count, "result.json: headroom_moves is wrong")
     print(f"The {len(moves)} moves can be made in order, and {headroom_move_count} of them use headroom.")
 
 

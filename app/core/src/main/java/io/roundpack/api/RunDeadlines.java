@@ -25,6 +25,8 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     private static final long ASSUMED_START_UP_MILLIS = 2500;
     private static final int ASSUMED_START_UP_DIVISOR = 6;
 
+    private static final Duration LATE_SPARE_TIME = Duration.ofSeconds(20);
+
     /** {@code startUpTime} measures how slow this machine is at present. The result takes less time than that. */
     static RunDeadlines create(long deadlineUnixMillis, Workload workload, Duration startUpTime) {
         long remainingMillis = deadlineUnixMillis - System.currentTimeMillis();
@@ -39,6 +41,11 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
         Deadline result = Deadline.after(remainingMillis, MILLISECONDS);
         Deadline cutoff = result.offset(-reserveMillis * 3 / 4, MILLISECONDS);
         return new RunDeadlines(cutoff.offset(-reserveMillis / 4, MILLISECONDS), cutoff, result);
+    }
+
+    /** Returns the time that the search has left unused. A result that is collected after the deadline has a fixed allowance. */
+    Duration getSpareTime() {
+        return result.isExpired() ? LATE_SPARE_TIME : getRemainingTime(cutoff);
     }
 
     /** Returns the time until {@code deadline}, or zero after it. */

@@ -44,6 +44,10 @@ import org.slf4j.LoggerFactory;
 public final class ResultFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResultFiles.class);
 
+    private static final Duration MIN_SPARE_TIME = Duration.ofSeconds(5);
+    /** A work budget fits its time even on a machine that is this much slower than the reference core. */
+    private static final int SLOWDOWN_ALLOWANCE = 4;
+
     public static final String RESULT_FILE_NAME = "result.json";
     static final List<String> FILE_NAMES = List.of(
             RESULT_FILE_NAME,
@@ -72,14 +76,21 @@ public final class ResultFiles {
         this.definition = definition;
     }
 
-    /** Writes the result of {@code round}, and returns it. It depends only on the store, not on the time that is left. */
-    public RunResult writeResult(Workload workload, RoundReport round, Stop stop, Duration wallTime)
+    /**
+     * Writes the result of {@code round}, and returns it. The plan depends only on the store, except in a run of version
+     * 0.1.0, which has no migration phase and uses up to {@code spareTime} instead.
+     */
+    public RunResult writeResult(Workload workload, RoundReport round, Stop stop, Duration wallTime, Duration spareTime)
             throws IOException {
         CommittedRun run = new CommittedRun(directory.getStore());
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         ByteString plans = run.readRefinement(round.round());
         if (round.refinement().getCompletedRoundCount() == 0) {
             plans = DeliveredPlan.computeContent(workload, problem, run.readIncumbent(round.round()), plans);
+        }
+        if (workload.hasCurrentHosts() && problem.getMigration().isEmpty() && spareTime.compareTo(MIN_SPARE_TIME) > 0) {
+            plans = DeliveredPlan.improveContent(
+                    workload, run.readIncumbent(round.round()), plans, spareTime.toNanos() / SLOWDOWN_ALLOWANCE);
         }
         DeliveredPlan delivered = DeliveredPlan.fromContent(workload, problem, plans);
         ResultRecord record = ResultRecord.newBuilder()

@@ -16,6 +16,7 @@ import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +51,7 @@ class ResultFilesTest {
             new ResultFiles(output, runFile.getDefinition(), report -> {
                         throw new OutOfMemoryError("Java heap space");
                     })
-                    .writeResult(workload, result.lastRound(), result.stop(), result.wallTime());
+                    .writeResult(workload, result.lastRound(), result.stop(), result.wallTime(), Duration.ZERO);
         }
 
         assertThat(auditFiles().plan().getHostCount()).isEqualTo(2);

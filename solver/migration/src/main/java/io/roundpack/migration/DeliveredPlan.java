@@ -53,6 +53,12 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 .toByteString();
     }
 
+    /** Improves the {@code content} of a run of version 0.1.0, whose workers run no migration phase, on this thread. */
+    public static ByteString improveContent(Workload workload, Solution incumbent, ByteString content, long maxBudget) {
+        return new MigrationProblem(MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT))
+                .runLocalRound(incumbent, content, maxBudget);
+    }
+
     /** Selects the plan to deliver from {@code content}, and names its VMs and hosts. */
     public static DeliveredPlan fromContent(Workload workload, ProblemRecord stored, ByteString content) {
         ProblemRecord problem = completeRecord(workload, stored);

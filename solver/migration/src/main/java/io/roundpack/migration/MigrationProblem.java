@@ -142,6 +142,18 @@ public final class MigrationProblem implements Refinement {
                 .content();
     }
 
+    /** Adds to {@code content} the plans of one round of the fewest tasks, which share {@code maxBudget}, on this thread. */
+    ByteString runLocalRound(Solution incumbent, ByteString content, long maxBudget) {
+        SearchState state = new SearchState(incumbent, 0, content);
+        List<ByteString> results = new ArrayList<>();
+        for (HeuristicTask task :
+                planRound(state, new RoundLimits(ROUND_COUNT, 1, 1, 1)).heuristics()) {
+            WorkBudget budget = new WorkBudget(Math.min(task.budget(), maxBudget / MIN_TASK_COUNT));
+            results.add(runTask(state, task.input(), results.size(), budget));
+        }
+        return mergeResults(state, results).content();
+    }
+
     private TaskRunner createRunner(SearchState state, long seed) {
         return new TaskRunner(
                 fleet,

@@ -48,7 +48,7 @@ record TaskSelector(Fleet fleet, MoveBound bound, PlanSet plans, int minHostCoun
         return fillRound(tasks, hostCount);
     }
 
-    /** Tries the host counts 1, 2, 4 and so on above the minimum with a quarter of the tasks. */
+    /** Tries the host counts 1, 2, 4 and so on above the minimum with a quarter of the tasks. As many start from the incumbent. */
     private List<MigrationTask> selectFirstTasks() {
         int range = fleet.getRecord().hasMaxMoves() ? computeAmpleHostCount() - minHostCount : TRADE_OFF_RANGE;
         int[] hostCounts = IntStream.iterate(1, step -> step < 2 * range, step -> 2 * step)
@@ -56,7 +56,7 @@ record TaskSelector(Fleet fleet, MoveBound bound, PlanSet plans, int minHostCoun
                 .filter(hostCount -> hostCount > minHostCount)
                 .distinct()
                 .toArray();
-        List<MigrationTask> tasks = createImprovements(minHostCount, 1);
+        List<MigrationTask> tasks = createImprovements(minHostCount, Math.max(1, taskCount / 4));
         int tradeOffTaskCount = Math.min(hostCounts.length, Math.max(1, taskCount / 4));
         for (int task = 0; task < tradeOffTaskCount; task++) {
             tasks.add(createRepair(

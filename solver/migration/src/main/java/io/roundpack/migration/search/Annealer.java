@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Simulated annealing of a {@link Block}'s moves plus its {@link OverloadPenalties}. A step offers one or two items of
- * a bin in exchange for any one entry, and draws the outcome from the Boltzmann distribution. No step adds a conflict.
+ * a bin in exchange for any one entry, and draws the outcome from the Boltzmann distribution. Some steps first try to
+ * return a displaced item with a larger change to its two bins. No step adds a conflict.
  * See journal/migration-search.md.
  */
 final class Annealer {
@@ -35,6 +36,7 @@ final class Annealer {
 
     private static final float MAX_RATE_FACTOR = 40;
     private static final int STEPS_PER_BIN_SWAP = 2;
+    private static final int STEPS_PER_REPARTITION = 3;
     private static final int MIN_SWEEP_LENGTH = 20;
     /** An exchange that is worse by this many temperatures is practically never drawn. */
     private static final int NOISE_RANGE = 6;
@@ -51,6 +53,7 @@ final class Annealer {
     private final Schedule schedule;
     private final SeededRandom random;
     private final OverloadPenalties penalties;
+    private final Repartition repartition;
     private final int[] activeEntries;
     private int @Nullable [] bestBins;
     private int bestMoveCount = Integer.MAX_VALUE;
@@ -62,6 +65,7 @@ final class Annealer {
         this.schedule = schedule;
         this.random = random;
         penalties = new OverloadPenalties(block, schedule.initialWeight());
+        repartition = new Repartition(block, random);
         activeEntries = new int[block.entryCount];
     }
 
@@ -117,9 +121,7 @@ final class Annealer {
                     ? activeEntries[random.nextInt(overloadedCount)]
                     : activeEntries[activeEntries.length - 1 - random.nextInt(displacedCount)];
             if (isActive(entry)) {
-                if (random.nextInt(STEPS_PER_BIN_SWAP) == 0) {
-                    trySwapWithOrigin(entry, temperature);
-                }
+                tryReturn(entry, temperature);
                 runStep(entry, selectCompanion(entry), temperature);
             }
         }
@@ -145,13 +147,27 @@ final class Annealer {
         return companion == Block.NONE || companion == entry || block.isPinned(companion) ? Block.NONE : companion;
     }
 
-    /** Exchanges the whole load of the entry's bin with that of its origin, which changes no overload. */
-    private void trySwapWithOrigin(int entry, float temperature) {
+    private void tryReturn(int entry, float temperature) {
         int bin = block.getBin(entry);
         int origin = block.origins[entry];
         if (origin == Block.NONE || origin == bin) {
             return;
         }
+        // Before the first feasible state, a repartition gains nothing for its time.
+        if (bestBins != null && random.nextInt(STEPS_PER_REPARTITION) == 0) {
+            if (repartition.tryReturn(entry)) {
+                penalties.updateBin(bin);
+                penalties.updateBin(origin);
+                recordState();
+            }
+            unchargedWork += repartition.getWorkUnits();
+        } else if (random.nextInt(STEPS_PER_BIN_SWAP) == 0) {
+            trySwapBins(bin, origin, temperature);
+        }
+    }
+
+    /** Exchanges the whole loads of two bins, which changes no overload. */
+    private void trySwapBins(int bin, int origin, float temperature) {
         int memberCount = block.countMembers(bin) + block.countMembers(origin);
         unchargedWork += 20 + 4L * memberCount;
         float score = computeTransferCost(bin, origin) + computeTransferCost(origin, bin) - temperature * drawNoise();

@@ -177,6 +177,17 @@ final class Block {
         return false;
     }
 
+    /** Returns whether the unassigned {@code entry} fits {@code bin} without a conflict. */
+    boolean canReceive(int entry, int bin) {
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            if (exactExcesses[bin * dimensionCount + dimension] + exactDemands[entry * dimensionCount + dimension]
+                    > 0) {
+                return false;
+            }
+        }
+        return !hasConflict(entry, bin, NONE, NONE);
+    }
+
     /** Returns the work of {@link #hasConflict} since the last call. */
     long takeConflictWork() {
         long work = conflictWork;

@@ -80,12 +80,8 @@ final class PlanAudit {
         } catch (BadInputException e) {
             throw new VerificationException(e, "invalid file");
         }
-        int headroomMoveCount = MigrationReplay.replayMigrations(plan, result.getCount("max_parallel_moves"));
-        checkCondition(
-                result.getCount("headroom_moves") >= headroomMoveCount,
-                "%s: headroom_moves is too low, expected %d",
-                result.location(),
-                headroomMoveCount);
+        result.checkField(
+                "headroom_moves", MigrationReplay.replayMigrations(plan, result.getCount("max_parallel_moves")));
         result.checkField("moved_vms", plan.countMovedVms());
         result.checkField("migration_steps", plan.countSteps());
         result.checkField(
