@@ -42,6 +42,8 @@ public final class PoolRoot {
     private static final int CUT_ROUND_COUNT = 12;
     private static final int CUTS_PER_ROUND = 100;
     private static final double MIN_LEVEL_GAIN = 1e-5;
+    /** An LP that equals the target and that no pair raises has a large tree, although it has no gap. */
+    private static final double GAP_UNCERTAINTY = 5e-4;
 
     /** With this factor, the work of a subtree is about 2 to the power of its levels. */
     private static final double NODE_WORK_PER_TYPE = 300_000;
@@ -51,10 +53,11 @@ public final class PoolRoot {
     /** Returns the work units that a subtree should take whose LP value is {@code gap} hosts below the target. */
     public static double estimateWork(PoolRootRecord root, double gap) {
         double nodeWork = NODE_WORK_PER_TYPE * root.getPricing().getPricesCount();
-        double enumerationGap = Math.min(gap, root.getCoreGap());
         double enumerationWork = root.hasDefinition() ? 0 : 2.0 * root.getEnumerationWork();
-        return nodeWork * StrictMath.pow(2, gap / root.getLevelGain())
-                + enumerationWork * StrictMath.pow(2, (gap - enumerationGap) / root.getLevelGain());
+        double levelCount = (gap + GAP_UNCERTAINTY) / root.getLevelGain();
+        double enumeratedLevelCount = Math.min(levelCount, root.getCoreGap() / root.getLevelGain());
+        return nodeWork * StrictMath.pow(2, levelCount)
+                + enumerationWork * StrictMath.pow(2, levelCount - enumeratedLevelCount);
     }
 
     /** Solves the root and scores the pairs of {@code part}. The result has no root if the core does not fit {@code budget}. */

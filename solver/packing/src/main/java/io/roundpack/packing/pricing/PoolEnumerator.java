@@ -13,6 +13,8 @@ import java.util.function.Predicate;
 /** Lists the patterns of highest dual value by searching a pricing tree to its end. */
 public final class PoolEnumerator {
     private static final long WORK_PER_PATTERN = 250;
+    /** A checker holds all patterns above the threshold, also those that the filter rejects, and at most 2^22. */
+    private static final int MAX_UNFILTERED_COUNT = 4_000_000;
 
     /**
      * The result of an enumeration.
@@ -43,12 +45,14 @@ public final class PoolEnumerator {
         long threshold = minDualValue - 1;
         stack.reset(threshold);
         List<Entry> entries = new ArrayList<>();
+        int unfilteredCount = 0;
         boolean hasMore;
         do {
             hasMore = stack.advance(0, knapsack.size(), Math.min(BestPatterns.WORK_QUANTUM, budget.getRemaining()));
             stack.chargeWork(budget);
             if (hasMore && stack.isAboveThreshold()) {
                 budget.charge(WORK_PER_PATTERN);
+                unfilteredCount++;
                 Pattern pattern = stack.toPattern();
                 if (filter.test(pattern)) {
                     entries.add(new Entry(pattern, stack.getDualValue()));
@@ -59,7 +63,7 @@ public final class PoolEnumerator {
                 stack.raiseThreshold(threshold);
                 budget.charge(100L * maxCount);
             }
-        } while (hasMore && !budget.isExhausted());
+        } while (hasMore && unfilteredCount <= MAX_UNFILTERED_COUNT && !budget.isExhausted());
         return new Enumeration(entries.stream().map(Entry::pattern).toList(), threshold + 1, !hasMore);
     }
 

@@ -1,6 +1,5 @@
 package io.roundpack.packing.tasks;
 
-import com.google.common.primitives.Doubles;
 import io.roundpack.packing.hints.OpenGapRecord;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PoolRootPart;
@@ -38,6 +37,8 @@ final class PoolTreeTasks implements TaskKind {
     /** Any tree goes on slowly, so that every night is proven in the end. */
     private static final double MIN_WEIGHT = 0.02;
 
+    private static final double MAX_ESTIMATE_ERROR = 5;
+
     private static final long LONG_ATTEMPT_FACTOR = 4;
     private static final int MIN_LONG_ATTEMPT_SLOT_COUNT = 64;
 
@@ -64,10 +65,14 @@ final class PoolTreeTasks implements TaskKind {
             return 0;
         }
         double secondsPerSlot = estimateWork(context) / context.limits().slotCount() / WorkBudget.UNITS_PER_SECOND;
-        return Doubles.constrainToRange(
-                StrictMath.pow(parameters.getPoolTreeSeconds() / secondsPerSlot, 2),
-                Math.min(MIN_WEIGHT, parameters.getMaxPoolTreeWeight()),
-                parameters.getMaxPoolTreeWeight());
+        double weight = Math.max(MIN_WEIGHT, StrictMath.pow(parameters.getPoolTreeSeconds() / secondsPerSlot, 2));
+        // A tree that far outlasts its first estimate gives slots back, whatever the gaps of its open nodes promise.
+        PoolTreeRecord tree = context.hints().getPoolTree();
+        double expectedWork =
+                PoolRoot.estimateWork(tree.getRoot(), tree.getRoot().getGap())
+                        + context.scaleBudget(parameters.getPoolTreeBudget());
+        double overrunFactor = Math.max(1, tree.getUsedWork() / (MAX_ESTIMATE_ERROR * expectedWork));
+        return Math.min(weight, parameters.getMaxPoolTreeWeight() / (overrunFactor * overrunFactor) + MIN_WEIGHT);
     }
 
     @Override
@@ -159,6 +164,7 @@ final class PoolTreeTasks implements TaskKind {
                         records.stream().map(PoolTreeRecord::getOpenGaps).toList()));
         for (PoolTreeRecord record : records) {
             combined.setAttemptedTarget(Math.max(combined.getAttemptedTarget(), record.getAttemptedTarget()));
+            combined.setUsedWork(combined.getUsedWork() + record.getUsedWork());
             combined.setNeededBudget(Math.max(combined.getNeededBudget(), record.getNeededBudget()));
         }
         // Only the first part has a basis, and the others may have found a better pair.

@@ -1,5 +1,6 @@
 package io.roundpack.packing.tree;
 
+import com.google.common.math.LongMath;
 import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.lp.WarmStart;
@@ -37,6 +38,7 @@ public final class PackingTreeSearch {
     private static final int MAX_CACHED_TYPE_COUNT = 200_000;
 
     private static final int COLUMN_ADAPTATION_WORK = 500;
+    private static final int OVERRUN_DIVISOR = 3;
 
     private record SolvedNode(TreeNode node, WarmStart solution) {}
 
@@ -124,11 +126,14 @@ public final class PackingTreeSearch {
         final List<BoundTree> boundTrees = new ArrayList<>();
         private final WorkBudget budget;
         private final CertificateSink certificates;
-        private long lastPoolNodeWork;
+        /** Beyond the budget, small subtrees of the pool tree go on up to this much work. */
+        private final long maxUsedWork;
 
         Traversal(OpenSubtree input, WorkBudget budget, CertificateSink certificates) {
             this.budget = budget;
             this.certificates = certificates;
+            maxUsedWork = LongMath.saturatedAdd(
+                    budget.getUsed() + budget.getRemaining(), budget.getRemaining() / OVERRUN_DIVISOR);
             List<Step> path = input.subtree().path();
             if (input.subtree().siblingCount() == 1) {
                 stack.push(input);
@@ -141,14 +146,15 @@ public final class PackingTreeSearch {
 
         /** A pool node cannot be interrupted, so none starts that would mostly run beyond the budget. */
         boolean hasNextNode() {
-            if (budget.getRemaining() < lastPoolNodeWork / 2) {
+            if (pool != null && budget.getRemaining() < pool.getLastNodeWork() / 2) {
                 budget.charge(budget.getRemaining());
             }
-            return !stack.isEmpty()
-                    && (!budget.isExhausted()
-                            || (pool != null
-                                    && pool.isSmallSubtree(
-                                            stack.getFirst().subtree().path())));
+            if (stack.isEmpty() || !budget.isExhausted()) {
+                return !stack.isEmpty();
+            }
+            return pool != null
+                    && budget.getUsed() < maxUsedWork
+                    && pool.isSmallSubtree(stack.getFirst().subtree().path());
         }
 
         void visitNode(OpenSubtree open) {
@@ -162,9 +168,7 @@ public final class PackingTreeSearch {
             if (brancher.getTarget() != incumbent.getHostCount() - 1) {
                 return false;
             }
-            long initialWork = budget.getUsed();
             PoolSolver.Outcome outcome = brancher.solveNode(path, budget);
-            lastPoolNodeWork = budget.getUsed() - initialWork;
             if (outcome instanceof PoolSolver.Closed proven) {
                 closeNode(path, proven.certificate());
                 return true;

@@ -27,6 +27,8 @@ final class PoolBrancher {
     private final PoolSolver solver;
     private final Map<List<Step>, Start> startsByPath = new HashMap<>();
     private final OpenGaps gapChanges = new OpenGaps();
+    private double usedWork;
+    private long lastNodeWork;
 
     PoolBrancher(PackingNode root, PoolTreeRecord record) {
         rootTypeCount = root.getTypeCount();
@@ -44,6 +46,7 @@ final class PoolBrancher {
     PoolTreeRecord buildSummary() {
         return PoolTreeRecord.newBuilder()
                 .setPseudoCosts(solver.getNewScores())
+                .setUsedWork(usedWork)
                 .setOpenGaps(gapChanges.toRecord())
                 .build();
     }
@@ -54,18 +57,27 @@ final class PoolBrancher {
         return start != null && start.node().hasCompletePool() && start.parentGap() < maxSmallGap;
     }
 
+    long getLastNodeWork() {
+        return lastNodeWork;
+    }
+
     PoolSolver.Outcome solveNode(List<Step> path, WorkBudget budget) {
         gapChanges.removeNode(path);
         Start start = startsByPath.remove(path);
-        if (start != null) {
-            return solver.solveNode(start.node(), budget);
-        }
+        long initialWork = budget.getUsed();
+        PoolSolver.Outcome outcome = solver.solveNode(start != null ? start.node() : followPath(path), budget);
+        lastNodeWork = budget.getUsed() - initialWork;
+        usedWork += (double) lastNodeWork;
+        return outcome;
+    }
+
+    private PoolNode followPath(List<Step> path) {
         List<Integer> markers = computeMarkers(path);
         List<PairDecision> decisions = path.stream()
                 .map(step -> toDecision(step, markers))
                 .filter(decision -> decision.firstType() != NO_MARKER && decision.secondType() != NO_MARKER)
                 .toList();
-        return solver.solveNode(solver.getRootNode().addDecisions(decisions), budget);
+        return solver.getRootNode().addDecisions(decisions);
     }
 
     /** Returns the node's types that hold the two root types of {@code branched}. */

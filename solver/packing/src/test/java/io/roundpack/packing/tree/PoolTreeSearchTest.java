@@ -102,6 +102,7 @@ class PoolTreeSearchTest {
                                 .isGreaterThanOrEqualTo(bound);
                         countCertificate(PackingRecords.parseMessage(BoundCertificate.parser(), bytes), path.size());
                     });
+            assertThat(result.nodeCount()).as("nodes on a budget of %d", budget).isLessThanOrEqualTo(budget);
             result.open().forEach(frontier::push);
         }
         return incumbent.getHostCount();
