@@ -19,10 +19,13 @@ public final class CountProver {
 
     private static final double DISCOUNT_SHARE = 0.4;
 
-    /** The first pass aims this share below the LP. The next one aims closer or, after a failure, further by the factor. */
-    private static final double FIRST_SHORTFALL_SHARE = 0.0015;
+    /**
+     * On large instances, the first pass aims below the LP by the factor for every so many hosts. The next one aims closer by
+     * that factor or, after a failure, further.
+     */
+    private static final int HOSTS_PER_SHORTFALL = 600;
 
-    private static final int SHORTFALL_FACTOR = 3;
+    private static final int SHORTFALL_FACTOR = 4;
 
     private final PackingNode root;
     private int bound;
@@ -55,7 +58,7 @@ public final class CountProver {
         if (target <= bound) {
             return true;
         }
-        int shortfall = Math.min(target - bound - 1, (int) (FIRST_SHORTFALL_SHARE * target));
+        int shortfall = Math.min(target - bound - 1, target / HOSTS_PER_SHORTFALL * SHORTFALL_FACTOR);
         int fallback = Math.max(bound + 1, target - SHORTFALL_FACTOR * shortfall - 1);
         boolean hasFallback = fallback < target - shortfall;
         long firstWork = hasFallback ? budget.getRemaining() * 3 / 4 : budget.getRemaining();

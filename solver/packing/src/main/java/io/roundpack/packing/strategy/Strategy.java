@@ -24,12 +24,16 @@ import java.util.OptionalDouble;
  * the first of these that applies:
  *
  * <ol>
- *   <li>{@code PROOF} if an open root tree would prove the incumbent optimal.
+ *   <li>{@code PROOF} if an open root tree would prove the incumbent optimal, or if a small proof needs several rounds,
+ *       each of which would wait for the heuristics.
  *   <li>{@code RELAXATION} if the root LP is not usable.
  *   <li>{@code SEARCH}.
  * </ol>
  */
 public final class Strategy {
+    /** A tree that is open for longer was underestimated. */
+    private static final int MAX_EXCLUSIVE_ROUND_COUNT = 4;
+
     private final PackingNode root;
     private final SolverParameters parameters;
     private final List<TaskKind> kinds;
@@ -87,8 +91,12 @@ public final class Strategy {
 
     private Phase selectPhase(SearchState state, SearchHintsOrBuilder hints) {
         RootProof proof = hints.getProof();
-        if (proof.hasOpenRoundCount()
-                && proof.getCertificate().getBound() >= state.incumbent().objective()) {
+        boolean isDecisive = proof.hasOpenRoundCount()
+                && proof.getCertificate().getBound() >= state.incumbent().objective();
+        boolean takesSeveralRounds = proof.hasRepair() || proof.getRepairCount() > 0 || proof.getOpenRoundCount() > 0;
+        boolean isSmall = proof.getWork() < Budgets.scaleBudget(root, parameters.getMaxExclusiveProofBudget())
+                && proof.getOpenRoundCount() < MAX_EXCLUSIVE_ROUND_COUNT;
+        if (isDecisive || (takesSeveralRounds && isSmall)) {
             return Phase.PROOF;
         }
         return hasUsableLp(hints) ? Phase.SEARCH : Phase.RELAXATION;

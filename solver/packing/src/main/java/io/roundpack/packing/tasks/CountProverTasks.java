@@ -35,11 +35,10 @@ final class CountProverTasks implements TaskKind {
 
     @Override
     public double getWeight(PlanningContext context) {
-        CountProverRecord history = context.hints().getCountProver();
-        // Longer rounds and better prices may still make a tree fit.
-        boolean isPromising = !history.getLacksCatalogue()
-                && (history.getFailedRoundCount() < context.parameters().getMaxFailedCountRoundCount()
-                        || context.isRetryRound());
+        // With size classes, longer rounds and better prices make a tree fit in the end. Without, the search for
+        // classes may have been wrong.
+        boolean isPromising = !context.hints().getCountProver().getLacksCatalogue()
+                || (context.hints().getPricingProver().getFailedRoundCount() > 1 && context.isRetryRound());
         boolean hasWork = context.getPhase() == Phase.RELAXATION
                 || (context.getPhase() == Phase.SEARCH && context.getLpEstimate() > selectMinBound(context) - 1);
         return hasWork && isPromising ? context.parameters().getProofWeight() : 0;
@@ -52,7 +51,7 @@ final class CountProverTasks implements TaskKind {
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        int maxCount = context.hints().getCountProver().getFailedRoundCount() > 1
+        int maxCount = context.hints().getCountProver().getFailedRoundCount() > 2
                 ? 1
                 : Math.max(context.parameters().getMinCountProverCount(), slotCount / 4);
         round.addTasks(
