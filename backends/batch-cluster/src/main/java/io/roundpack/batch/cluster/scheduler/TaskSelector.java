@@ -25,7 +25,9 @@ final class TaskSelector {
     /** Fixed costs dominate a shorter attempt, so it says little about the worker's speed. */
     private static final long MIN_SAMPLE_NANOS = 20_000_000;
 
-    private final SchedulerContext context;
+    private static final double DELAY_SAMPLE_WEIGHT = 0.02;
+
+private final SchedulerContext context;
     private final WorkerGroup group;
     private final TaskQueue queue;
     private final JobAttempts attempts;
@@ -36,6 +38,8 @@ final class TaskSelector {
 
     private double totalRunNanos;
     private double totalPredictedNanos;
+/** The recent mean of the time that a complete attempt spent in queues, on the network and waiting for inputs. */
+private double meanDelayNanos;
 
     TaskSelector(SchedulerContext context, WorkerGroup group, TaskQueue queue, JobAttempts attempts) {
         this.context = context;
@@ -140,10 +144,10 @@ final class TaskSelector {
         return minNanos;
     }
 
-    /** Scales by the job's own overrun, so that tasks that all take longer than expected are not stragglers. */
+    /** Scales by the job's own overrun, and adds its delay, so that attempts that are all late are not stragglers. */
     private double predictRunNanos(TaskState task, double slowdown) {
         double overrunFactor = totalRunNanos > totalPredictedNanos ? totalRunNanos / totalPredictedNanos : 1;
-        return (double) task.expectedNanos * slowdown * overrunFactor;
+        return (double) task.expectedNanos * slowdown * overrunFactor + meanDelayNanos;
     }
 
     private double predictQueueDrainNanos() {
@@ -153,6 +157,7 @@ final class TaskSelector {
     /** Learns the speed of the attempt's worker. An unfinished attempt counts only if it was overdue. */
     void recordRunTime(AttemptState attempt, AttemptReport report) {
         long runNanos = report.getRunNanos();
+ if (report.hasOutput()) { meanDelayNanos += DELAY_SAMPLE_WEIGHT * ((double) (context.getNowNanos() - attempt.startNanos - runNanos) - meanDelayNanos); }
         long referenceNanos = report.hasOutput() ? report.getOutput().getReferenceNanos() : attempt.task.expectedNanos;
         if (attempt.task.isCombination() || referenceNanos < MIN_SAMPLE_NANOS) {
             return;
