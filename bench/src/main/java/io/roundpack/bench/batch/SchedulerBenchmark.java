@@ -117,9 +117,13 @@ public final class SchedulerBenchmark {
                 new SimulatedCluster(workload, DEFAULT, HardwareModel.ofSize(machineCount, 2), FaultModel.NONE, 1);
         JobResult result = runRounds(cluster, workload, 1, NO_LIMIT).get(0);
         System.out.printf(
-                "%d machines: %.0f tasks/s, %d attempts%n", machineCount, result.results().size() / toSeconds(result.elapsed()), result.attempts().size()); }
+                "%d machines: %.0f tasks/s, %d attempts%n",
+                machineCount,
+                result.results().size() / toSeconds(result.elapsed()),
+                result.attempts().size());
+    }
 
-private static void measureOverhead(
+    private static void measureOverhead(
             String label, SyntheticWorkload workload, SchedulerOptions options, int machineCount) {
         SimulatedCluster cluster =
                 new SimulatedCluster(workload, options, HardwareModel.ofSize(machineCount, 2), FaultModel.NONE, 1);

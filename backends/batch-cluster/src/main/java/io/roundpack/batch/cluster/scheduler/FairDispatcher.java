@@ -19,7 +19,7 @@ final class FairDispatcher {
     /** The stalled work at which an owner has half the weight of one that has just made progress. */
     private static final double HALF_WEIGHT_SECONDS = 200;
 
-    /** Keeps the rounds of a stalled owner within their time limits. */
+    /** Leaves a stalled owner a share, and makes owners that have all stalled for long equal. */
     private static final double MIN_WEIGHT = 1.0 / 32;
 
     /** A task excludes at most two workers by identity, so if the three best idle workers are unsuitable, all are. */

@@ -27,7 +27,7 @@ final class TaskSelector {
 
     private static final double DELAY_SAMPLE_WEIGHT = 0.02;
 
-private final SchedulerContext context;
+    private final SchedulerContext context;
     private final WorkerGroup group;
     private final TaskQueue queue;
     private final JobAttempts attempts;
@@ -38,8 +38,8 @@ private final SchedulerContext context;
 
     private double totalRunNanos;
     private double totalPredictedNanos;
-/** The recent mean of the time that a complete attempt spent in queues, on the network and waiting for inputs. */
-private double meanDelayNanos;
+    /** The recent mean of the time that a complete attempt spent in queues, on the network and waiting for inputs. */
+    private double meanDelayNanos;
 
     TaskSelector(SchedulerContext context, WorkerGroup group, TaskQueue queue, JobAttempts attempts) {
         this.context = context;
@@ -157,7 +157,10 @@ private double meanDelayNanos;
     /** Learns the speed of the attempt's worker. An unfinished attempt counts only if it was overdue. */
     void recordRunTime(AttemptState attempt, AttemptReport report) {
         long runNanos = report.getRunNanos();
- if (report.hasOutput()) { meanDelayNanos += DELAY_SAMPLE_WEIGHT * ((double) (context.getNowNanos() - attempt.startNanos - runNanos) - meanDelayNanos); }
+        if (report.hasOutput()) {
+            meanDelayNanos += DELAY_SAMPLE_WEIGHT
+                    * ((double) (context.getNowNanos() - attempt.startNanos - runNanos) - meanDelayNanos);
+        }
         long referenceNanos = report.hasOutput() ? report.getOutput().getReferenceNanos() : attempt.task.expectedNanos;
         if (attempt.task.isCombination() || referenceNanos < MIN_SAMPLE_NANOS) {
             return;
