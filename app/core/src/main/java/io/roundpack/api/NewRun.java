@@ -16,18 +16,18 @@ import java.util.Locale;
 record NewRun(String runId, Workload workload, SolveOptions options, long deadlineUnixMillis) {
     private static final double BYTES_PER_MIB = 1 << 20;
 
-    /** Plans for this machine's cores unless the options set a worker count. */
-    RunFile planWithoutLeader(Backend backend) {
+    /** Configures the run for this machine's cores unless the options set a worker count. */
+    RunFile configureWithoutLeader(Backend backend) {
         return createRunFile(backend, 0, backend.getLaunchCost());
     }
 
     /**
-     * Plans for the cluster's workers.
+     * Configures the run for the cluster's workers.
      *
      * @throws ClusterUnreachableException if no leader responds by {@code timeout}
      * @throws BadInputException if the cluster cannot store the run
      */
-    RunFile planForCluster(Backend.Cluster cluster, ClusterClient client, Deadline timeout) throws IOException {
+    RunFile configureForCluster(Backend.Cluster cluster, ClusterClient client, Deadline timeout) throws IOException {
         LeaderStatus leader = client.getLeaderStatus(timeout);
         if (!leader.getCodeVersion().equals(TaskCode.getVersion())) {
             throw new IOException("The cluster has code version " + leader.getCodeVersion() + ", but this build has "

@@ -65,7 +65,7 @@ public final class Run implements Closeable {
 
     private final ExecutionMonitor monitor = new ExecutionMonitor();
     /** Present while {@link #runFile} is provisional, because the cluster of a new run has not responded. */
-    private @Nullable NewRun unplannedRun;
+    private @Nullable NewRun unconfiguredRun;
 
     private @Nullable LocalWorkers sharedWorkers;
     private volatile RunFile runFile;
@@ -121,18 +121,18 @@ public final class Run implements Closeable {
                         ? search
                         : ClusterExecution.selectFallbackTime(search).minimum(ClusterExecution.createProbeDeadline());
                 try {
-                    runFile = newRun.planForCluster((Backend.Cluster) backend, client, timeout);
+                    runFile = newRun.configureForCluster((Backend.Cluster) backend, client, timeout);
                 } catch (ClusterUnreachableException e) {
                     if (options.clusterRequired) {
                         throw e;
                     }
                 }
             }
-            NewRun unplannedRun = client != null && runFile == null ? newRun : null;
-            runFile = runFile == null ? newRun.planWithoutLeader(backend) : runFile;
+            NewRun unconfiguredRun = client != null && runFile == null ? newRun : null;
+            runFile = runFile == null ? newRun.configureWithoutLeader(backend) : runFile;
             OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
             Run run = new Run(workload, runFile, backend, StartMode.CREATE, startNanos, client, directory);
-            run.unplannedRun = unplannedRun;
+            run.unconfiguredRun = unconfiguredRun;
             return run;
         });
     }
@@ -237,7 +237,7 @@ public final class Run implements Closeable {
         if (client == null) {
             throw new IllegalStateException("Only a run with a cluster backend can be submitted.");
         }
-        planForCluster(deadlines.search());
+        configureForCluster(deadlines.search());
         client.submitRun(runFile.getDefinition(), deadlines.search(), RunFiles.getLimits(runFile));
     }
 
@@ -304,34 +304,34 @@ public final class Run implements Closeable {
         };
     }
 
-    /** Replaces a provisional plan. Nothing has been committed or submitted under it. */
-    private void planForCluster(Deadline timeout) throws IOException {
-        if (unplannedRun != null && client != null) {
-            runFile = unplannedRun.planForCluster((Backend.Cluster) backend, client, timeout);
+    /** Replaces a provisional run file. Nothing has been committed or submitted under it. */
+    private void configureForCluster(Deadline timeout) throws IOException {
+        if (unconfiguredRun != null && client != null) {
+            runFile = unconfiguredRun.configureForCluster((Backend.Cluster) backend, client, timeout);
             directory.writeRunFile(runFile);
             resultFiles = new ResultFiles(directory, runFile.getDefinition());
-            unplannedRun = null;
+            unconfiguredRun = null;
         }
     }
 
-    /** Returns whether the plan is made for the cluster, or false at {@code timeout} or after a stop request. */
-    private boolean awaitPlan(Deadline timeout, Consumer<String> outageListener) throws IOException {
-        while (unplannedRun != null && !timeout.isExpired() && !monitor.isStopRequested()) {
+    /** Returns whether the run is configured for the cluster, or false at {@code timeout} or after a stop request. */
+    private boolean awaitConfiguration(Deadline timeout, Consumer<String> outageListener) throws IOException {
+        while (unconfiguredRun != null && !timeout.isExpired() && !monitor.isStopRequested()) {
             try {
-                planForCluster(Deadline.after(0, TimeUnit.SECONDS));
+                configureForCluster(Deadline.after(0, TimeUnit.SECONDS));
             } catch (ClusterUnreachableException e) {
                 outageListener.accept(String.valueOf(e.getMessage()));
                 Uninterruptibles.sleepUninterruptibly(CLUSTER_RETRY_DELAY);
             }
         }
-        return unplannedRun == null;
+        return unconfiguredRun == null;
     }
 
     private Execution startExecution(ProgressListener listener) throws IOException {
         if (client != null) {
             ClusterWarnings warnings = new ClusterWarnings(listener);
             Deadline fallbackTime = ClusterExecution.selectFallbackTime(deadlines.cutoff());
-            if (!awaitPlan(fallbackTime, warnings::reportOutage)) {
+            if (!awaitConfiguration(fallbackTime, warnings::reportOutage)) {
                 fallbackTime = Deadline.after(0, TimeUnit.SECONDS);
             }
             return new ClusterExecution(

@@ -2,7 +2,7 @@ package io.roundpack.engine;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.roundpack.engine.plan.RoundPlan;
+import io.roundpack.engine.plan.RoundSchedule;
 import io.roundpack.engine.proto.TaskResult;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.MergedRound;
@@ -55,7 +55,7 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
             RoundState state,
             RefinementRecord previous,
             ByteString content,
-            RoundPlan plan,
+            RoundSchedule schedule,
             List<Optional<ByteString>> results,
             boolean shortened)
             throws InvalidProtocolBufferException {
@@ -66,7 +66,7 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
             if (results.get(index).isPresent()) {
                 TaskResult result = TaskResult.parseFrom(results.get(index).orElseThrow());
                 outputs.add(result.getRefinement());
-                workByKind.merge(plan.tasks().get(index).kind(), result.getWorkUnits(), Long::sum);
+                workByKind.merge(schedule.tasks().get(index).kind(), result.getWorkUnits(), Long::sum);
                 ledger.addTasks(TaskRecord.newBuilder().setIndex(index));
             }
         }
@@ -89,7 +89,7 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
                 new RoundState(
                         state.round() + 1, state.search(), state.proof(), state.rootCertificate(), state.feedback()),
                 ledger.build(),
-                plan.summarizeTaskKinds(workByKind),
+                schedule.summarizeTaskKinds(workByKind),
                 Optional.empty(),
                 Optional.of(new MergedRound.RefinementUpdate(record, blob)));
     }

@@ -12,8 +12,8 @@ import io.roundpack.batch.Task;
 import io.roundpack.engine.merge.RoundMerger;
 import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
-import io.roundpack.engine.plan.RoundPlan;
-import io.roundpack.engine.plan.RoundPlanner;
+import io.roundpack.engine.plan.RoundSchedule;
+import io.roundpack.engine.plan.RoundScheduler;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.engine.state.MergedRound;
@@ -206,8 +206,8 @@ final class RoundLoop {
                 state,
                 problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
                         .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback())),
-                request -> new RoundPlanner(spec, options.seed(), planning, state, request).planRound(),
-                (plan, result, shortened) -> new RoundMerger(problem, checker, planning, state, plan)
+                request -> new RoundScheduler(spec, options.seed(), planning, state, request).scheduleRound(),
+                (schedule, result, shortened) -> new RoundMerger(problem, checker, planning, state, schedule)
                         .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries)));
     }
 
@@ -220,24 +220,27 @@ final class RoundLoop {
         return runRound(
                 state,
                 rounds.requestRound(state, content, previous.getCompletedRoundCount()),
-                request -> new RoundPlanner(spec, options.seed(), options.planning(), refinedState, request)
-                        .planRefinementRound(),
-                (plan, result, shortened) ->
-                        rounds.mergeResults(state, previous, content, plan, result.results(), shortened));
+                request -> new RoundScheduler(spec, options.seed(), options.planning(), refinedState, request)
+                        .scheduleRefinementRound(),
+                (schedule, result, shortened) ->
+                        rounds.mergeResults(state, previous, content, schedule, result.results(), shortened));
     }
 
     private interface ResultMerger {
-        MergedRound mergeResults(RoundPlan plan, JobResult result, boolean shortened) throws IOException;
+        MergedRound mergeResults(RoundSchedule schedule, JobResult result, boolean shortened) throws IOException;
     }
 
     /** Returns the next committed state, or {@code state} if the run was cancelled. */
     private RoundState runRound(
-            RoundState state, RoundRequest request, Function<RoundRequest, RoundPlan> planner, ResultMerger merger)
+            RoundState state,
+            RoundRequest request,
+            Function<RoundRequest, RoundSchedule> scheduler,
+            ResultMerger merger)
             throws IOException, InterruptedException {
         RoundTimings previous = log.getLastManifest().getTimings();
         RoundTimings.Builder timings = RoundTimings.newBuilder().setTotalWorkerNanos(previous.getTotalWorkerNanos());
-        RoundPlan plan = planner.apply(shortenRequest(request, timings));
-        Job job = createJob(plan);
+        RoundSchedule schedule = scheduler.apply(shortenRequest(request, timings));
+        Job job = createJob(schedule);
         timings.setPlanNanos(clock.measureElapsedNanos());
 
         Optional<JobResult> finished =
@@ -257,7 +260,7 @@ final class RoundLoop {
         int workerCount = Ints.constrainToRange(environment.backend().getWorkerCount(), 1, options.slotCount());
         JobTimings.recordJob(result, jobNanos, workerCount, timings);
 
-        MergedRound round = merger.mergeResults(plan, result, timings.getShortenedForDeadline());
+        MergedRound round = merger.mergeResults(schedule, result, timings.getShortenedForDeadline());
         timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
         timings.setTotalWallNanos(previous.getTotalWallNanos()
                 + (state.round() == 0 ? initialRoundNanos : 0)
@@ -273,8 +276,8 @@ final class RoundLoop {
 
         commitRound(round, timings.build());
         int completeTaskCount = round.ledger().getTasksCount();
-        boolean timedOut =
-                2 * completeTaskCount < plan.tasks().size() && result.elapsed().compareTo(job.timeLimit()) >= 0;
+        boolean timedOut = 2 * completeTaskCount < schedule.tasks().size()
+                && result.elapsed().compareTo(job.timeLimit()) >= 0;
         clock.recordRound(
                 timings.setCommitNanos(Math.max(lastCommitNanos, writer.getLastWriteNanos()))
                         .build(),
@@ -305,17 +308,17 @@ final class RoundLoop {
         return request.limitLength(affordableBudget);
     }
 
-    private Job createJob(RoundPlan plan) {
+    private Job createJob(RoundSchedule schedule) {
         return new Job(
                 environment.runId(),
                 log.getEpoch(),
                 environment.function().getCodeVersion(),
-                Lists.transform(plan.tasks(), task -> new Task(task.input(), Duration.ofNanos(task.budget()))),
-                plan.sharedInputs(),
+                Lists.transform(schedule.tasks(), task -> new Task(task.input(), Duration.ofNanos(task.budget()))),
+                schedule.sharedInputs(),
                 spec.id().bytes(),
                 clock.getJobTimeLimit(
-                        plan.request().getLength(),
-                        plan.request().countSlots(),
+                        schedule.request().getLength(),
+                        schedule.request().countSlots(),
                         environment.backend().getWorkerCount()),
                 Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()));
     }

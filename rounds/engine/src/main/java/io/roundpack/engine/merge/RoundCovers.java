@@ -1,6 +1,6 @@
 package io.roundpack.engine.merge;
 
-import io.roundpack.engine.plan.RoundPlan;
+import io.roundpack.engine.plan.RoundSchedule;
 import io.roundpack.engine.state.Frontier;
 import io.roundpack.engine.tree.ClosedRange;
 import io.roundpack.engine.tree.Cover;
@@ -16,7 +16,7 @@ import java.util.Set;
  *
  * @param covers one for each of {@code inputs}
  */
-record RoundCovers(List<RoundPlan.Input> inputs, List<Cover> covers) {
+record RoundCovers(List<RoundSchedule.Input> inputs, List<Cover> covers) {
     /** Returns the closed subtrees of each bound tree that was not refuted, coalesced across tasks. */
     List<TreeSubtrees> encodeClosedBoundSubtrees(Set<Integer> refutedTreeIds) {
         List<TreeSubtrees> trees = new ArrayList<>();

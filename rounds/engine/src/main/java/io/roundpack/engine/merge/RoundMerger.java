@@ -8,7 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.engine.CertificateChecker;
 import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
-import io.roundpack.engine.plan.RoundPlan;
+import io.roundpack.engine.plan.RoundSchedule;
 import io.roundpack.engine.proto.TaskResult;
 import io.roundpack.engine.state.Frontier;
 import io.roundpack.engine.state.LiveTree;
@@ -52,10 +52,10 @@ public final class RoundMerger {
     private final SearchProblem problem;
     private final CertificateFilter certificates;
     private final RoundState previous;
-    private final RoundPlan plan;
+    private final RoundSchedule schedule;
     private final FeedbackController feedback;
     private final RoundLedger.Builder ledger = RoundLedger.newBuilder();
-    /** The cover of each of the plan's inputs. */
+    /** The cover of each of the schedule's inputs. */
     private final Cover[] covers;
 
     private final Set<Integer> refutedTreeIds = new HashSet<>();
@@ -75,13 +75,13 @@ public final class RoundMerger {
             CertificateChecker checker,
             PlanningOptions options,
             RoundState previous,
-            RoundPlan plan) {
+            RoundSchedule schedule) {
         this.problem = problem;
         this.certificates = new CertificateFilter(checker, previous.round() + 1);
         this.previous = previous;
-        this.plan = plan;
-        this.feedback = new FeedbackController(options, previous.feedback(), plan);
-        this.covers = new Cover[plan.inputs().size()];
+        this.schedule = schedule;
+        this.feedback = new FeedbackController(options, previous.feedback(), schedule);
+        this.covers = new Cover[schedule.inputs().size()];
         Arrays.fill(covers, Cover.UNSEARCHED);
         this.incumbent = previous.search().incumbent();
         this.rootCertificate = previous.rootCertificate();
@@ -146,10 +146,10 @@ public final class RoundMerger {
      */
     public MergedRound mergeResults(List<Optional<ByteString>> results, ByteString summary) {
         checkState(
-                results.size() == plan.tasks().size(),
+                results.size() == schedule.tasks().size(),
                 "The job returned %s results for %s tasks.",
                 results.size(),
-                plan.tasks().size());
+                schedule.tasks().size());
         IntStream.range(0, results.size())
                 .parallel()
                 .filter(index -> results.get(index).isPresent())
@@ -165,7 +165,7 @@ public final class RoundMerger {
                 "A subtree was closed with bound %s, below the incumbent (%s).",
                 minClosedBound,
                 objective);
-        RoundCovers roundCovers = new RoundCovers(plan.inputs(), Arrays.asList(covers));
+        RoundCovers roundCovers = new RoundCovers(schedule.inputs(), Arrays.asList(covers));
         CompletableFuture<List<TreeSubtrees>> closedBoundSubtrees = CompletableFuture.supplyAsync(
                 () -> roundCovers.encodeClosedBoundSubtrees(refutedTreeIds), ForkJoinPool.commonPool());
         RoundState state =
@@ -173,7 +173,7 @@ public final class RoundMerger {
         return new MergedRound(
                 state,
                 ledger.addAllClosedBoundSubtrees(closedBoundSubtrees.join()).build(),
-                plan.summarizeTaskKinds(workByKind),
+                schedule.summarizeTaskKinds(workByKind),
                 estimates);
     }
 
@@ -216,7 +216,7 @@ public final class RoundMerger {
     }
 
     private CheckedResult checkResult(int taskIndex, ByteString resultBytes) {
-        RoundPlan.PlannedTask task = plan.tasks().get(taskIndex);
+        RoundSchedule.ScheduledTask task = schedule.tasks().get(taskIndex);
         try {
             TaskResult result = TaskResult.parseFrom(resultBytes);
             checkArgument(
@@ -235,7 +235,7 @@ public final class RoundMerger {
                         List.of(),
                         0);
             }
-            List<OpenRange> inputs = plan.getSubtrees(task);
+            List<OpenRange> inputs = schedule.getSubtrees(task);
             List<Cover> taskCovers = TreeRecords.decodeCovers(inputs, result.getCovers());
             for (int index = 0; index < inputs.size(); index++) {
                 if (taskCovers.get(index).isSearched()) {
@@ -253,7 +253,7 @@ public final class RoundMerger {
     }
 
     private void recordResult(CheckedResult checked) {
-        RoundPlan.PlannedTask task = plan.tasks().get(checked.taskIndex());
+        RoundSchedule.ScheduledTask task = schedule.tasks().get(checked.taskIndex());
         TaskResult result = checked.result();
 
         workByKind.merge(task.kind(), result.getWorkUnits(), Long::sum);
@@ -265,7 +265,7 @@ public final class RoundMerger {
         }
         TaskRecord.Builder record = TaskRecord.newBuilder().setIndex(checked.taskIndex());
         if (!task.inputIndexes().isEmpty()) {
-            int treeId = plan.getSubtrees(task).get(0).treeId();
+            int treeId = schedule.getSubtrees(task).get(0).treeId();
             feedback.recordTreeTask(treeId, task, result, checked.coverByteCount());
             if (treeId == OpenRange.MAIN_TREE_ID) {
                 recordMainTask(task, checked, record);
@@ -280,7 +280,7 @@ public final class RoundMerger {
         ledger.addTasks(record);
     }
 
-    private void recordMainTask(RoundPlan.PlannedTask task, CheckedResult checked, TaskRecord.Builder record) {
+    private void recordMainTask(RoundSchedule.ScheduledTask task, CheckedResult checked, TaskRecord.Builder record) {
         TaskResult result = checked.result();
         record.setMainNodeCount(result.getNodeCount());
         result.getOpenedTreesList().forEach(tree -> openedTrees.add(TreeRecords.decodeTree(tree)));

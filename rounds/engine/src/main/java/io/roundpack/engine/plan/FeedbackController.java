@@ -32,7 +32,7 @@ public final class FeedbackController {
 
     private final PlanningOptions options;
     private final PlanFeedback previous;
-    private final RoundPlan plan;
+    private final RoundSchedule schedule;
     private final Usage mainUsage = new Usage();
     private final Usage boundUsage = new Usage();
     private long coverByteCount;
@@ -58,10 +58,10 @@ public final class FeedbackController {
         }
     }
 
-    public FeedbackController(PlanningOptions options, PlanFeedback previous, RoundPlan plan) {
+    public FeedbackController(PlanningOptions options, PlanFeedback previous, RoundSchedule schedule) {
         this.options = options;
         this.previous = previous;
-        this.plan = plan;
+        this.schedule = schedule;
     }
 
     public static PlanFeedback createInitialFeedback(PlanningOptions options) {
@@ -80,7 +80,8 @@ public final class FeedbackController {
     }
 
     /** Records a complete task that searched the tree {@code treeId}. */
-    public void recordTreeTask(int treeId, RoundPlan.PlannedTask task, TaskResult result, int taskCoverByteCount) {
+    public void recordTreeTask(
+            int treeId, RoundSchedule.ScheduledTask task, TaskResult result, int taskCoverByteCount) {
         Usage usage = treeId == OpenRange.MAIN_TREE_ID ? mainUsage : boundUsage;
         usage.budget += task.budget();
         usage.workUnits += Math.min(task.budget(), result.getWorkUnits());
@@ -103,7 +104,7 @@ public final class FeedbackController {
             next.setMainNodeCost(Math.max(1, mainUsage.workUnits / Math.max(mainUsage.nodeCount, mainUsage.taskCount)));
         }
         long budget = boundsMoved ? previous.getSuggestedBudget() / SHRINK_FACTOR : adaptBudget();
-        if (2 * plan.request().mainTreeSlotCount() >= plan.request().countSlots()) {
+        if (2 * schedule.request().mainTreeSlotCount() >= schedule.request().countSlots()) {
             budget = Math.max(budget, MIN_MAIN_NODES_PER_ROUND * next.getMainNodeCost());
         }
         return next.setSuggestedBudget(constrainBudget(options, budget)).build();
@@ -111,7 +112,7 @@ public final class FeedbackController {
 
     /** Lengthens the round unless the trees had too few large subtrees to keep the requested slots busy. */
     private long adaptBudget() {
-        RoundRequest request = plan.request();
+        RoundRequest request = schedule.request();
         double slotCount = request.countSlots();
         double heuristicShare = request.countHeuristicSlots() / slotCount;
         double busyShare = heuristicShare + (mainUsage.workUnits + boundUsage.workUnits) / slotCount / request.budget();
@@ -125,9 +126,9 @@ public final class FeedbackController {
     }
 
     private long computeBudgetCap(int completeTaskCount) {
-        if (2 * completeTaskCount < plan.tasks().size()) {
+        if (2 * completeTaskCount < schedule.tasks().size()) {
             long floor = Math.max(1, options.minBudget() / (SHRINK_FACTOR * SHRINK_FACTOR));
-            return Math.max(floor, plan.request().getLength() / SHRINK_FACTOR);
+            return Math.max(floor, schedule.request().getLength() / SHRINK_FACTOR);
         }
         return previous.getBudgetCap() > options.maxBudget() ? 0 : 2 * previous.getBudgetCap();
     }

@@ -21,19 +21,19 @@ final class SubtreeAssigner {
     private SubtreeAssigner() {}
 
     /** Returns the leftmost {@code maxCount} subtrees of {@code interval} whose indexes are not in {@code blocked}. */
-    static List<RoundPlan.Input> selectWindow(
+    static List<RoundSchedule.Input> selectWindow(
             Frontier frontier, Frontier.Interval interval, BitSet blocked, long maxCount) {
-        List<RoundPlan.Input> window = new ArrayList<>();
+        List<RoundSchedule.Input> window = new ArrayList<>();
         for (int index = interval.start(); index < interval.end() && window.size() < maxCount; index++) {
             if (!blocked.get(index)) {
-                window.add(new RoundPlan.Input(index, frontier.getRange(index)));
+                window.add(new RoundSchedule.Input(index, frontier.getRange(index)));
             }
         }
         return window;
     }
 
     /** Makes up to {@code splitCount} more subtrees by splitting sibling ranges, the larger ones into more parts. */
-    static List<RoundPlan.Input> splitRanges(List<RoundPlan.Input> window, long splitCount) {
+    static List<RoundSchedule.Input> splitRanges(List<RoundSchedule.Input> window, long splitCount) {
         int[] ranks =
                 window.stream().mapToInt(input -> input.open().getSizeRank()).toArray();
         int[] siblingCounts = window.stream()
@@ -54,7 +54,7 @@ final class SubtreeAssigner {
                 low = middle + 1;
             }
         }
-        List<RoundPlan.Input> parts = new ArrayList<>();
+        List<RoundSchedule.Input> parts = new ArrayList<>();
         for (int index = 0; index < ranks.length; index++) {
             addParts(window.get(index), countParts(ranks[index] - low, siblingCounts[index]), parts);
         }
@@ -66,7 +66,7 @@ final class SubtreeAssigner {
                 siblingCount, 1 << Ints.constrainToRange(excessRank / RANKS_PER_DOUBLING, 0, MAX_DOUBLING_COUNT));
     }
 
-    private static void addParts(RoundPlan.Input input, int partCount, List<RoundPlan.Input> parts) {
+    private static void addParts(RoundSchedule.Input input, int partCount, List<RoundSchedule.Input> parts) {
         if (partCount == 1) {
             parts.add(input);
             return;
@@ -76,7 +76,8 @@ final class SubtreeAssigner {
         for (int part = 0; part < partCount; part++) {
             NodeRange subrange = range.getSubrange(
                     (int) (siblingCount * part / partCount), (int) (siblingCount * (part + 1) / partCount));
-            parts.add(new RoundPlan.Input(input.frontierIndex(), input.open().withRange(subrange)));
+            parts.add(
+                    new RoundSchedule.Input(input.frontierIndex(), input.open().withRange(subrange)));
         }
     }
 

@@ -27,7 +27,7 @@ import java.util.Queue;
 import java.util.Random;
 
 /** Plans one round as a pure function of the run's spec, the committed state and the problem's request. */
-public final class RoundPlanner {
+public final class RoundScheduler {
     /** Dispatching a task costs a few milliseconds. */
     private static final long MIN_TASK_BUDGET = WorkBudget.UNITS_PER_SECOND / 10;
     /** A task loses its warm starts and its last, unfinished node, so it should hold several nodes. */
@@ -50,18 +50,18 @@ public final class RoundPlanner {
     private final PlanningOptions options;
     private final RoundState state;
     private final RoundRequest request;
-    /** Its specification fixes the algorithm, so every JDK makes the same plan. */
+    /** Its specification fixes the algorithm, so every JDK makes the same schedule. */
     private final Random random;
 
     private final boolean nearByteLimit;
-    private final List<RoundPlan.Input> inputs = new ArrayList<>();
+    private final List<RoundSchedule.Input> inputs = new ArrayList<>();
     private final List<Draft> drafts = new ArrayList<>();
     private final RoundInput.Builder roundInput = RoundInput.newBuilder();
     private boolean refines;
 
     private record Draft(String kind, TaskInput.Builder input, List<Integer> inputIndexes) {}
 
-    public RoundPlanner(Blob spec, long runSeed, PlanningOptions options, RoundState state, RoundRequest request) {
+    public RoundScheduler(Blob spec, long runSeed, PlanningOptions options, RoundState state, RoundRequest request) {
         this.spec = spec;
         this.options = options;
         this.state = state;
@@ -76,18 +76,18 @@ public final class RoundPlanner {
     }
 
     /** Plans the heuristics of a refinement, whose content the state holds as hints. */
-    public RoundPlan planRefinementRound() {
+    public RoundSchedule scheduleRefinementRound() {
         refines = true;
-        return planRound();
+        return scheduleRound();
     }
 
-    public RoundPlan planRound() {
+    public RoundSchedule scheduleRound() {
         for (HeuristicTask heuristic : request.heuristics()) {
             drafts.add(new Draft(
                     heuristic.kind(), createInput(heuristic.budget()).setHeuristic(heuristic.input()), List.of()));
         }
-        planMainTree(request.mainTreeSlotCount());
-        planBoundTrees(request.boundTreeSlotCount());
+        scheduleMainTree(request.mainTreeSlotCount());
+        scheduleBoundTrees(request.boundTreeSlotCount());
         checkState(!drafts.isEmpty(), "The request of round %s yields no task: %s.", state.round() + 1, request);
         drafts.sort(Comparator.comparingLong(draft -> -draft.input().getBudget()));
 
@@ -99,7 +99,7 @@ public final class RoundPlanner {
                 .setLowerBound(state.search().lowerBound())
                 .build()
                 .toByteString());
-        return new RoundPlan(
+        return new RoundSchedule(
                 request,
                 inputs,
                 drafts.parallelStream()
@@ -126,16 +126,16 @@ public final class RoundPlanner {
                         && options.isEnabled(PlanningOptions.Policy.CLOSING_SMALL_SUBTREES));
     }
 
-    private RoundPlan.PlannedTask encodeTask(Draft draft, BlobId roundInputId) {
+    private RoundSchedule.ScheduledTask encodeTask(Draft draft, BlobId roundInputId) {
         TaskInput.Builder input = draft.input().setRoundInputSha256(roundInputId.bytes());
         if (!draft.inputIndexes().isEmpty()) {
-            input.setSubtrees(TreeRecords.encodeOpenRanges(RoundPlan.selectSubtrees(inputs, draft.inputIndexes())));
+            input.setSubtrees(TreeRecords.encodeOpenRanges(RoundSchedule.selectSubtrees(inputs, draft.inputIndexes())));
         }
-        return new RoundPlan.PlannedTask(
+        return new RoundSchedule.ScheduledTask(
                 draft.kind(), input.build().toByteString(), input.getBudget(), draft.inputIndexes());
     }
 
-    private void planMainTree(int slotCount) {
+    private void scheduleMainTree(int slotCount) {
         if (slotCount == 0) {
             return;
         }
@@ -147,14 +147,14 @@ public final class RoundPlanner {
                         (request.minMainTaskShare() * request.budget()));
         List<Long> budgets =
                 divideBudget(request.budget(), slotCount, minTaskBudget, Math.max(1, subtreeCount / slotCount));
-        planTree(OpenRange.MAIN_TREE_ID, blocked, budgets, state.feedback().getMainTaskWidth());
+        scheduleTree(OpenRange.MAIN_TREE_ID, blocked, budgets, state.feedback().getMainTaskWidth());
     }
 
     /**
      * Gives each tree one task, oldest first, and the remaining tasks in proportion to the work that a tree has taken
      * so far: with heavy-tailed sizes, that is the best estimate of the work that it has left.
      */
-    private void planBoundTrees(int slotCount) {
+    private void scheduleBoundTrees(int slotCount) {
         List<LiveTree> trees = state.proof().liveTrees();
         if (slotCount == 0 || trees.isEmpty()) {
             return;
@@ -181,7 +181,7 @@ public final class RoundPlanner {
             if (!share.budgets().isEmpty()) {
                 LiveTree tree = share.tree();
                 roundInput.addTrees(TreeRecords.encodeTree(tree.id(), tree.tree()));
-                planTree(
+                scheduleTree(
                         tree.id(),
                         new BitSet(),
                         share.budgets(),
@@ -201,11 +201,11 @@ public final class RoundPlanner {
         return TaskWaves.divideBudget(slotBudget, slotCount, minTaskBudget, (int) waveCount);
     }
 
-    private void planTree(int treeId, BitSet blocked, List<Long> budgets, int taskWidth) {
+    private void scheduleTree(int treeId, BitSet blocked, List<Long> budgets, int taskWidth) {
         Frontier frontier = state.proof().frontier();
         long windowSize = (long) taskWidth * budgets.size();
         boolean limitsWindow = options.isEnabled(PlanningOptions.Policy.DEPTH_FIRST_WINDOW);
-        List<RoundPlan.Input> window = SubtreeAssigner.selectWindow(
+        List<RoundSchedule.Input> window = SubtreeAssigner.selectWindow(
                 frontier, frontier.findTree(treeId), blocked, limitsWindow ? windowSize : Long.MAX_VALUE);
         if (!limitsWindow) {
             windowSize += window.size();

@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
  * @param inputs the subtrees that the round may search, in frontier order
  * @param tasks by descending budget
  */
-public record RoundPlan(RoundRequest request, List<Input> inputs, List<PlannedTask> tasks, List<Blob> sharedInputs) {
+public record RoundSchedule(
+        RoundRequest request, List<Input> inputs, List<ScheduledTask> tasks, List<Blob> sharedInputs) {
     /** The subtree at {@code frontierIndex}, or one part of its sibling range. */
     public record Input(int frontierIndex, OpenRange open) {}
 
@@ -28,9 +29,9 @@ public record RoundPlan(RoundRequest request, List<Input> inputs, List<PlannedTa
      * One task.
      *
      * @param input a {@link TaskInput}
-     * @param inputIndexes ascending indexes into {@link RoundPlan#inputs}, all of one tree; empty for a heuristic
+     * @param inputIndexes ascending indexes into {@link RoundSchedule#inputs}, all of one tree; empty for a heuristic
      */
-    public record PlannedTask(String kind, ByteString input, long budget, List<Integer> inputIndexes) {}
+    public record ScheduledTask(String kind, ByteString input, long budget, List<Integer> inputIndexes) {}
 
     /** Returns one record for each kind of task, by ascending kind. */
     public List<TaskKindRecord> summarizeTaskKinds(Map<String, Long> workByKind) {
@@ -38,7 +39,7 @@ public record RoundPlan(RoundRequest request, List<Input> inputs, List<PlannedTa
         List<TaskKindRecord> records = new ArrayList<>();
         tasks.stream()
                 .collect(Collectors.groupingBy(
-                        PlannedTask::kind, TreeMap::new, Collectors.summarizingDouble(PlannedTask::budget)))
+                        ScheduledTask::kind, TreeMap::new, Collectors.summarizingDouble(ScheduledTask::budget)))
                 .forEach((kind, budgets) -> records.add(TaskKindRecord.newBuilder()
                         .setKind(kind)
                         .setTaskCount((int) budgets.getCount())
@@ -48,7 +49,7 @@ public record RoundPlan(RoundRequest request, List<Input> inputs, List<PlannedTa
         return records;
     }
 
-    public List<OpenRange> getSubtrees(PlannedTask task) {
+    public List<OpenRange> getSubtrees(ScheduledTask task) {
         return selectSubtrees(inputs, task.inputIndexes());
     }
 
