@@ -225,6 +225,11 @@ final class NodeLp {
         return rows[row].scale * (double) (rowSides[row] > 0 ? rowLowerBounds[row] : rowUpperBounds[row]);
     }
 
+    /** Returns the live row of the basis inverse that belongs to the basic variable at {@code index}. */
+    double[] getInverseRow(int index) {
+        return inverse[index];
+    }
+
     /** Returns the distance between the bounds of {@code variable}. */
     double getRange(int variable) {
         return variable >= 0
@@ -375,7 +380,7 @@ final class NodeLp {
     /** Moves the basic variable at {@code leavingIndex} to the bound that it violates. Returns false if nothing can. */
     private boolean runIteration(int leavingIndex, double violation) {
         double sign = Math.signum(violation);
-        double[] pivotRow = inverse[leavingIndex];
+        double[] pivotRow = getInverseRow(leavingIndex);
         if (!ratioTest.selectEntering(this, pivotRow, violation)) {
             for (int row = 0; row < rowCount; row++) {
                 duals[row] = -sign * pivotRow[row];

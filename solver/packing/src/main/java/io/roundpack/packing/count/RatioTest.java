@@ -5,13 +5,13 @@ import java.util.Arrays;
 /** The bound-flipping ratio test of the dual simplex method. The LPs of one search share it, and its work counter. */
 final class RatioTest {
     private static final double MIN_PIVOT = 1e-7;
-    private static final double MAX_RATIO = 1e9;
+    private static final double MIN_INVERSE_RATIO = 1e-9;
 
     /** Among equal ratios, this prefers the largest pivot. */
     private static final double MIN_REDUCED_COST = 1e-11;
 
-    private static final int INITIAL_CANDIDATE_COUNT = 4;
-    private static final int MAX_INSERTED_CANDIDATE_COUNT = 32;
+    /** Two thirds of all tests pass no candidate, so the first scan keeps one, and each further scan this many times more. */
+    private static final int CANDIDATE_GROWTH = 4;
 
     /** The columns' entries of the pivot row, signed so that the step adds them to the reduced costs. */
     final double[] coefficients;
@@ -21,15 +21,19 @@ final class RatioTest {
     int flipCount;
     long work;
 
-    /** The candidates with the lowest ratios, ascending. The first {@link #flipCount} are passed. */
-    private int[] variables = new int[MAX_INSERTED_CANDIDATE_COUNT];
+    /** By column. Unlike a ratio, its inverse is negative or 0 for a column that cannot enter, so it needs no branch. */
+    private final double[] columnInverseRatios;
 
-    private double[] ratios = new double[MAX_INSERTED_CANDIDATE_COUNT];
+    /** The candidates with the highest inverse ratios, descending. The first {@link #flipCount} are passed. */
+    private int[] variables = new int[1];
+
+    private double[] inverseRatios = new double[1];
     private int candidateCount;
     private int maxCandidateCount;
 
     RatioTest(int maxColumnCount) {
         coefficients = new double[maxColumnCount];
+        columnInverseRatios = new double[maxColumnCount];
     }
 
     int getFlipped(int index) {
@@ -46,7 +50,8 @@ final class RatioTest {
                 work += 15 + (lp.rows[row].end - lp.rows[row].start) / 7;
             }
         }
-        for (maxCandidateCount = INITIAL_CANDIDATE_COUNT; ; maxCandidateCount *= 8) {
+        computeInverseRatios(lp.directions, lp.reducedCosts, lp.columns.size());
+        for (maxCandidateCount = 1; ; maxCandidateCount *= CANDIDATE_GROWTH) {
             collectCandidates(lp, pivotRow, sign);
             double remaining = Math.abs(violation);
             for (flipCount = 0; flipCount < candidateCount; flipCount++) {
@@ -54,7 +59,7 @@ final class RatioTest {
                 remaining -=
                         Math.abs(entering >= 0 ? coefficients[entering] : pivotRow[~entering]) * lp.getRange(entering);
                 if (remaining <= MIN_PIVOT) {
-                    step = ratios[flipCount];
+                    step = 1 / inverseRatios[flipCount];
                     return true;
                 }
             }
@@ -64,44 +69,48 @@ final class RatioTest {
         }
     }
 
+    private void computeInverseRatios(double[] directions, double[] reducedCosts, int columnCount) {
+        for (int column = 0; column < columnCount; column++) {
+            columnInverseRatios[column] =
+                    coefficients[column] * directions[column] / (Math.abs(reducedCosts[column]) + MIN_REDUCED_COST);
+        }
+        work += 20 + columnCount / 4;
+    }
+
     private void collectCandidates(NodeLp lp, double[] pivotRow, double sign) {
         if (variables.length < maxCandidateCount) {
             variables = new int[maxCandidateCount];
-            ratios = new double[maxCandidateCount];
+            inverseRatios = new double[maxCandidateCount];
         }
         candidateCount = 0;
-        double limit = MAX_RATIO;
+        double limit = MIN_INVERSE_RATIO;
         for (int row = 0; row < lp.rowCount; row++) {
             double pivot = -sign * pivotRow[row] * lp.rowSides[row];
             double cost = Math.abs(lp.duals[row]) + MIN_REDUCED_COST;
-            if (cost < limit * pivot && pivot > MIN_PIVOT && lp.getRange(~row) > 0) {
-                limit = insertCandidate(~row, cost / pivot);
+            if (pivot > limit * cost && pivot > MIN_PIVOT && lp.getRange(~row) > 0) {
+                limit = insertCandidate(~row, pivot / cost);
             }
         }
-        double[] directions = lp.directions;
-        double[] reducedCosts = lp.reducedCosts;
         int columnCount = lp.columns.size();
         for (int column = 0; column < columnCount; column++) {
-            double pivot = coefficients[column] * directions[column];
-            double cost = Math.abs(reducedCosts[column]) + MIN_REDUCED_COST;
-            if (cost < limit * pivot && pivot > MIN_PIVOT) {
-                limit = insertCandidate(column, cost / pivot);
+            if (columnInverseRatios[column] > limit && Math.abs(coefficients[column]) > MIN_PIVOT) {
+                limit = insertCandidate(column, columnInverseRatios[column]);
             }
         }
-        work += 100 + columnCount;
+        work += 60 + columnCount / 3;
     }
 
-    /** Returns the ratio that the next candidate must be below. */
-    private double insertCandidate(int variable, double ratio) {
+    /** Returns the inverse ratio that the next candidate must exceed. */
+    private double insertCandidate(int variable, double inverseRatio) {
         candidateCount = Math.min(maxCandidateCount, candidateCount + 1);
         int index = candidateCount - 1;
-        for (; index > 0 && ratios[index - 1] > ratio; index--) {
-            ratios[index] = ratios[index - 1];
+        for (; index > 0 && inverseRatios[index - 1] < inverseRatio; index--) {
+            inverseRatios[index] = inverseRatios[index - 1];
             variables[index] = variables[index - 1];
         }
-        ratios[index] = ratio;
+        inverseRatios[index] = inverseRatio;
         variables[index] = variable;
-        work += 25 + candidateCount - index;
-        return candidateCount == maxCandidateCount ? ratios[candidateCount - 1] : MAX_RATIO;
+        work += 15 + candidateCount - index;
+        return candidateCount == maxCandidateCount ? inverseRatios[candidateCount - 1] : MIN_INVERSE_RATIO;
     }
 }
