@@ -26,7 +26,7 @@ public final class StandbyWorker {
 
     private static Optional<WorkerJvm> startJvm(int workerCount) {
         int slotCount = Math.min(workerCount, Runtime.getRuntime().availableProcessors());
-        long heapBytes = WorkerJvm.countSlots(slotCount) * WorkerHeap.MIN_BYTES_PER_SLOT;
+        long heapBytes = WorkerJvm.countSlots(slotCount, WorkerHeap.MIN_BYTES_PER_SLOT) * WorkerHeap.MIN_BYTES_PER_SLOT;
         List<String> command = new ArrayList<>(LocalWorkerMain.createCommand(heapBytes));
         command.add(LocalWorkerMain.WARM_UP_ARGUMENT);
         try {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Job;
@@ -59,6 +60,24 @@ class LocalClusterTest {
             WordCount.assertComplete(job, cluster.runJob(job));
         }
         assertThat(ProcessHandle.current().children()).isEmpty();
+    }
+
+    @Test
+    void theOnlyWorkerProcessIsReplacedIfItHangs() throws Exception {
+        Job job = WordCount.createJob(1, 8, TIMEOUT);
+        try (LocalCluster cluster = startCluster(directory, 2)) {
+            WordCount.assertComplete(job, cluster.runJob(job));
+            ProcessHandle worker =
+                    Iterables.getOnlyElement(ProcessHandle.current().children().toList());
+            assertThat(new ProcessBuilder("bash", "-c", "kill -STOP " + worker.pid())
+                            .start()
+                            .waitFor())
+                    .isZero();
+
+            WordCount.assertComplete(job, cluster.runJob(job));
+
+            assertThat(worker.isAlive()).isFalse();
+        }
     }
 
     @Test

@@ -8,16 +8,20 @@ import java.util.List;
  * {@link LocalCluster} that takes it over.
  */
 public record WorkerJvm(Process process, long heapBytes) {
+    private static final int MAX_SLOT_COUNT = 8;
+    private static final long PREFERRED_HEAP_BYTES = 4L << 30;
+
     /** Runs {@code command}, which is like that of {@link LocalClusterOptions#workerCommand} for {@code heapBytes}. */
     public static WorkerJvm start(List<String> command, long heapBytes) throws IOException {
         return new WorkerJvm(
                 new ProcessBuilder(command).redirectErrorStream(true).start(), heapBytes);
     }
 
-    /** Returns the slots of one process: half of all at most, so that the loss of a process does not stop all work. */
-    public static int countSlots(int clusterSlotCount) {
-        // The slots of a process share its start-up, compiled code and cached inputs. See journal/local-pool.md.
-        return Math.min(4, (clusterSlotCount + 1) / 2);
+    /** Returns the slots of one process. They share its start-up and its compiled code. See journal/local-pool.md. */
+    public static int countSlots(int clusterSlotCount, long heapBytesPerSlot) {
+        // A garbage collection stops all slots, and takes longer in a large heap.
+        int maxSlotCount = Math.toIntExact(Math.min(MAX_SLOT_COUNT, PREFERRED_HEAP_BYTES / heapBytesPerSlot));
+        return Math.min(clusterSlotCount, Math.max(MAX_SLOT_COUNT / 2, maxSlotCount));
     }
 
     /** Kills the process and waits for its exit. */

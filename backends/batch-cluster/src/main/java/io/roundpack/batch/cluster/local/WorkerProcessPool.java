@@ -14,7 +14,9 @@ import org.slf4j.LoggerFactory;
 final class WorkerProcessPool implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerProcessPool.class);
 
-    private static final long DISCONNECT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final long START_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+    /** A process that runs reconnects within a heartbeat. One that hangs may hold all slots. */
+    private static final long RECONNECT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     /** Limits the rate of restarts while some processes fail and others work. */
     private static final long MIN_RESTART_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -75,7 +77,8 @@ final class WorkerProcessPool implements AutoCloseable {
             } else if (connectedNames.contains(child.getName())) {
                 child.lastConnectedNanos = nowNanos;
                 startFailureCount = 0;
-            } else if (nowNanos - child.lastConnectedNanos > DISCONNECT_TIMEOUT_NANOS) {
+            } else if (nowNanos - child.lastConnectedNanos
+                    > (child.wasConnected() ? RECONNECT_TIMEOUT_NANOS : START_TIMEOUT_NANOS)) {
                 LOGGER.warn("Killing worker {}, which has no session", child.getName());
                 child.process.destroyForcibly();
             }
@@ -116,7 +119,7 @@ final class WorkerProcessPool implements AutoCloseable {
 
     private void startMissingProcesses() throws IOException {
         int maxSlotCount = getMaxSlotCount();
-        int slotsPerProcess = WorkerJvm.countSlots(maxSlotCount);
+        int slotsPerProcess = WorkerJvm.countSlots(maxSlotCount, heapBytesPerSlot);
         int startedSlotCount =
                 children.stream().mapToInt(child -> child.slotCount).sum();
         while (!closed && startedSlotCount < Math.min(requiredSlotCount, maxSlotCount)) {
@@ -135,7 +138,7 @@ final class WorkerProcessPool implements AutoCloseable {
 
     /** Makes {@code jvm} the first process, or kills it if its heap has another size than that one would. */
     synchronized void offerJvm(WorkerJvm jvm) {
-        int slotCount = WorkerJvm.countSlots(getMaxSlotCount());
+        int slotCount = WorkerJvm.countSlots(getMaxSlotCount(), heapBytesPerSlot);
         if (!closed && jvm.heapBytes() == slotCount * heapBytesPerSlot) {
             addChild(jvm, slotCount);
         } else {
