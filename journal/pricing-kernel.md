@@ -21,6 +21,6 @@ The profile put a third of the time just after a vector store, so we guessed tha
 cache misses, and expected batches of independent nodes to be two or three times faster. They were not, on either JDK or
 vector width, and their profile is flat. AVX2 is as fast as AVX-512. We now suspect scalar index arithmetic, bounds checks and
 mispredicted branches, but this machine has no hardware counters to confirm it. The batched search is in the commit "Search pricing
-trees in batches of nodes". The target of half the load roofline is missed by a wide margin; docs/pricing.md has the figures.
+trees in batches of nodes". The target of half the load roofline is missed by a wide margin; docs/performance.md has the figures.
 
 Shrinking the tree gained up to 29 orders of magnitude (pricing-tree-size.md), so the effort went there.

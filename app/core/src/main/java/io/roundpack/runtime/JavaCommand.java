@@ -23,9 +23,6 @@ public final class JavaCommand {
             "-Dsun.misc.unsafe.memory.access=allow",
             "-Dio.grpc.netty.shaded.io.netty.jfr.enabled=false");
 
-    /** Less inlining compiles the solver sooner, to code that is as fast. bin/roundpack passes them to a worker. */
-    private static final List<String> COMPILER_OPTIONS = List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
-
     private static final List<String> OPTION_VARIABLES =
             List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC\\b");
@@ -47,7 +44,6 @@ public final class JavaCommand {
         // OutOfMemoryError in any thread a worker may be alive without a session, so it exits. The role is for ps.
         List<String> options = new ArrayList<>(List.of(
                 "-Xms0", "-Xmx" + (heapBytes >> 20) + "m", "-XX:+ExitOnOutOfMemoryError", "-Droundpack.role=worker"));
-        options.addAll(COMPILER_OPTIONS);
         // A JVM refuses two collectors.
         if (OPTION_VARIABLES.stream()
                 .noneMatch(name -> COLLECTOR_OPTION
