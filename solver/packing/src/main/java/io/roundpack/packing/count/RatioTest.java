@@ -36,10 +36,6 @@ final class RatioTest {
         columnInverseRatios = new double[maxColumnCount];
     }
 
-    static void add3(double[] t, double[] a, double x, double[] b, double y, double[] c, double z, int n) {
-        for (int i = 0; i < n; i++) t[i] = t[i] + x * a[i] + y * b[i] + z * c[i];
-    }
-
     int getFlipped(int index) {
         return variables[index];
     }
@@ -47,42 +43,13 @@ final class RatioTest {
     /** Selects the entering variable for a basic one with {@code violation}, and returns whether there is one. */
     boolean selectEntering(NodeLp lp, double[] pivotRow, double violation) {
         double sign = Math.signum(violation);
-        int n = lp.columns.size();
-        Arrays.fill(coefficients, 0, n, 0);
-        int p = -1, q = -1;
+        Arrays.fill(coefficients, 0, lp.columns.size(), 0);
         for (int row = 0; row < lp.rowCount; row++) {
             if (Math.abs(pivotRow[row]) > 1e-13) {
-                Row r = lp.rows[row];
-                if (r.coefficients != null && r.end == n) {
-                    if (p < 0) p = row;
-                    else if (q < 0) q = row;
-                    else {
-                        add3(
-                                coefficients,
-                                lp.rows[p].coefficients,
-                                sign * pivotRow[p],
-                                lp.rows[q].coefficients,
-                                sign * pivotRow[q],
-                                r.coefficients,
-                                sign * pivotRow[row],
-                                n);
-                        p = q = -1;
-                    }
-                } else r.addCoefficients(coefficients, sign * pivotRow[row]);
-                work += 15 + (r.end - r.start) / 7;
+                lp.rows[row].addCoefficients(coefficients, sign * pivotRow[row]);
+                work += 15 + (lp.rows[row].end - lp.rows[row].start) / 7;
             }
         }
-        if (q >= 0)
-            add3(
-                    coefficients,
-                    lp.rows[p].coefficients,
-                    sign * pivotRow[p],
-                    lp.rows[q].coefficients,
-                    sign * pivotRow[q],
-                    lp.rows[q].coefficients,
-                    0,
-                    n);
-        else if (p >= 0) lp.rows[p].addCoefficients(coefficients, sign * pivotRow[p]);
         computeInverseRatios(lp.directions, lp.reducedCosts, lp.columns.size());
         for (maxCandidateCount = 1; ; maxCandidateCount *= CANDIDATE_GROWTH) {
             collectCandidates(lp, pivotRow, sign);

@@ -11,7 +11,7 @@ final class Row {
     /** Indexed from 0, not from {@link #start}. Null if every weight is 1. */
     private final int @Nullable [] weights;
 
-    final double @Nullable [] coefficients;
+    private final double @Nullable [] coefficients;
     final int maxWeight;
 
     /** The LP's coefficient of a weight of 1. */

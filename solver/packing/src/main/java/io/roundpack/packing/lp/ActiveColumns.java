@@ -56,27 +56,19 @@ final class ActiveColumns {
         values = new double[columns.length];
         inverseCurvatures = new double[columns.length];
         for (int index = 0; index < columns.length; index++) {
-            copyColumn(index);
+            int column = columns[index];
+            offsets[index + 1] = offsets[index] + getSize(column);
+            values[index] = pool.values[column];
+            // The k-th copy of a type adds 2k - 1, so that the copies add up to the square of their number.
+            double curvature = 0;
+            int weight = 1;
+            for (int entry = offsets[index]; entry < offsets[index + 1]; entry++) {
+                entries[entry] = pool.entries[pool.offsets[column] + entry - offsets[index]];
+                weight = entry > offsets[index] && entries[entry] == entries[entry - 1] ? weight + 2 : 1;
+                curvature += weight * steps[entries[entry]];
+            }
+            inverseCurvatures[index] = 1 / curvature;
         }
-    }
-
-    private void copyColumn(int index) {
-        int column = columns[index];
-        int entry = offsets[index];
-        // The k-th copy of a type adds 2k - 1, so that the copies add up to the square of their number.
-        double curvature = 0;
-        double weight = 1;
-        int previousType = -1;
-        for (int source = pool.offsets[column]; source < pool.offsets[column + 1]; source++) {
-            int type = pool.entries[source];
-            weight = type == previousType ? weight + 2 : 1;
-            previousType = type;
-            curvature += weight * steps[type];
-            entries[entry++] = type;
-        }
-        offsets[index + 1] = entry;
-        values[index] = pool.values[column];
-        inverseCurvatures[index] = 1 / curvature;
     }
 
     int countEntries() {
@@ -103,54 +95,19 @@ final class ActiveColumns {
             value = 0.5 * (value + Math.abs(value));
             double change = value - values[index];
             values[index] = value;
-            lowerPrices(prices, start, end, change);
+            for (int entry = start; entry < end; entry++) {
+                prices[entries[entry]] -= steps[entries[entry]] * change;
+            }
         }
     }
 
-    // A column has few entries, and the loops that the JIT compiler generates cost more to enter than those take. So
-    // these
-    // two methods are unrolled, with a loop condition that the compiler does not recognize as a counted one.
-
-    private void lowerPrices(double[] prices, int start, int end, double change) {
-        int entry = start;
-        for (; end - entry >= 4; entry += 4) {
-            lowerTwoPrices(prices, entry, change);
-            lowerTwoPrices(prices, entry + 2, change);
-        }
-        if (end - entry >= 2) {
-            lowerTwoPrices(prices, entry, change);
-            entry += 2;
-        }
-        if (entry < end) {
-            prices[entries[entry]] -= steps[entries[entry]] * change;
-        }
-    }
-
-    private void lowerTwoPrices(double[] prices, int entry, double change) {
-        prices[entries[entry]] -= steps[entries[entry]] * change;
-        prices[entries[entry + 1]] -= steps[entries[entry + 1]] * change;
-    }
-
-    /** Sums the positive prices. */
+    /** Sums the positive prices. {@code Math.max} is several times slower because of its rules for NaN and -0. */
     private static double computeDualValue(double[] prices, int[] entries, int start, int end) {
-        double sum = 0;
-        int entry = start;
-        for (; end - entry >= 4; entry += 4) {
-            sum += sumTwo(prices, entries, entry) + sumTwo(prices, entries, entry + 2);
+        double doubledDualValue = 0;
+        for (int entry = start; entry < end; entry++) {
+            double price = prices[entries[entry]];
+            doubledDualValue += price + Math.abs(price);
         }
-        if (end - entry >= 2) {
-            sum += sumTwo(prices, entries, entry);
-            entry += 2;
-        }
-        return 0.5 * (entry < end ? sum + doublePositive(prices[entries[entry]]) : sum);
-    }
-
-    private static double sumTwo(double[] prices, int[] entries, int entry) {
-        return doublePositive(prices[entries[entry]]) + doublePositive(prices[entries[entry + 1]]);
-    }
-
-    /** Returns 2 * max(0, value). {@code Math.max} is several times slower because of its rules for NaN and -0. */
-    private static double doublePositive(double value) {
-        return value + Math.abs(value);
+        return 0.5 * doubledDualValue;
     }
 }
