@@ -43,7 +43,9 @@ The first format had one pool for the run ("Define the certificates of the patte
 pool below 1.5 million patterns: a pool grows with the third or fourth power of the gap. The gain per level did not rise as
 fixing shrank the pool, so a pool buys speed and no strength. So the upper levels now branch on a core that proves nothing, and
 a node enumerates its own pool once its gap is small. `new/class5_500_5_1`, whose root pool does not fit, spends about half of its
-work on these enumerations. Enumerating at 0.7 or 1.4 times the core's gap gave 181 s and 138 s, against 138 s.
+work on these enumerations. Enumerating at 0.7 or 1.4 times the core's gap gave 181 s and 138 s, against 138 s. Four in ten enumerations were
+spoiled by patterns of negative reduced cost outside the core. Exact pricing finds those at a sixth of the cost, and running it
+first took `new/class5_500_5_3` from 248 s to 169 s.
 
 Shrinking the core to fit the root's budget failed. With 22,000 patterns up to a reduced cost of 0.01, the duals of
 `new_class5_1000_5_24` left the core at depth 3: its LP claimed a gap of -0.001 where the truth was 0.080. The core must now reach
@@ -80,7 +82,9 @@ type added, the root takes about 3,000 iterations. The perturbation is a hash of
 A subtree that another task takes over starts from the root's basis and without a pool. With up to ten tasks per slot, each
 enumerating for 1.5 s, five workers did 45 nodes per second on `new_class3_1000_5_13` and the frontier grew to 76 subtrees. Three
 changes together raised that to 70 and closed the night in 233 s: the root's pool is cached in each process, a slot has at most three
-tasks, and a task finishes subtrees of up to four levels before it returns.
+tasks, and a task finishes subtrees of up to four levels before it returns. That last rule first had no limit. A check by a model
+found a night whose LP equals the target, where every subtree looked small and one task ran until the deadline; the overrun
+is now at most a third of the budget.
 
 ## Out of reach
 

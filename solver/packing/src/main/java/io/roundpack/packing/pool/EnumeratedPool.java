@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The patterns of a node whose dual value reaches a threshold.
  *
+ * @param gap the gap of the definition, in hosts
  * @param argument why a placement on the target uses no other pattern, or null if it may
  */
 record EnumeratedPool(
-        List<Pattern> patterns, LpStart start, @Nullable PoolArgument argument) {
+        List<Pattern> patterns,
+        LpStart start,
+        double gap,
+        @Nullable PoolArgument argument) {
     static final int MAX_SIZE = 400_000;
 
     static long computeMinDualValue(double maxReducedCost) {
@@ -56,6 +60,7 @@ record EnumeratedPool(
                 .setDefinition(definition.toBuilder().setMinDualValue(enumeration.minDualValue()))
                 .build();
         boolean isComplete = enumeration.isComplete() && Math.max(0, gap) <= maxGap;
-        return new EnumeratedPool(enumeration.patterns(), start, isComplete ? argument : null);
+        return new EnumeratedPool(
+                enumeration.patterns(), start, (double) gap / PoolPrices.HOST_DUAL_VALUE, isComplete ? argument : null);
     }
 }

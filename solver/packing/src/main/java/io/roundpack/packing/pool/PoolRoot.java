@@ -138,7 +138,7 @@ public final class PoolRoot {
         if (growth * lp.patterns.length < EnumeratedPool.MAX_SIZE) {
             PoolArgument argument = EnumeratedPool.enumeratePool(
                             root,
-                            PoolSolver.definePool(lp, record),
+                            PoolSolver.definePool(lp, lp.getGap(), record),
                             List.of(),
                             start,
                             record.getTarget(),

@@ -25,11 +25,10 @@ public final class PoolSolver {
     /** Also covers some patterns outside the core whose reduced cost is negative. */
     static final double CORE_MARGIN = 0.003;
 
-    /** A node enumerates its pool once its gap is at most this multiple of the core's. */
-    private static final double ENUMERATION_GAP_FACTOR = 1;
-    /** It enumerates this share of the core's gap beyond its own, which patterns outside the core may raise. */
+    /** A node enumerates this share of the core's gap beyond its own, which patterns outside the core may raise. */
     private static final double EXTRA_GAP_SHARE = 0.2;
 
+    private static final int MAX_EXACT_PRICING_COUNT = 4;
     private static final int MAX_ENUMERATION_COUNT = 8;
     /** An enumeration may take this many times the work of the root's. */
     private static final int ENUMERATION_WORK_FACTOR = 4;
@@ -109,9 +108,7 @@ public final class PoolSolver {
             // A pool's definition can hold only cuts with denominator 2.
             addCuts(solved.lp(), 2, budget);
         }
-        for (int count = 0; needsEnumeration(solved, count); count++) {
-            solved = enumeratePool(solved.lp(), node.decisions, budget);
-        }
+        solved = completePool(solved, node.decisions, budget);
         if (solved.argument() != null) {
             addCuts(
                     solved.lp(),
@@ -141,32 +138,46 @@ public final class PoolSolver {
         }
     }
 
-    /** A node that is nearly closed tries longer, because branching on a core that is too small would not close it. */
-    private boolean needsEnumeration(NodeLp solved, int attemptCount) {
-        double gap = solved.lp().getGap();
-        return solved.argument() == null
-                && gap <= ENUMERATION_GAP_FACTOR * record.getCoreGap()
-                && attemptCount < (gap > record.getLevelGain() ? 2 : MAX_ENUMERATION_COUNT);
-    }
-
-    /** Enumerates with the duals of {@code lp}, and solves again: over the pool if it is complete, else over a larger core. */
-    private NodeLp enumeratePool(PoolLp lp, List<PairDecision> decisions, WorkBudget budget) {
-        WorkBudget slice = new WorkBudget(ENUMERATION_WORK_FACTOR * record.getEnumerationWork() + MIN_ENUMERATION_WORK);
-        LpStart core = lp.getStart();
-        EnumeratedPool pool =
-                EnumeratedPool.enumeratePool(root, definePool(lp, record), decisions, core, record.getTarget(), slice);
-        budget.charge(slice.getUsed());
-        if (pool.argument() != null) {
-            return solveLp(pool.start(), pool.argument(), budget);
+    /**
+     * Tries to replace a core with a complete pool, if the gap is small. Exact pricing comes first, because it is much
+     * cheaper than the enumeration that a pattern of negative reduced cost would spoil. A node that is nearly closed tries
+     * longer, because branching on a core that is too small would not close it.
+     */
+    private NodeLp completePool(NodeLp initial, List<PairDecision> decisions, WorkBudget budget) {
+        NodeLp solved = initial;
+        boolean isPriced = false;
+        int pricingCount = 0;
+        for (int count = 0; solved.argument() == null; ) {
+            PoolLp lp = solved.lp();
+            if (lp.getGap() > record.getCoreGap() || count >= (countLevels(lp) > 1 ? 2 : MAX_ENUMERATION_COUNT)) {
+                break;
+            }
+            boolean isPricing = !isPriced && pricingCount++ < MAX_EXACT_PRICING_COUNT;
+            EnumeratedPool pool = enumeratePool(lp, isPricing ? 0 : lp.getGap(), decisions, budget);
+            count += isPricing ? 0 : 1;
+            isPriced = isPricing && pool.gap() - lp.getGap() < EXTRA_GAP_SHARE * record.getCoreGap();
+            if (pool.argument() != null) {
+                solved = solveLp(pool.start(), pool.argument(), budget);
+            } else if (!isPriced) {
+                int[] keptPatterns = lp.selectPatterns(PoolPrices.roundPrice(2 * record.getCoreGap()));
+                solved = solveLp(lp.getStart().replacePatterns(pool.patterns(), keptPatterns, budget), null, budget);
+            }
         }
-        int[] keptPatterns = lp.selectPatterns(PoolPrices.roundPrice(2 * record.getCoreGap()));
-        return solveLp(core.replacePatterns(pool.patterns(), keptPatterns, budget), null, budget);
+        return solved;
     }
 
-    static PoolDefinition definePool(PoolLp lp, PoolRootRecordOrBuilder record) {
+    private EnumeratedPool enumeratePool(PoolLp lp, double gap, List<PairDecision> decisions, WorkBudget budget) {
+        WorkBudget slice = new WorkBudget(ENUMERATION_WORK_FACTOR * record.getEnumerationWork() + MIN_ENUMERATION_WORK);
+        EnumeratedPool pool = EnumeratedPool.enumeratePool(
+                root, definePool(lp, gap, record), decisions, lp.getStart(), record.getTarget(), slice);
+        budget.charge(slice.getUsed());
+        return pool;
+    }
+
+    static PoolDefinition definePool(PoolLp lp, double gap, PoolRootRecordOrBuilder record) {
         return EnumeratedPool.createDefinition(
                 lp.getPrices().toArgument(record.getPricing()),
-                Math.max(0, lp.getGap()) + EXTRA_GAP_SHARE * record.getCoreGap());
+                Math.max(0, gap) + EXTRA_GAP_SHARE * record.getCoreGap());
     }
 
     private NodeLp solveLp(LpStart start, @Nullable PoolArgument argument, WorkBudget budget) {
