@@ -9,7 +9,7 @@ import java.util.Arrays;
  */
 final class Beliefs {
     /** The weight of leaving an item to a pattern outside the graph. */
-    private static final double DEFERRAL_WEIGHT = 1e-3;
+    static final double DEFERRAL_WEIGHT = 1e-3;
 
     private static final double MAX_MESSAGE = 1e6;
     private static final double DAMPING = 0.6;

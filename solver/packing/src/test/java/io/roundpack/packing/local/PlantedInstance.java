@@ -13,17 +13,17 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** An instance made by cutting the loads of equally full hosts into items, with the placement that this implies. */
-final class PlantedInstance {
+public final class PlantedInstance {
     /** Each host is filled to {@code load} of {@code capacity} in every dimension. */
-    record Shape(int hostCount, int itemsPerHost, int dimensionCount, long load, long capacity) {}
+    public record Shape(int hostCount, int itemsPerHost, int dimensionCount, long load, long capacity) {}
 
     final Instance instance;
     final int[] hosts;
     final RootTypes rootTypes;
-    final PackingNode node;
+    public final PackingNode node;
 
     /** Each conflict group has one item from each of {@code groupSize} hosts. A size of 1 means no groups. */
-    PlantedInstance(long seed, Shape shape, int groupSize) {
+    public PlantedInstance(long seed, Shape shape, int groupSize) {
         SeededRandom random = new SeededRandom(seed);
         hosts = IntStream.range(0, shape.hostCount * shape.itemsPerHost)
                 .map(item -> item % shape.hostCount)
@@ -52,7 +52,7 @@ final class PlantedInstance {
         node = rootTypes.getNode();
     }
 
-    static void assertFeasiblePlacement(PackingNode node, List<Pattern> loads) {
+    public static void assertFeasiblePlacement(PackingNode node, List<Pattern> loads) {
         assertThat(loads).allMatch(node::isFeasible);
         int[] counts = new int[node.getTypeCount()];
         loads.forEach(load -> Arrays.stream(load.toArray()).forEach(type -> counts[type]++));
