@@ -27,8 +27,8 @@ final class BacktrackingDiveTasks implements TaskKind {
             return 0;
         }
         return context.getPatternSize() >= parameters.getLargePatternSize()
-                        || context.hints().getSearchRoundCount() < parameters.getStagedDiveDelay()
-                ? parameters.getSmallPatternBacktrackingDiveWeight()
+                        || context.hints().getSearchRoundCount() < parameters.getQuickSearchRoundCount()
+                ? parameters.getQuickBacktrackingDiveWeight()
                 : parameters.getBacktrackingDiveWeight();
     }
 

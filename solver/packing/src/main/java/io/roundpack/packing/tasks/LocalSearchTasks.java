@@ -36,7 +36,7 @@ final class LocalSearchTasks implements TaskKind {
         return context.getPatternSize() < parameters.getLargePatternSize()
                         && !isVolumeTight(context.root(), context.hints())
                 ? parameters.getLocalSearchWeight()
-                : parameters.getLargePatternLocalSearchWeight();
+                : parameters.getDenseLocalSearchWeight();
     }
 
     @Override

@@ -39,7 +39,7 @@ final class StagedDiveTasks implements TaskKind {
     @Override
     public double getWeight(PlanningContext context) {
         SolverParameters parameters = context.parameters();
-        boolean isDue = context.hints().getSearchRoundCount() >= parameters.getStagedDiveDelay();
+        boolean isDue = context.hints().getSearchRoundCount() >= parameters.getQuickSearchRoundCount();
         if (!context.isPlacementShort() || !isDue) {
             return 0;
         }

@@ -21,6 +21,7 @@ public final class TaskKinds {
             new RootLpTasks(),
             new LocalSearchTasks(),
             new BacktrackingDiveTasks(),
+            new RecombinationTasks(),
             new StagedDiveTasks());
 
     private TaskKinds() {}
