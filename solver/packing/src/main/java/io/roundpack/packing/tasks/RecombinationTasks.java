@@ -24,6 +24,8 @@ final class RecombinationTasks implements TaskKind {
 
     private static final double MIN_IMPROVEMENT = 0.015;
     private static final double MIN_DIVIDED_BUDGET = 1.5;
+    /** Below this, a member has too few hosts to share. */
+    private static final int MIN_ITEM_COUNT = 200;
 
     @Override
     public String getName() {
@@ -35,6 +37,7 @@ final class RecombinationTasks implements TaskKind {
         SolverParameters parameters = context.parameters();
         boolean isUseful = context.isPlacementShort()
                 && context.hints().getSearchRoundCount() >= parameters.getQuickSearchRoundCount()
+                && context.root().countItems() >= MIN_ITEM_COUNT
                 && context.root().getTypeCount() <= parameters.getMaxRecombinationTypeCount()
                 && context.getPatternSize() < parameters.getLargePatternSize();
         return isUseful ? parameters.getRecombinationWeight() : 0;
