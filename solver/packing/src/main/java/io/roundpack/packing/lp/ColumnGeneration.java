@@ -13,6 +13,7 @@ public final class ColumnGeneration {
     private static final double MIN_COLUMN_DUAL_VALUE = 0.99;
     private static final int CENTER_UPDATE_COUNT = 12;
     private static final int COLUMN_COPY_WORK = 100;
+    private static final long MAX_OVERRUN_WORK_PER_MOVE = 25_000;
 
     private final PackingNode node;
     private final SeededRandom random;
@@ -47,7 +48,7 @@ public final class ColumnGeneration {
         solveMaster(stepSize, CENTER_UPDATE_COUNT, budget);
     }
 
-    /** Walks once for each type, from one of its columns drawn in proportion to their values. */
+    /** Walks once for each type, from one of its columns drawn in proportion to their values. A pass may exceed {@code budget}, but skips its remaining walks once it has done so by several times its usual work. */
     public void generateColumns(int moveCount, WorkBudget budget) {
         int[] startColumns = new int[prices.length];
         double[] coverage = new double[prices.length];
@@ -63,6 +64,9 @@ public final class ColumnGeneration {
         }
         HeuristicPricer pricer = new HeuristicPricer(node, prices, random, null);
         maxDualValue = 0;
+        long overrunWork = MAX_OVERRUN_WORK_PER_MOVE * moveCount * prices.length;
+        long initialWork = budget.getUsed();
+        long remainingWork = budget.getRemaining();
         for (int type = 0; type < prices.length; type++) {
             if (node.getCount(type) > 0) {
                 boolean isCovered = coverage[type] > 0;
@@ -70,9 +74,11 @@ public final class ColumnGeneration {
                 if (!isCovered) {
                     addColumn(start);
                 }
-                double minDualValue = isCovered ? MIN_COLUMN_DUAL_VALUE : 0;
-                maxDualValue = Math.max(
-                        maxDualValue, pricer.walk(start, type, moveCount, minDualValue, budget, this::addColumn));
+                if (budget.getUsed() - initialWork - overrunWork <= remainingWork) {
+                    double minDualValue = isCovered ? MIN_COLUMN_DUAL_VALUE : 0;
+                    maxDualValue = Math.max(
+                            maxDualValue, pricer.walk(start, type, moveCount, minDualValue, budget, this::addColumn));
+                }
             }
         }
     }

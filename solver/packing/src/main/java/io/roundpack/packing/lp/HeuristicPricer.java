@@ -64,7 +64,7 @@ public final class HeuristicPricer {
         pattern = new MutablePattern(node, ranked);
         excessAllowances = new double[prices.length];
         Arrays.setAll(excessAllowances, type -> MAX_REPORTED_EXCESS_SHARE * prices[type] * node.getCount(type));
-        pattern.work = SETUP_WORK + (long) SETUP_WORK_PER_TYPE * prices.length;
+        pattern.work += SETUP_WORK + (long) SETUP_WORK_PER_TYPE * prices.length;
         collectedHashes = new int[collector == null ? 0 : 256 * Math.min(1024, Integer.highestOneBit(prices.length))];
     }
 

@@ -10,6 +10,8 @@ final class MutablePattern {
 
     private static final int WORD_WORK = 7;
     private static final int EXACT_CHECK_WORK = 80;
+    /** For each entry against which conflicts are tested. */
+    private static final int CONFLICT_WORK = 3;
 
     private final PackingNode node;
     private final RankedTypes ranked;
@@ -43,6 +45,7 @@ final class MutablePattern {
             }
         }
         groupMasks = new GroupMasks(node, ranked.types);
+        work = groupMasks.setupWork;
         entries = new int[node.countItems()];
     }
 
@@ -79,7 +82,11 @@ final class MutablePattern {
     /** Like {@link FitIndex#findCandidates}, without the members of the large conflict groups of the entries. */
     long findCandidates(long packedResidual, int firstRank) {
         long candidates = ranked.index.findCandidates(packedResidual, firstRank);
-        return groupMasks.isEmpty() ? candidates : groupMasks.removeConflicts(candidates, firstRank, entries, size);
+        if (candidates == 0 || groupMasks.isEmpty()) {
+            return candidates;
+        }
+        work += (long) CONFLICT_WORK * size;
+        return groupMasks.removeConflicts(candidates, firstRank, entries, size);
     }
 
     /** Returns the first rank from {@code fromRank} on that can be added and has a price above {@code minPrice}. */
@@ -114,6 +121,7 @@ final class MutablePattern {
             }
         }
         for (int position = 0; hasConflicts[rank] && position < size; position++) {
+            work += CONFLICT_WORK;
             if (node.hasConflict(ranked.types[rank], ranked.types[entries[position]])) {
                 return false;
             }
