@@ -23,8 +23,10 @@ final class GroupMasks {
     GroupMasks(PackingNode node, int[] types) {
         int[] sizes = countMembers(node, types);
         setupWork = MEMBERSHIP_WORK * Arrays.stream(sizes).asLongStream().sum();
-        int[] largeSizes =
-                Arrays.stream(sizes).filter(size -> size >= MIN_GROUP_SIZE).sorted().toArray();
+        int[] largeSizes = Arrays.stream(sizes)
+                .filter(size -> size >= MIN_GROUP_SIZE)
+                .sorted()
+                .toArray();
         int minSize = largeSizes.length > MAX_MASK_COUNT
                 ? largeSizes[largeSizes.length - MAX_MASK_COUNT - 1] + 1
                 : MIN_GROUP_SIZE;

@@ -1,7 +1,6 @@
 package io.roundpack.packing.tasks;
 
 import io.roundpack.packing.dive.Recombination;
-import io.roundpack.packing.hints.NoInput;
 import io.roundpack.packing.hints.PartialPlacement;
 import io.roundpack.packing.hints.Population;
 import io.roundpack.packing.hints.TaskInput;
@@ -15,15 +14,22 @@ import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/** Evolves one population of partial placements across rounds. Each task breeds from its own copy. */
+/**
+ * Evolves populations of partial placements across rounds. Tasks that share a population gain half as much each as a task
+ * that has its own, so they share one only when there are more tasks than islands.
+ */
 final class RecombinationTasks implements TaskKind {
     static final int POPULATION_SIZE = 16;
     /** A population is discarded once this many children have lowered its mean estimate by less than these hosts. */
     private static final int MAX_STALLED_CHILD_COUNT = 300;
 
     private static final double MIN_IMPROVEMENT = 0.015;
-    private static final double MIN_DIVIDED_BUDGET = 1.5;
+    /** Each costs about 30 kB of hints at 1,000 VMs. */
+    private static final int MAX_ISLAND_COUNT = 8;
     /** Below this, a member has too few hosts to share. */
     private static final int MIN_ITEM_COUNT = 200;
 
@@ -45,33 +51,55 @@ final class RecombinationTasks implements TaskKind {
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        round.addDividedTasks(
-                TaskInput.newBuilder().setRecombination(NoInput.getDefaultInstance()),
-                slotCount,
-                context.scaleBudget(MIN_DIVIDED_BUDGET));
+        for (int slot = 0; slot < slotCount; slot++) {
+            round.addTasks(TaskInput.newBuilder().setRecombination(slot % MAX_ISLAND_COUNT), 1);
+        }
     }
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
+        int island = input.getRecombination();
+        Population population = findPopulation(task.getHints().getPopulationsList(), island);
         Recombination.Offspring offspring = new Recombination(
                         task.root, task.getRootStart(), task.incumbent, task.random, budget)
-                .createOffspring(task.getHints().getPopulation().getMembersList(), POPULATION_SIZE);
-        task.summary.getOffspringBuilder().addAllMembers(offspring.improved()).setChildCount(offspring.childCount());
+                .createOffspring(population.getMembersList(), POPULATION_SIZE);
+        task.summary
+                .addOffspringBuilder()
+                .setIsland(island)
+                .addAllMembers(offspring.improved())
+                .setChildCount(offspring.childCount());
     }
 
     @Override
     public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
-        if (summaries.stream().anyMatch(TaskSummary::hasOffspring)) {
-            combined.setOffspring(mergePopulations(
-                    summaries.stream().map(TaskSummary::getOffspring).toList()));
-        }
+        summaries.stream()
+                .flatMap(summary -> summary.getOffspringList().stream())
+                .collect(Collectors.groupingBy(Population::getIsland, TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(offspring -> combined.addOffspring(mergePopulations(offspring)));
     }
 
     @Override
     public void concludeRound(TaskSummary summary, Conclusion conclusion) {
-        if (summary.hasOffspring()) {
-            conclusion.hints.setPopulation(advancePopulation(conclusion.hints.getPopulation(), summary.getOffspring()));
+        SortedMap<Integer, Population> populations = new TreeMap<>();
+        conclusion
+                .hints
+                .getPopulationsList()
+                .forEach(population -> populations.put(population.getIsland(), population));
+        for (Population offspring : summary.getOffspringList()) {
+            int island = offspring.getIsland();
+            populations.put(
+                    island,
+                    advancePopulation(findPopulation(conclusion.hints.getPopulationsList(), island), offspring));
         }
+        conclusion.hints.clearPopulations().addAllPopulations(populations.values());
+    }
+
+    private static Population findPopulation(List<Population> populations, int island) {
+        return populations.stream()
+                .filter(population -> population.getIsland() == island)
+                .findFirst()
+                .orElse(Population.newBuilder().setIsland(island).build());
     }
 
     /** Returns the population of the next round, which is empty if {@code previous} has stalled. */
@@ -87,11 +115,12 @@ final class RecombinationTasks implements TaskKind {
         }
         return next.getChildCount() < MAX_STALLED_CHILD_COUNT
                 ? next.setReferenceEstimate(previous.getReferenceEstimate()).build()
-                : Population.getDefaultInstance();
+                : next.clearMembers().clearChildCount().build();
     }
 
     private static Population.Builder mergePopulations(List<Population> populations) {
         return Population.newBuilder()
+                .setIsland(populations.get(0).getIsland())
                 .addAllMembers(Recombination.selectFittest(
                         populations.stream().flatMap(population -> population.getMembersList().stream())))
                 .setChildCount(
