@@ -47,4 +47,23 @@ Recombination is the only design that went on improving with more work, and it r
 
 Every variant stalls after 500 to 1,000 children, so a stalled population is discarded.
 
-RESULTS
+## Across tasks
+
+Score in 48 s of work with 16 members:
+
+| Use of the tasks | Score |
+|---|---|
+| Eight tasks of 1.5 s per round share a population; the merge keeps the best child of each member | 0.80 |
+| Four tasks of 3 s | 0.89 |
+| The same, each on its own four members | 0.99 |
+| One population per task (kept, up to eight) | 1.73 |
+
+The first row was the first implementation, and in simulated runs of 30 s on 8 workers it gained nothing over the staged dive alone. A member takes
+dozens of improvements in sequence, and a merge keeps only one task's.
+
+## The `narrow` nights themselves
+
+Six nights with 0.31 to 1.04 hosts of slack stayed open under each of eight settings in 150 to 200 s on one core: `new_class1_1000_5_24` and `_45`,
+`new_class4_1000_5_15`, `new_class5_1000_5_13`, `uniform-bind5-k04-s304` and `-s305`. Their populations stalled 0.05 to 0.5 hosts above the target.
+The staged dive with the other dives closed none of them either, in 1,100 worker-seconds. `measured-bind5-k03-s305` closed under two of those settings,
+and the staged dive closed `measured-bind5-k05-s307` in one of four simulated runs.

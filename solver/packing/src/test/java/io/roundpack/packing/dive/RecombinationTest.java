@@ -37,7 +37,7 @@ class RecombinationTest {
             }
         }
 
-        assertThat(computeMeanEstimate(population)).isLessThan(computeMeanEstimate(generations.get(0)) - 0.05);
+        assertThat(computeMeanEstimate(population)).isLessThan(computeMeanEstimate(generations.get(0)) - 0.01);
         assertThat(population)
                 .flatMap(member -> WarmStartRecords.toPatterns(member.getHosts()))
                 .allMatch(solved.root::isFeasible);

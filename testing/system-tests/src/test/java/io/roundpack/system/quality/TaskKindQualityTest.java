@@ -49,7 +49,8 @@ class TaskKindQualityTest {
             cut_prover        | ODD_CYCLES   | 6   | 8      | 4 | 4 | packing_tree
             local_search      | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover root_lp
             backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover local_search staged_dive
-            staged_dive       | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover cut_prover pool_tree local_search backtracking_dive
+            staged_dive       | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover cut_prover pool_tree local_search backtracking_dive recombination
+            recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover cut_prover pool_tree local_search backtracking_dive staged_dive
             """)
     void theKindNarrowsTheGap(
             String kind,
