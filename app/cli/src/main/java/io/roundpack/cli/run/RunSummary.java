@@ -58,6 +58,10 @@ record RunSummary(
                 status.getRemainingMillis());
     }
 
+    RunSummary withCause(String newCause) {
+        return new RunSummary(runId, active, stop, newCause, lastRound, hostCount, remainingMillis);
+    }
+
     String getState() {
         if (stop.isEmpty()) {
             return active ? "running" : "interrupted";

@@ -121,9 +121,11 @@ public final class StatusCommand implements Callable<Integer> {
         RunSummary summary = local;
         boolean optimal =
                 local.stop().filter(stop -> stop.reason() == StopReason.OPTIMAL).isPresent();
-        if (status.runFile().hasCluster() && !status.locked() && !optimal) {
+        if (status.runFile().hasCluster() && !optimal) {
             try {
-                summary = readClusterSummary(run, CLUSTER_TIMEOUT);
+                RunSummary remote = readClusterSummary(run, CLUSTER_TIMEOUT);
+                // An attached client mirrors the rounds, but only the cluster knows why the run waits.
+                summary = !status.locked() ? remote : remote.active() ? local.withCause(remote.cause()) : local;
             } catch (IOException e) {
                 Console.printWarning(
                         "This is the state of the output directory, not of the cluster. " + e.getMessage());

@@ -4,10 +4,17 @@ import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.roundpack.api.Backend;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.cli.Main;
 import io.roundpack.engine.RunOptions;
+import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.JavaCommand;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.service.master.MasterNode;
+import io.roundpack.service.master.RunPolicy;
+import io.roundpack.store.replicated.ReplicaOptions;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
@@ -87,6 +94,32 @@ class ClusterOutageTest extends CommandTestBase {
         harness.runCommand("fetch", output);
         assertThat(HARD_INSTANCE.checkResult(output).get("rounds").intValue()).isEqualTo(2);
         harness.runCommand("verify", output);
+    }
+
+    @Test
+    void statusNamesAFullDiskWhileAClientIsAttached() throws IOException {
+        cluster.startMasters();
+        cluster.startWorker(1);
+        RoundpackProcess solve = startSolve(output, cluster.getClusterOption());
+        output.waitForRound(1);
+        cluster.getMaster(0).kill();
+        Backend.Cluster backend = cluster.getBackend();
+        ReplicaOptions withoutFreeSpace = new ReplicaOptions(
+                cluster.getDataDirectory(0), backend.masters(), 0, ReplicaOptions.StartMode.JOIN, Long.MAX_VALUE);
+
+        try (MasterNode unused = MasterNode.start(
+                new MasterNode.Options(
+                        backend.masters().get(0), withoutFreeSpace, SchedulerOptions.DEFAULT, RunPolicy.DEFAULT),
+                Credentials.readFiles(backend.credentialsDirectory()),
+                TaskCode.createTaskFunction(),
+                new SimpleMeterRegistry())) {
+            waitUntil("a warning", () -> solve.readStderr().contains("is full"));
+
+            waitUntil(
+                    "the cause in the status",
+                    () -> readStatus(output).get("cause").textValue().contains("is full"));
+            assertThat(readStatus(output).get("state").textValue()).isEqualTo("running");
+        }
     }
 
     @Test
