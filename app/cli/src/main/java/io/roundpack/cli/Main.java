@@ -1,5 +1,6 @@
 package io.roundpack.cli;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.roundpack.cli.node.ClusterCommand;
 import io.roundpack.cli.node.CredentialsCommand;
@@ -83,12 +84,21 @@ public final class Main {
         });
         CommandLine commandLine = createCommandLine(arguments);
         logging.join();
-        int exitStatus = commandLine.execute(arguments);
+        int exitStatus = executeCommand(commandLine, arguments);
         // The shutdown aborts any call of a warm-up thread, which gRPC would log as errors.
         Logging.endLog();
         Transport.shutDown();
         StandbyWorker.discardWorker();
         System.exit(exitStatus);
+    }
+
+    private static int executeCommand(CommandLine commandLine, String[] arguments) {
+        try {
+            return commandLine.execute(arguments);
+        } catch (OutOfMemoryError e) {
+            // picocli passes no Error to its exception handler.
+            return reportFailure(e, commandLine.getErr());
+        }
     }
 
     /** Guesses from the unparsed arguments whether the command will start workers. */
@@ -160,6 +170,11 @@ public final class Main {
                     "error: " + failure.getMessage() + " (" + failure.getClass().getSimpleName() + ")");
         } else if (failure instanceof IOException || failure instanceof BadInputException) {
             errors.println("error: " + failure.getMessage());
+        } else if (Throwables.getRootCause(failure) instanceof OutOfMemoryError cause) {
+            long heapMebibytes = Runtime.getRuntime().maxMemory() >> 20;
+            errors.println("error: The command ran out of memory (" + cause.getMessage() + ") with a heap limit of "
+                    + heapMebibytes + " MiB. Raise the limit, for example with ROUNDPACK_JAVA_OPTIONS=-Xmx"
+                    + 4 * heapMebibytes + "m.");
         } else {
             errors.print("internal error: ");
             failure.printStackTrace(errors);

@@ -86,6 +86,26 @@ class JvmEnvironmentTest extends CommandTestBase {
     }
 
     @Test
+    void aClientThatRunsOutOfHeapNamesTheLimitAndHowToRaiseIt() throws IOException {
+        Path input = Files.writeString(
+                harness.resolvePath("large.csv"),
+                "name,cpu,note\n" + ("vm,1," + "x".repeat(4000) + "\n").repeat(10_000));
+
+        RoundpackProcess solve = harness.startProcess(
+                JavaCommand.createCommand(Main.class, List.of("-Xmx64m")),
+                "solve",
+                input,
+                "--host=cpu=64",
+                "-o",
+                output);
+
+        assertThat(solve.expectExit(1).readStderr())
+                .contains("error: The command ran out of memory", "ROUNDPACK_JAVA_OPTIONS=-Xmx")
+                .doesNotContain("\tat ");
+        assertThat(output.directory()).doesNotExist();
+    }
+
+    @Test
     void theLaunchScriptNamesTheModuleThatARuntimeLacks() throws IOException {
         Path javaHome = harness.resolvePath("jre");
         Files.createFile(
