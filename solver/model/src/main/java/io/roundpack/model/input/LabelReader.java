@@ -47,7 +47,7 @@ record LabelReader(ReadOptions options, InputErrors errors) {
     /** Returns the distinct groups that each cell lists. */
     List<List<String>> parseGroups(List<Cell> cells, boolean allowsSeveral) {
         LabelChecker checker = new LabelChecker(options, /* acceptsZero= */ false);
-        return errors.parseCells(cells, cell -> parseGroups(checkLength(cell), checker, allowsSeveral), List.of());
+        return errors.parseCells(cells, cell -> parseGroups(cell, checker, allowsSeveral), List.of());
     }
 
     private List<String> parseGroups(Cell cell, LabelChecker checker, boolean allowsSeveral) {
@@ -64,7 +64,7 @@ record LabelReader(ReadOptions options, InputErrors errors) {
             throw cell.createError("is a list in brackets. Write the names alone, as in a;b, or pass --literal-value.");
         }
         Set<String> groups = new LinkedHashSet<>();
-        for (String label : LIST_SPLITTER.split(text)) {
+        for (String label : splitNames(cell)) {
             String group = checker.checkLabel(cell, label);
             if (group != null) {
                 groups.add(group);
@@ -74,6 +74,18 @@ record LabelReader(ReadOptions options, InputErrors errors) {
             throw cell.createError("lists several groups. Give all VMs that must share a host one group.");
         }
         return new ArrayList<>(groups);
+    }
+
+    /** Returns the names that {@code cell} lists. The length limit applies to each name, not to the list. */
+    static List<String> splitNames(Cell cell) {
+        List<String> names = LIST_SPLITTER.splitToList(cell.text());
+        for (String name : names) {
+            if (name.length() > SizeLimits.MAX_NAME_LENGTH) {
+                throw cell.createError(
+                        "lists a name that exceeds the limit of " + SizeLimits.MAX_NAME_LENGTH + " characters.");
+            }
+        }
+        return names;
     }
 
     static Cell checkLength(Cell cell) {

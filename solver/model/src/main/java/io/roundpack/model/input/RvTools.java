@@ -83,15 +83,14 @@ final class RvTools {
         table.readColumn(RULE_KINDS_HEADER, RULE_KINDS_HEADER).forEach(cell -> kindsByRow.put(cell.row(), cell));
         List<Rules> rules = errors.parseCells(
                 table.readColumn(RULE_NAMES_HEADER, RULE_NAMES_HEADER),
-                names -> parseRules(
-                        kindsByRow.getOrDefault(names.row(), names), LabelReader.checkLength(names), options),
+                names -> parseRules(kindsByRow.getOrDefault(names.row(), names), names, options),
                 Rules.NONE);
         return Optional.of(mergeAffinityRules(rules, clusters));
     }
 
     private static Rules parseRules(Cell kindsCell, Cell namesCell, ReadOptions options) {
         List<String> kinds = LabelReader.LIST_SPLITTER.splitToList(kindsCell.text());
-        List<String> names = LabelReader.LIST_SPLITTER.splitToList(namesCell.text());
+        List<String> names = LabelReader.splitNames(namesCell);
         if (kinds.size() != names.size()
                 && (names.isEmpty() || Set.copyOf(kinds).size() != 1)) {
             throw namesCell.createError(

@@ -99,6 +99,18 @@ class RuleColumnTest {
     }
 
     @Test
+    void lengthLimitAppliesToEachGroupNameAndNotToTheList() {
+        String name = "g".repeat(SizeLimits.MAX_NAME_LENGTH);
+
+        assertThat(readCsv(createTable("anti_affinity_group", name + ";x", name), HOST)
+                        .getVms())
+                .flatExtracting(Vm::antiAffinityGroups)
+                .containsExactlyInAnyOrder(name, "x", name);
+        assertThatThrownBy(() -> readCsv(createTable("anti_affinity_group", name + "g;x", "x"), HOST))
+                .hasMessageContainingAll("row 2", "lists a name that exceeds the limit of 1000 characters");
+    }
+
+    @Test
     void bracketedGroupListIsRefused() {
         assertThatThrownBy(() -> readCsv(createTable("anti_affinity_group", "[x;y]", "x"), HOST))
                 .hasMessageContaining("row 2: anti_affinity_group \"[x;y]\" is a list in brackets");
