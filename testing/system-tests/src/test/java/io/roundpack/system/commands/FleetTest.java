@@ -39,6 +39,21 @@ class FleetTest extends CommandTestBase {
         return Files.write(file, rows);
     }
 
+    /** Returns the run ids. */
+    private List<String> submitTwinClusters(TestCluster cluster) throws IOException {
+        return harness.runCommand(
+                        "solve",
+                        writeTwinClusters(),
+                        TestInstance.HOST_OPTION,
+                        "-o",
+                        output,
+                        cluster.getClusterOption(),
+                        "--detach")
+                .readStdout()
+                .lines()
+                .toList();
+    }
+
     private void assertEditIsRejected(
             String fileName,
             String pattern,
@@ -126,17 +141,7 @@ class FleetTest extends CommandTestBase {
             cluster.startMasters();
             cluster.startWorker(2);
             cluster.waitUntilHealthy(1);
-            List<String> runIds = harness.runCommand(
-                            "solve",
-                            writeTwinClusters(),
-                            TestInstance.HOST_OPTION,
-                            "-o",
-                            output,
-                            cluster.getClusterOption(),
-                            "--detach")
-                    .readStdout()
-                    .lines()
-                    .toList();
+            List<String> runIds = submitTwinClusters(cluster);
             for (String runId : runIds) {
                 waitUntil(
                         "the end of the run",
@@ -155,6 +160,30 @@ class FleetTest extends CommandTestBase {
             assertThat(RunOutput.parseJson(harness.runCommand("list", "--json", cluster.getClusterOption())
                             .readStdout()))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void cancelStopsEveryClusterAndResumeContinuesThem() throws IOException {
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            cluster.startMasters();
+            cluster.waitUntilHealthy(0);
+            // Without a worker both runs stay open.
+            List<String> runIds = submitTwinClusters(cluster);
+
+            RoundpackProcess cancel = harness.runCommand("cancel", output);
+
+            assertThat(cancel.readStdout().lines())
+                    .hasSize(2)
+                    .isEqualTo(runIds.stream()
+                            .map(runId -> "Run " + runId + " has stopped: cancelled")
+                            .toList());
+            assertThat(readStatus(output).get("clusters"))
+                    .extracting(run -> run.get("state").textValue())
+                    .containsExactly("cancelled", "cancelled");
+            cluster.startWorker(2);
+            harness.runCommand("resume", output, "--max-gap=0");
+            harness.runCommand("verify", output);
         }
     }
 
