@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -108,8 +109,7 @@ public final class VerifyCommand implements Callable<Integer> {
         printAudit(run, output);
         output.plan().getWorkload().getSource().describeRounding().ifPresent(Console::printLine);
         if (inputFile != null) {
-            output.checkInputFile(inputFile);
-            printFormatted("Checked the input: %s and the recorded options yield instance.json.", inputFile);
+            checkInputFile(output, inputFile);
         }
         boolean needsSearch = !run.listPriceBounds().isEmpty() || run.closedSubtreeCount() > 0;
         if (needsSearch) {
@@ -132,6 +132,16 @@ public final class VerifyCommand implements Callable<Integer> {
                         ? "holds if the recorded searches were correct"
                         : "is proved independently of the solver");
         return output;
+    }
+
+    private static void checkInputFile(AuditedOutput output, Path file) throws IOException {
+        Optional<String> difference = output.checkInputFile(file);
+        printFormatted(
+                "Checked the input: %s and the recorded options yield instance.json%s.",
+                file, difference.isPresent() ? ", but only as release 0.1.0 read the file" : "");
+        difference.ifPresent(text -> Console.printWarning(
+                "The plan may not fit the real VMs: release 0.1.0 read a kilobyte as 1,000 bytes and dropped unknown"
+                        + " columns. Solve the file again, since this release reads it differently. " + text));
     }
 
     private static void printAudit(AuditedRun run, AuditedOutput output) {

@@ -3,7 +3,6 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
@@ -69,15 +68,26 @@ public final class WorkloadReader {
      * @throws BadInputException if they yield no workload
      */
     public static boolean yieldsWorkload(Path path, Workload workload) {
+        return yieldsWorkload(path, workload, workload.getSource().options());
+    }
+
+    /**
+     * As {@link #yieldsWorkload(Path, Workload)}, with the choices that release 0.1.0 made where this one asks: a
+     * kilobyte of 1,000 bytes, and no meaning for the columns that {@code workload} records as unused.
+     */
+    public static boolean yieldsWorkloadWithLegacyDefaults(Path path, Workload workload) {
         InputSource source = workload.getSource();
-        ReadOptions reading = source.options().reading();
-        // These settings change no reading that succeeded. They reproduce those that version 0.1.0 made without asking.
-        InputOptions options = source.options()
-                .withReading(reading.toBuilder()
-                        .setKilobyte(requireNonNullElse(reading.kilobyte(), 1000))
-                        .setIgnoredColumns(
-                                reading.equals(ReadOptions.DEFAULT) ? source.unusedColumns() : reading.ignoredColumns())
-                        .build());
+        ReadOptions legacyDefaults = ReadOptions.DEFAULT.toBuilder()
+                .setKilobyte(1000)
+                .setIgnoredColumns(source.unusedColumns())
+                .build();
+        // Release 0.1.0 had no ReadOptions.
+        return source.options().reading().equals(ReadOptions.DEFAULT)
+                && yieldsWorkload(path, workload, source.options().withReading(legacyDefaults));
+    }
+
+    private static boolean yieldsWorkload(Path path, Workload workload, InputOptions options) {
+        InputSource source = workload.getSource();
         return readWorkloads(path, options).stream()
                 .anyMatch(other -> Objects.equals(other.getSource().cluster(), source.cluster())
                         && other.getSource().clusterCount() == source.clusterCount()

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -166,8 +167,12 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 HexFormat.of().formatHex(manifest.getStateDigest().toByteArray()));
     }
 
-    /** Checks that reading {@code inputFile} with the run's options gives exactly the content of instance.json. */
-    public void checkInputFile(Path inputFile) throws IOException {
+    /**
+     * Checks that reading {@code inputFile} with the run's options gives exactly the content of instance.json.
+     *
+     * @return how this release's reading differs, if only that of release 0.1.0 gives the content
+     */
+    public Optional<String> checkInputFile(Path inputFile) throws IOException {
         Workload workload = plan.getWorkload();
         String sha256 = MoreFiles.asByteSource(inputFile).hash(Hashing.sha256()).toString();
         checkCondition(
@@ -176,14 +181,24 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 inputFile,
                 sha256,
                 workload.getSource().sha256());
+        String difference;
+        try {
+            if (WorkloadReader.yieldsWorkload(inputFile, workload)) {
+                return Optional.empty();
+            }
+            difference = "It derives other VMs, clusters or rules from the file.";
+        } catch (BadInputException e) {
+            difference = String.valueOf(e.getMessage());
+        }
         try {
             checkCondition(
-                    WorkloadReader.yieldsWorkload(inputFile, workload),
+                    WorkloadReader.yieldsWorkloadWithLegacyDefaults(inputFile, workload),
                     "%s does not follow from %s and the recorded options",
                     InstanceJson.FILE_NAME,
                     inputFile);
         } catch (BadInputException e) {
             throw new VerificationException(e, "the recorded options do not apply to the input");
         }
+        return Optional.of(difference);
     }
 }

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Users keep their output directories, so every later release must read these. Their README has the commands. */
 class StoredRunTest extends CommandTestBase {
@@ -27,7 +29,18 @@ class StoredRunTest extends CommandTestBase {
         assertThat(status.get("state").textValue()).isEqualTo("finished");
         assertThat(status.get("rounds").intValue()).isEqualTo(4);
         assertThat(verify.readStdout()).contains("13 hosts, lower bound 13, optimal");
+        assertThat(verify.readStderr()).doesNotContain("warning:");
         assertThat(hashFiles(DIRECTORY)).isEqualTo(files);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"megabytes, --kilobyte", "dropped-clusters, clusters"})
+    void verifyWarnsOfAnInputThatThisReleaseReadsDifferently(String name, String expectedCause) {
+        RoundpackProcess verify =
+                harness.runCommand("verify", DIRECTORY.resolve(name), "--input", DIRECTORY.resolve(name + ".csv"));
+
+        assertThat(verify.readStdout()).contains("only as release 0.1.0 read the file");
+        assertThat(verify.readStderr()).contains("warning: The plan may not fit", expectedCause);
     }
 
     @Test
