@@ -36,10 +36,11 @@ require_build_tools() {
 }
 
 # Usage, in the repository root: remove_stale_generated_sources
-# The protobuf plugin keeps the classes of deleted messages, which then fail to compile.
+# The protobuf plugin keeps the classes of deleted messages, which then fail to compile. The checksum covers modification
+# times, not contents, because a direct Maven build may have compiled a schema that was restored afterwards.
 remove_stale_generated_sources() {
     local checksum stamp=target/proto-checksum
-    checksum=$(find ./*/*/src/main/proto -type f -exec cksum {} + | LC_ALL=C sort | cksum)
+    checksum=$(find ./*/*/src/main/proto -type f -printf '%p %T@\n' | LC_ALL=C sort | cksum)
     if [[ ! -f $stamp || $(<"$stamp") != "$checksum" ]]; then
         rm -rf ./*/*/target/{generated-sources,protobuf-maven-plugin}
         mkdir -p target
