@@ -157,11 +157,11 @@ def check_conflict_bound(instance, certificate):
 
 
 def check_price_bound(instance, certificate, rows):
-    def compute_worth(items):
+    def compute_dual_value(items):
         penalty = sum(cut["penalty"] * (len(items.intersection(cut["items"])) // 2) for cut in certificate["cuts"])
         return sum(certificate["item_prices"][item] for item in items) - penalty
 
-    bound, total = certificate["bound"], compute_worth(set(instance["vm_items"]))
+    bound, total = certificate["bound"], compute_dual_value(set(instance["vm_items"]))
     values = certificate["item_prices"] + [cut["penalty"] for cut in certificate["cuts"]]
     check_condition(min(values) >= 0, f"a price or penalty ({min(values)}) is negative")
     check_condition(bound >= 2 and total >= 1, f"bound ({bound}) must be at least 2 and the total ({total}) positive")
@@ -170,11 +170,12 @@ def check_price_bound(instance, certificate, rows):
     for vm, item in zip(instance["vms"], instance["vm_items"]):
         items_by_host[host_by_name[vm["name"]]].add(item)
     for host, items in items_by_host.items():
-        check_condition(compute_worth(items) <= threshold, f"host {host!r} is worth more than {threshold}")
+        dual_value = compute_dual_value(items)
+        check_condition(dual_value <= threshold, f"host {host!r} has the dual value {dual_value}, above {threshold}")
     return (
-        f"At least {bound} hosts are needed if no feasible load is worth more than {threshold}, "
-        f"since all VMs are worth {total}.\n"
-        "Not checked: loads that the placement does not use. `roundpack verify --full` searches them all."
+        f"At least {bound} hosts are needed if no feasible pattern has a dual value above {threshold}, "
+        f"since that of all VMs is {total}.\n"
+        "Not checked: patterns that the placement does not use. `roundpack verify --full` searches them all."
     )
 
 

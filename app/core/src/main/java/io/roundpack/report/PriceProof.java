@@ -9,16 +9,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The price argument of docs/proofs.md: {@code fewerHostCount} hosts hold at most {@code fewerHostWorth}.
+ * The price argument of docs/proofs.md: {@code fewerHostCount} hosts hold at most {@code fewerHostDualValue}.
  *
- * @param netWorth {@code totalPrice} less the penalties of the cuts; null if there are none
+ * @param netDualValue {@code totalPrice} less the penalties of the cuts; null if there are none
  */
 record PriceProof(
         String totalPrice,
-        @Nullable String netWorth,
+        @Nullable String netDualValue,
         String threshold,
         int fewerHostCount,
-        String fewerHostWorth,
+        String fewerHostDualValue,
         List<PricedItem> items) {
     private static final int MAX_ITEM_COUNT = 10;
 
@@ -32,9 +32,9 @@ record PriceProof(
             return null;
         }
         BigInteger totalPrice = prices.stream().map(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
-        BigInteger netWorth = totalPrice.subtract(BigInteger.valueOf(bound.totalPenalty()));
+        BigInteger netDualValue = totalPrice.subtract(BigInteger.valueOf(bound.totalPenalty()));
         BigInteger fewerHostCount = BigInteger.valueOf(bound.hostCount() - 1L);
-        BigInteger threshold = netWorth.subtract(BigInteger.ONE).divide(fewerHostCount);
+        BigInteger threshold = netDualValue.subtract(BigInteger.ONE).divide(fewerHostCount);
         List<PricedItem> items = IntStream.range(0, prices.size())
                 .boxed()
                 .sorted(Comparator.comparing(prices::get, Comparator.reverseOrder()))
@@ -50,7 +50,7 @@ record PriceProof(
                 .toList();
         return new PriceProof(
                 Formats.groupDigits(totalPrice),
-                bound.totalPenalty() == 0 ? null : Formats.groupDigits(netWorth),
+                bound.totalPenalty() == 0 ? null : Formats.groupDigits(netDualValue),
                 Formats.groupDigits(threshold),
                 fewerHostCount.intValue(),
                 Formats.groupDigits(threshold.multiply(fewerHostCount)),

@@ -56,12 +56,12 @@ public final class LocalSearchRuns implements Runnable {
         for (int seed = 1; seed <= seedCount; seed++) {
             WorkBudget budget = new WorkBudget((long) (seconds * WorkBudget.UNITS_PER_SECOND));
             long startNanos = System.nanoTime();
-            List<Pattern> loads =
+            List<Pattern> patterns =
                     LocalSearch.reduceHosts(node, start, target, seed, budget).orElse(start);
             System.out.printf(
                     "  seed %d: %d hosts, work %.3f s, wall %.3f s%n",
                     seed,
-                    loads.size(),
+                    patterns.size(),
                     (double) budget.getUsed() / WorkBudget.UNITS_PER_SECOND,
                     (System.nanoTime() - startNanos) / 1e9);
         }

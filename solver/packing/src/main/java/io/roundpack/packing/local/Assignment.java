@@ -23,9 +23,9 @@ final class Assignment {
     private final int[] conflictCounts;
     private int hostCount;
 
-    /** Assigns the first {@code hostCount} of {@code loads}. Copies beyond a type's count are skipped. */
-    Assignment(ScaledItems items, List<Pattern> loads, int hostCount) {
-        this(items, findHosts(items, loads, hostCount), hostCount);
+    /** Assigns the first {@code hostCount} of {@code patterns}. Copies beyond a type's count are skipped. */
+    Assignment(ScaledItems items, List<Pattern> patterns, int hostCount) {
+        this(items, findHosts(items, patterns, hostCount), hostCount);
     }
 
     /** Assigns each item to its entry of {@code hosts}, which is below {@code hostCount} or {@link #NO_HOST}. */
@@ -46,12 +46,12 @@ final class Assignment {
         }
     }
 
-    private static int[] findHosts(ScaledItems items, List<Pattern> loads, int hostCount) {
+    private static int[] findHosts(ScaledItems items, List<Pattern> patterns, int hostCount) {
         int[] hosts = new int[items.itemCount];
         Arrays.fill(hosts, NO_HOST);
         int[] unplacedCounts = items.node.copyCounts();
-        for (int host = 0; host < Math.min(hostCount, loads.size()); host++) {
-            for (int type : loads.get(host).toArray()) {
+        for (int host = 0; host < Math.min(hostCount, patterns.size()); host++) {
+            for (int type : patterns.get(host).toArray()) {
                 if (unplacedCounts[type] > 0) {
                     hosts[items.firstItemByType[type] + --unplacedCounts[type]] = host;
                 }
@@ -199,18 +199,18 @@ final class Assignment {
         updateExcesses(host);
     }
 
-    /** Returns the loads of the non-empty hosts. */
+    /** Returns the patterns of the non-empty hosts. */
     List<Pattern> toPatterns() {
-        List<Pattern> loads = new ArrayList<>();
+        List<Pattern> patterns = new ArrayList<>();
         for (int host = 0; host < hostCount; host++) {
             int[] types = itemsByHost[host].toArray();
             for (int index = 0; index < types.length; index++) {
                 types[index] = items.types[types[index]];
             }
             if (types.length > 0) {
-                loads.add(Pattern.of(types));
+                patterns.add(Pattern.of(types));
             }
         }
-        return loads;
+        return patterns;
     }
 }

@@ -38,13 +38,13 @@ public final class FirstFitDecreasing {
     }
 
     /**
-     * Returns a feasible placement that keeps what fits of each load in {@code start} and adds all other copies by first
-     * fit. The loads may be empty or infeasible, and may hold too few or too many copies of a type.
+     * Returns a feasible placement that keeps what fits of each pattern in {@code start} and adds all other copies by first
+     * fit. The patterns may be empty or infeasible, and may hold too few or too many copies of a type.
      */
     public static List<Pattern> repairPatterns(PackingNode node, List<Pattern> start) {
         FirstFitDecreasing packer = new FirstFitDecreasing(node);
-        for (Pattern load : start) {
-            packer.addFeasiblePart(load);
+        for (Pattern pattern : start) {
+            packer.addFeasiblePart(pattern);
         }
         for (int type : sortTypesByDecreasingSize(node)) {
             // A host that rejected one copy rejects the next one too.
@@ -83,9 +83,9 @@ public final class FirstFitDecreasing {
         return size;
     }
 
-    private void addFeasiblePart(Pattern load) {
+    private void addFeasiblePart(Pattern pattern) {
         int host = hosts.size();
-        for (int type : load.toArray()) {
+        for (int type : pattern.toArray()) {
             if (unplacedCounts[type] > 0 && findHost(type, host) == host) {
                 addCopy(type, host);
             }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * What the pool search gains by assigning each item, as a fraction of a host: a weighted sum of its demands, plus a
- * surcharge that grows while the item finds no host and so learns how much waste the item is worth.
+ * surcharge that grows while the item finds no host and so estimates how much waste its assignment justifies.
  */
 final class ItemPrices {
     private static final double RATE_EXPONENT = 2.9;

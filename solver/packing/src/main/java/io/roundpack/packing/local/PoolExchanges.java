@@ -50,7 +50,7 @@ final class PoolExchanges {
 
     /** Sets the price of an unassigned item. */
     void setPrice(int item, double price) {
-        // Even an item without demands must be worth assigning.
+        // Assigning an item without demands must still be a gain.
         itemValues[item * columnCount + priceColumn] = -1 - (int) (price * ScaledItems.CAPACITY);
     }
 

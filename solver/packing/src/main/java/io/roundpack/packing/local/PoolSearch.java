@@ -56,7 +56,7 @@ final class PoolSearch {
     private final double initialPoolVolume;
     private final double initialPoolSize;
     private final double initialIncrement;
-    private List<Pattern> bestLoads = List.of();
+    private List<Pattern> bestPatterns = List.of();
     /** The lowest sum of hosts and pool volume so far, among the states whose pool fits into one host. */
     private double bestHostCount = Double.POSITIVE_INFINITY;
 
@@ -91,8 +91,8 @@ final class PoolSearch {
     }
 
     /**
-     * Returns the loads of the best state. They omit the items of its pool, which usually fit into one more host. With
-     * lossy scaling, a load may exceed a capacity by a rounding error.
+     * Returns the patterns of the best state. They omit the items of its pool, which usually fit into one more host. With
+     * lossy scaling, a pattern may exceed a capacity by a rounding error.
      */
     List<Pattern> runPass() {
         spreadItems((int) Math.max(0, (3.0 * lowerBound + assignment.getHostLimit()) / 4 - initialPoolVolume));
@@ -113,7 +113,7 @@ final class PoolSearch {
                 exchanges.removeCheapestHost(indexedPrices);
             }
         }
-        return bestLoads.isEmpty() ? assignment.toPatterns() : bestLoads;
+        return bestPatterns.isEmpty() ? assignment.toPatterns() : bestPatterns;
     }
 
     /** Gives each item, largest first, to the host with the most room in its dimensions. Small items stay in the pool. */
@@ -186,7 +186,7 @@ final class PoolSearch {
         double volume = measurePool();
         if (volume <= 1 && assignment.getHostCount() + volume < bestHostCount) {
             bestHostCount = assignment.getHostCount() + volume;
-            bestLoads = assignment.toPatterns();
+            bestPatterns = assignment.toPatterns();
             budget.charge(20L * items.itemCount);
         }
         return volume;

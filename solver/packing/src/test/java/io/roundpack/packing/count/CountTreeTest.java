@@ -33,10 +33,7 @@ class CountTreeTest {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
         PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, List.of());
-        long bestDualValue = knapsack.patterns.stream()
-                .mapToLong(prices::computeDualValue)
-                .max()
-                .orElseThrow();
+        long bestDualValue = findBestDualValue(knapsack, prices);
         Assume.that(bestDualValue > 0);
         // The highest true bound, or the lowest false one.
         int bound = prices.computeBound(bestDualValue) + random.nextInt(2);
@@ -57,10 +54,7 @@ class CountTreeTest {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
         PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, List.of());
-        long bestDualValue = knapsack.patterns.stream()
-                .mapToLong(prices::computeDualValue)
-                .max()
-                .orElseThrow();
+        long bestDualValue = findBestDualValue(knapsack, prices);
         Assume.that(bestDualValue > 1);
         long threshold = random.nextInt(2) == 0 ? bestDualValue - 1 : bestDualValue * 3 / 4;
 
@@ -103,5 +97,12 @@ class CountTreeTest {
             searched.open().forEach(open::push);
         }
         return true;
+    }
+
+    private static long findBestDualValue(RandomKnapsack knapsack, PriceVector prices) {
+        return knapsack.patterns.stream()
+                .mapToLong(prices::computeDualValue)
+                .max()
+                .orElseThrow();
     }
 }

@@ -36,15 +36,15 @@ class FirstFitDecreasingTest {
                         .limit(size)
                         .toArray()))
                 .toList();
-        List<Pattern> loads = FirstFitDecreasing.repairPatterns(node, start);
-        assertFeasiblePlacement(node, loads);
-        assertThat(loads).noneMatch(load -> load.size() == 0);
+        List<Pattern> patterns = FirstFitDecreasing.repairPatterns(node, start);
+        assertFeasiblePlacement(node, patterns);
+        assertThat(patterns).noneMatch(pattern -> pattern.size() == 0);
     }
 
     @Test
     void repairLeavesAFeasiblePlacementUnchanged() {
         PlantedInstance planted = new PlantedInstance(1, new Shape(20, 5, 4, Long.MAX_VALUE, Long.MAX_VALUE), 3);
-        List<Pattern> loads = planted.rootTypes.groupItems(planted.hosts);
-        assertThat(FirstFitDecreasing.repairPatterns(planted.node, loads)).isEqualTo(loads);
+        List<Pattern> patterns = planted.rootTypes.groupItems(planted.hosts);
+        assertThat(FirstFitDecreasing.repairPatterns(planted.node, patterns)).isEqualTo(patterns);
     }
 }

@@ -41,10 +41,10 @@ class LocalSearchTest {
                 start.add(Pattern.of(type));
             }
         }
-        List<Pattern> loads = LocalSearch.reduceHosts(node, start, 1, seed, new WorkBudget(300_000L * itemCount))
+        List<Pattern> patterns = LocalSearch.reduceHosts(node, start, 1, seed, new WorkBudget(300_000L * itemCount))
                 .orElse(start);
-        assertFeasiblePlacement(node, loads);
-        assertThat(loads.size() < itemCount)
+        assertFeasiblePlacement(node, patterns);
+        assertThat(patterns.size() < itemCount)
                 .isEqualTo(FirstFitDecreasing.packItems(node).size() < itemCount);
     }
 
@@ -86,10 +86,10 @@ class LocalSearchTest {
         List<Pattern> partial =
                 new ArrayList<>(planted.rootTypes.groupItems(planted.hosts).subList(0, 20));
         partial.add(partial.get(0));
-        List<Pattern> loads = LocalSearch.completePlacement(planted.node, partial, 30, 1, new WorkBudget(AMPLE_WORK))
+        List<Pattern> patterns = LocalSearch.completePlacement(planted.node, partial, 30, 1, new WorkBudget(AMPLE_WORK))
                 .orElseThrow();
-        assertFeasiblePlacement(planted.node, loads);
-        assertThat(loads).hasSizeLessThanOrEqualTo(30);
+        assertFeasiblePlacement(planted.node, patterns);
+        assertThat(patterns).hasSizeLessThanOrEqualTo(30);
     }
 
     @Test
@@ -134,11 +134,11 @@ class LocalSearchTest {
 
     private static void assertReachesPlantedHostCount(Shape shape, int groupSize) {
         PackingNode node = new PlantedInstance(1, shape, groupSize).node;
-        List<Pattern> loads = LocalSearch.reduceHosts(
+        List<Pattern> patterns = LocalSearch.reduceHosts(
                         node, FirstFitDecreasing.packItems(node), shape.hostCount(), 1, new WorkBudget(AMPLE_WORK))
                 .orElseThrow();
-        assertFeasiblePlacement(node, loads);
-        assertThat(loads).hasSize(shape.hostCount());
+        assertFeasiblePlacement(node, patterns);
+        assertThat(patterns).hasSize(shape.hostCount());
     }
 
     /** A search that runs both kernels. */

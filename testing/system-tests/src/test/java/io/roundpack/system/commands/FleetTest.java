@@ -18,11 +18,6 @@ import org.junit.jupiter.api.Test;
 /** Pins, host states and several clusters, through the commands. */
 class FleetTest extends CommandTestBase {
     private static final Path EXAMPLES = Path.of("../../examples").toAbsolutePath();
-    private static final List<String> STANDALONE_CHECKER = List.of(
-            "python3",
-            Path.of("../../solver/verifier/standalone/check_run.py")
-                    .toAbsolutePath()
-                    .toString());
 
     private List<String> readRows(String fileName) throws IOException {
         return Files.readAllLines(output.directory().resolve(fileName));
@@ -67,9 +62,7 @@ class FleetTest extends CommandTestBase {
 
         assertThat(harness.startCommand("verify", output).expectExit(1).readStderr())
                 .contains(expectedMessage);
-        assertThat(harness.startProcess(STANDALONE_CHECKER, output)
-                        .expectExit(1)
-                        .readStderr())
+        assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
                 .contains(expectedStandaloneMessage);
         Files.writeString(file, original);
     }
@@ -95,7 +88,7 @@ class FleetTest extends CommandTestBase {
         assertThat(harness.runCommand("verify", output, "--full", "--input", input)
                         .readStdout())
                 .contains("2 clusters, which share no host: 3 hosts, lower bound 3");
-        harness.startProcess(STANDALONE_CHECKER, output).expectExit(0);
+        harness.startStandaloneChecker(output).expectExit(0);
 
         String production = "clusters/1-prod/placement.csv";
         assertEditIsRejected(production, "licence,esx-1", "licence,esx-3", "is pinned", "pinned VM");
@@ -132,7 +125,7 @@ class FleetTest extends CommandTestBase {
         assertThat(readRows("placement.csv")).contains(TestInstance.NAME_PREFIX + "0,'=../west-0,'=../west");
         assertThat(readStatus(output).get("status").textValue()).isEqualTo("optimal");
         harness.runCommand("verify", output, "--full");
-        harness.startProcess(STANDALONE_CHECKER, output).expectExit(0);
+        harness.startStandaloneChecker(output).expectExit(0);
     }
 
     @Test

@@ -12,7 +12,6 @@ import io.roundpack.search.OpenSubtree;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.SearchTask;
-import io.roundpack.search.Solution;
 import io.roundpack.search.Step;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Runs the real solver, but searches each pricing tree that closed a node again, through the frontier and with no
@@ -37,7 +35,11 @@ final class DeferredPricingProblem extends ForwardingProblem {
         return new DeferringTask(super.createTask(state, seed));
     }
 
-    private record DeferringTask(SearchTask task) implements SearchTask {
+    private static final class DeferringTask extends ForwardingTask {
+        DeferringTask(SearchTask task) {
+            super(task);
+        }
+
         @Override
         public MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates) {
             Map<Subtree, BoundTree> treesByNode = new HashMap<>();
@@ -77,21 +79,6 @@ final class DeferredPricingProblem extends ForwardingProblem {
         public BoundTreeResult searchBoundTree(BoundTree tree, Subtree subtree, WorkBudget budget) {
             budget.charge(budget.getRemaining());
             return task.searchBoundTree(tree, subtree, budget);
-        }
-
-        @Override
-        public void runHeuristic(ByteString heuristic, WorkBudget budget) {
-            task.runHeuristic(heuristic, budget);
-        }
-
-        @Override
-        public Optional<Solution> getImprovedSolution() {
-            return task.getImprovedSolution();
-        }
-
-        @Override
-        public ByteString getSummary() {
-            return task.getSummary();
         }
     }
 }

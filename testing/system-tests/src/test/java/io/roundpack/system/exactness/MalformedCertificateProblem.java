@@ -16,14 +16,12 @@ import io.roundpack.search.OpenSubtree;
 import io.roundpack.search.RoundConclusion;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.SearchTask;
-import io.roundpack.search.Solution;
 import io.roundpack.search.Step;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.verifier.certificate.PackingRules;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 
 /** The real solver, except that it once claims the incumbent to be optimal on a certificate without a branching order. */
 final class MalformedCertificateProblem extends ForwardingProblem {
@@ -84,9 +82,8 @@ final class MalformedCertificateProblem extends ForwardingProblem {
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
-        SearchTask task = super.createTask(state, seed);
         BoundTree falseTree = createFalseTree(state);
-        return new SearchTask() {
+        return new ForwardingTask(super.createTask(state, seed)) {
             @Override
             public MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates) {
                 if (plantOnce(Source.TASK_TREE)) {
@@ -105,21 +102,6 @@ final class MalformedCertificateProblem extends ForwardingProblem {
                 return tree.equals(falseTree)
                         ? new BoundTreeResult.Searched(List.of(subtree), List.of(), 1)
                         : task.searchBoundTree(tree, subtree, budget);
-            }
-
-            @Override
-            public void runHeuristic(ByteString heuristic, WorkBudget budget) {
-                task.runHeuristic(heuristic, budget);
-            }
-
-            @Override
-            public Optional<Solution> getImprovedSolution() {
-                return task.getImprovedSolution();
-            }
-
-            @Override
-            public ByteString getSummary() {
-                return task.getSummary();
             }
         };
     }

@@ -44,12 +44,6 @@ class VerifyCommandTest {
             idle,1,1,,,h5
             """;
 
-    private static final List<String> STANDALONE_CHECKER = List.of(
-            "python3",
-            Path.of("../../solver/verifier/standalone/check_run.py")
-                    .toAbsolutePath()
-                    .toString());
-
     private static ProcessHarness harness;
     private static Path inputFile;
     private static Path original;
@@ -120,7 +114,7 @@ class VerifyCommandTest {
             placement.csv    | (y,)h.               | $1h2             | anti_affinity_group      | anti-affinity
             placement.csv    | idle,h.\\n           | ''               | is missing               | exactly once
             placement.csv    | idle,h.              | idle,h5          | uses 5 hosts             | hosts is 4
-            root-prices.json | "bound":4            | "bound":5        | root-prices.json differs | worth more than
+            root-prices.json | "bound":4            | "bound":5        | root-prices.json differs | has the dual value
             result.json      | ("lower_bound"\\D*)4 | $15              | lower_bound is 5         | gap is 0
             result.json      | (status"\\W*)optimal | $1feasible       | status is feasible       | status is feasible
             result.json      | "gap"                | "hosts":3,"gap"  | Duplicate field          | hosts is 3
@@ -147,9 +141,7 @@ class VerifyCommandTest {
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
         if (expectedStandaloneMessage != null) {
-            assertThat(harness.startProcess(STANDALONE_CHECKER, copy)
-                            .expectExit(1)
-                            .readStderr())
+            assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
                     .contains(expectedStandaloneMessage);
         }
     }
@@ -169,16 +161,14 @@ class VerifyCommandTest {
         editFile("result.json", "(migrations\"\\D*)1", "$1" + moves.split(";", -1).length);
 
         assertThatThrownBy(this::auditCopy).hasMessageContaining(expectedMessage);
-        assertThat(harness.startProcess(STANDALONE_CHECKER, copy).expectExit(1).readStderr())
+        assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
                 .contains(expectedMessage);
     }
 
     @Test
     void standaloneCheckerStatesWhatAPriceBoundRestsOn() {
-        assertThat(harness.startProcess(STANDALONE_CHECKER, original)
-                        .expectExit(0)
-                        .readStdout())
-                .contains("9 VMs on 4 hosts is feasible", "At least 4 hosts are needed if", "Not checked: loads");
+        assertThat(harness.startStandaloneChecker(original).expectExit(0).readStdout())
+                .contains("9 VMs on 4 hosts is feasible", "At least 4 hosts are needed if", "Not checked: patterns");
     }
 
     @ParameterizedTest
@@ -190,11 +180,11 @@ class VerifyCommandTest {
                 "root-prices.json",
                 "\"bound\".*",
                 "\"bound\":%d,\"argument\":\"%s\",\"%s\":0}".formatted(bound, argument, indexField));
-        assertThat(harness.startProcess(STANDALONE_CHECKER, copy).expectExit(0).readStdout())
+        assertThat(harness.startStandaloneChecker(copy).expectExit(0).readStdout())
                 .contains("At least " + bound + " hosts are needed:", expectedReason, "Not checked: the branching");
 
         editFile("root-prices.json", "\"bound\":" + bound, "\"bound\":" + (bound + 1));
-        assertThat(harness.startProcess(STANDALONE_CHECKER, copy).expectExit(1).readStderr())
+        assertThat(harness.startStandaloneChecker(copy).expectExit(1).readStderr())
                 .contains("does not follow");
     }
 

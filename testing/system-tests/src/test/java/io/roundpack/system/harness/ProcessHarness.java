@@ -36,6 +36,12 @@ public final class ProcessHarness implements AutoCloseable {
         return startProcess(createLauncher(arguments), arguments);
     }
 
+    /** Starts check_run.py on an output directory. */
+    public RoundpackProcess startStandaloneChecker(Object outputDirectory) {
+        Path script = Path.of("../../solver/verifier/standalone/check_run.py").toAbsolutePath();
+        return startProcess(List.of("python3", script.toString()), outputDirectory);
+    }
+
     /** Starts a command from a build that differs from this one in its code version. */
     public RoundpackProcess startOtherVersion(Object... arguments) throws IOException {
         Path classes = directory.resolve("other-version");
