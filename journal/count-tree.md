@@ -58,6 +58,12 @@ classes (97, and 207 with twice the exponent), and ignoring the fractional part 
 At 10,000 VMs, 100 discounts fall on too few types. With one per five types, a proof two hosts below the LP took 3.8 s on
 `dedicated-overhead` and 1.6 s on `compute-optimized`; with 100, neither finished in 8 s.
 
+## Heavy tails of the tree size
+
+Converged prices are the same in every attempt, and so was their tree. `cloud-groups` of seed 1 took 34 s in one run and 57 ms
+from other prices of the same value. Each attempt now drops a random half of the unit rows. Over 53 nights and six solver seeds, in
+virtual time, runs still open after 5 s fell from three to none, and the mean work from 0.95 s to 0.91 s (geometric, 0.3 s added).
+
 ## Mistakes
 
 - The first prover gave one pass two thirds of its task. It spent them on unconverged prices and then declared the tree too

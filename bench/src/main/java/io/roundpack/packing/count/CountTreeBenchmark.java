@@ -33,7 +33,7 @@ public class CountTreeBenchmark {
     /** No pattern reaches it, so the prices stay as they are. */
     private static final long THRESHOLD = PriceVector.HOST_DUAL_VALUE + PriceVector.HOST_DUAL_VALUE / 20;
 
-    private static final int NODE_COUNT = 2000;
+    private static final int MAX_NODE_COUNT = 2000;
     private static final int NODES_PER_SAMPLE = 20;
 
     private final CountModel model = createModel();
@@ -51,7 +51,7 @@ public class CountTreeBenchmark {
     public CountTreeBenchmark() {
         CountSearch search = new CountSearch(model);
         search.moveToRoot(THRESHOLD);
-        while (search.nodeCount < NODE_COUNT && search.moveToNext(search.evaluateNode(), 0)) {
+        while (search.nodeCount < MAX_NODE_COUNT && search.moveToNext(search.evaluateNode(), 0)) {
             if (search.nodeCount % NODES_PER_SAMPLE == 0) {
                 NodeLp parent = search.getFrame(search.depth - 1).lp;
                 NodeLp copy = new NodeLp(model, parent.columns, ratioTest);
@@ -67,7 +67,7 @@ public class CountTreeBenchmark {
         CountSearch search = new CountSearch(model);
         search.moveToRoot(THRESHOLD);
         boolean isOpen = true;
-        while (isOpen && search.nodeCount < NODE_COUNT) {
+        while (isOpen && search.nodeCount < MAX_NODE_COUNT) {
             isOpen = search.moveToNext(search.evaluateNode(), 0);
         }
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);

@@ -6,6 +6,7 @@ import io.roundpack.packing.count.CountRepair;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
@@ -28,13 +29,15 @@ public final class CountProver {
     private static final int SHORTFALL_FACTOR = 4;
 
     private final PackingNode root;
+    private final SeededRandom random;
     private int bound;
-    private @Nullable PriceVector provenPrices;
+    private @Nullable CountRepair provenRepair;
     private long provenWork;
     private boolean hasCatalogue = true;
 
     /** Creates a prover of bounds above {@code lowerBound}. */
-    public CountProver(PackingNode root, int lowerBound) {
+    public CountProver(PackingNode root, int lowerBound, SeededRandom random) {
+        this.random = random;
         this.root = root;
         bound = Math.max(1, lowerBound);
     }
@@ -85,7 +88,7 @@ public final class CountProver {
         List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();
         columns.forEach(column -> prices.repairPrices(column.pattern(), threshold));
         budget.charge(200L * columns.size());
-        CountRepair repair = new CountRepair(prices, pass);
+        CountRepair repair = new CountRepair(prices, random, pass);
         hasCatalogue = repair.hasCatalogue();
         if (!repair.repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn)) {
             return false;
@@ -93,7 +96,7 @@ public final class CountProver {
         int provenBound = prices.computeBound(threshold);
         if (provenBound > bound) {
             bound = provenBound;
-            provenPrices = prices;
+            provenRepair = repair;
             provenWork = pass.getUsed();
         }
         return true;
@@ -101,8 +104,7 @@ public final class CountProver {
 
     /** Returns the certificate of the highest bound, if that is above the initial one. */
     public Optional<Proposal> createProposal(WorkBudget budget) {
-        return Optional.ofNullable(provenPrices)
-                .map(prices ->
-                        new Proposal(CountRepair.createCertificate(prices, bound, budget), (double) provenWork, false));
+        return Optional.ofNullable(provenRepair)
+                .map(repair -> new Proposal(repair.createCertificate(bound, budget), (double) provenWork, false));
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.packing.count;
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
 import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.BoundCertificate;
@@ -10,6 +11,7 @@ import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches a count tree and lowers the prices of each pattern above the threshold on the spot. Lower prices keep the
@@ -29,13 +31,17 @@ public final class CountRepair {
 
     private final PriceVector prices;
     private final CountSearch search;
-    private final boolean hasCatalogue;
+    private final SizeClasses classes;
 
     /** Creates a repair that modifies {@code prices}, which must have no cuts and a positive total. */
     public CountRepair(PriceVector prices, WorkBudget budget) {
+        this(prices, null, budget);
+    }
+
+    /** With {@code random}, the tree has a random subset of the rows. The sizes of such trees differ a hundredfold. */
+    public CountRepair(PriceVector prices, @Nullable SeededRandom random, WorkBudget budget) {
         this.prices = prices;
-        SizeClasses classes = new SizeClasses(prices, budget);
-        hasCatalogue = classes.hasCatalogue;
+        classes = new SizeClasses(prices, random, budget);
         search = new CountSearch(new CountModel(new Knapsack(prices, classes.order), classes.rows));
     }
 
@@ -76,7 +82,7 @@ public final class CountRepair {
 
     /** Returns whether the VMs have the size classes that make a count tree small. */
     public boolean hasCatalogue() {
-        return hasCatalogue;
+        return classes.hasCatalogue;
     }
 
     private void applyDiscount(double discount) {
@@ -93,9 +99,19 @@ public final class CountRepair {
         search.model.priceVersion++;
     }
 
+    /** Returns the claim that the repaired prices prove {@code bound}, with the rows of this search if they still apply. */
+    public BoundCertificate createCertificate(int bound, WorkBudget budget) {
+        return Arrays.stream(classes.order).allMatch(type -> prices.getPrice(type) > 0)
+                ? toCertificate(prices, bound, classes)
+                : createCertificate(prices, bound, budget);
+    }
+
     /** Returns the claim that {@code prices} prove {@code bound}, with the rows of its count tree. */
     public static BoundCertificate createCertificate(PriceVector prices, int bound, WorkBudget budget) {
-        SizeClasses classes = new SizeClasses(prices, budget);
+        return toCertificate(prices, bound, new SizeClasses(prices, budget));
+    }
+
+    private static BoundCertificate toCertificate(PriceVector prices, int bound, SizeClasses classes) {
         PriceArgument.Builder argument = PriceArgument.newBuilder();
         for (int type = 0; type < prices.node.getTypeCount(); type++) {
             argument.addPrices(prices.getPrice(type));

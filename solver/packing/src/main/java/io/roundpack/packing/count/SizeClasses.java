@@ -1,6 +1,7 @@
 package io.roundpack.packing.count;
 
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.CountRow;
 import io.roundpack.search.WorkBudget;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the counts that a count tree branches on. Nested classes of similar types come from splitting the demand vectors
@@ -49,6 +51,7 @@ final class SizeClasses {
 
     private final PackingNode node;
     private final WorkBudget budget;
+    private final @Nullable SeededRandom random;
 
     /** The weighted relative demands, by dimension and type. */
     private final List<float[]> features = new ArrayList<>();
@@ -56,6 +59,12 @@ final class SizeClasses {
     private record Cluster(double meanSize, int copyCount) {}
 
     SizeClasses(PriceVector prices, WorkBudget budget) {
+        this(prices, null, budget);
+    }
+
+    /** With {@code random}, each cluster but the smallest may be left without a row, which gives a different tree. */
+    SizeClasses(PriceVector prices, @Nullable SeededRandom random, WorkBudget budget) {
+        this.random = random;
         node = prices.node;
         this.budget = budget;
         order = IntStream.range(0, node.getTypeCount())
@@ -163,7 +172,11 @@ final class SizeClasses {
                 .sorted(Comparator.comparingInt(cluster -> -cluster.copyCount()))
                 .limit(MAX_UNIT_COUNT)
                 .toList();
+        double minSize = units.stream().mapToDouble(Cluster::meanSize).min().orElse(0);
         for (Cluster unit : units) {
+            if (random != null && unit.meanSize() > minSize && random.nextInt(2) == 0) {
+                continue;
+            }
             CountRow.Builder row = CountRow.newBuilder().setEnd(order.length);
             for (int type : order) {
                 row.addWeights((int) (clusterSizes[type] / unit.meanSize() + ROUNDING_OFFSET));

@@ -77,7 +77,7 @@ final class CountProverTasks implements TaskKind {
     static void proveBound(
             TaskContext task, int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
         RootLpSolver solver = new RootLpSolver(task);
-        CountProver prover = new CountProver(task.root, minBound - 1);
+        CountProver prover = new CountProver(task.root, minBound - 1, task.random);
         boolean isFinished;
         boolean isLast;
         boolean lacksCatalogue;
