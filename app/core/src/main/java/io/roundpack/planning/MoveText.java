@@ -15,11 +15,11 @@ public final class MoveText {
     static List<String> describeMoves(Plan plan, MoveSummary moves) {
         int moveCount = plan.listMigrations().size();
         List<String> lines = new ArrayList<>();
-        lines.add("Migrations: " + moveCount + " moves of " + plan.countMovedVms() + " VMs in " + plan.countSteps()
-                + " steps, in " + PlanCsv.MIGRATIONS_FILE_NAME + ". "
+        lines.add("Migrations: " + moveCount + " in " + PlanCsv.MIGRATIONS_FILE_NAME + " (VMs: " + plan.countMovedVms()
+                + ", steps: " + plan.countSteps() + "). "
                 + (moveCount == moves.lowerBound()
-                        ? "That is proven minimal for " + plan.getHostCount() + " hosts."
-                        : "At least " + moves.lowerBound() + " are needed for " + plan.getHostCount() + " hosts."));
+                        ? "That is proven minimal for this host count."
+                        : "The lower bound for this host count is " + moves.lowerBound() + "."));
         if (moves.tradeOffs().size() > 1) {
             List<List<String>> rows = new ArrayList<>();
             rows.add(List.of("Hosts", "Moves", "Lower bound", "Temporary hosts", ""));

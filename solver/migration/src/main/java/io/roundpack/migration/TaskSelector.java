@@ -50,7 +50,7 @@ record TaskSelector(Fleet fleet, MoveBound bound, PlanSet plans, int minHostCoun
 
     /** Tries the host counts 1, 2, 4 and so on above the minimum with a quarter of the tasks. As many start from the incumbent. */
     private List<MigrationTask> selectFirstTasks() {
-        int range = fleet.getRecord().hasMaxMoves() ? computeAmpleHostCount() - minHostCount : TRADE_OFF_RANGE;
+        int range = fleet.getRecord().hasMaxMoves() ? computeMaxUsefulHostCount() - minHostCount : TRADE_OFF_RANGE;
         int[] hostCounts = IntStream.iterate(1, step -> step < 2 * range, step -> 2 * step)
                 .map(step -> Math.min(fleet.getItemCount(), minHostCount + step))
                 .filter(hostCount -> hostCount > minHostCount)
@@ -69,7 +69,7 @@ record TaskSelector(Fleet fleet, MoveBound bound, PlanSet plans, int minHostCoun
 
     /** Divides the host counts between the most that have exceeded the limit on moves and the fewest that have met it. */
     private List<MigrationTask> selectLimitTasks(PlanRecord selected) {
-        int high = plans.isWithinLimit(selected) ? selected.getHostCount() - 1 : computeAmpleHostCount();
+        int high = plans.isWithinLimit(selected) ? selected.getHostCount() - 1 : computeMaxUsefulHostCount();
         int low = plans.findPlan(high).orElseThrow().getHostCount();
         while (low <= high && bound.computeBound(low) > plans.maxMoves()) {
             low++;
@@ -88,7 +88,7 @@ record TaskSelector(Fleet fleet, MoveBound bound, PlanSet plans, int minHostCoun
     }
 
     /** Returns a host count with which each item that must move, or is new, can have a host to itself. */
-    private int computeAmpleHostCount() {
+    private int computeMaxUsefulHostCount() {
         long usedHostCount =
                 fleet.getVms().stream().mapToInt(vm -> vm.host).distinct().count();
         long newItemCount = IntStream.range(0, fleet.getItemCount())

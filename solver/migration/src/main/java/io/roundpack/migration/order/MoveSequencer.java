@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds a sequence of valid moves to a placement. It makes every move that fits the usable capacity, and one that needs
- * headroom only if there is none. If no move is possible, it parks a unit on another host. A unit parks at most once,
- * and only where it also fits beside the final VMs. So every move is possible at the latest when all units are parked.
+ * headroom only if there is none. If no move is possible, it stages a unit: it moves it to an intermediate host. A unit is staged at most once,
+ * and only where it also fits beside the final VMs. So every move is possible at the latest when all units are staged.
  */
 final class MoveSequencer {
     private static final int MAX_CANDIDATE_COUNT = 256;
@@ -30,23 +30,23 @@ final class MoveSequencer {
     private static final int MIN_CANDIDATE_COUNT = 8;
 
     private static final int HOSTS_PER_CANDIDATE = 32;
-    /** What leaving a whole host's volume parked costs, in completed moves. */
-    private static final double PARKED_VOLUME_COST = 10;
-    /** The reward for making room where a parked unit must go. */
+    /** What leaving a whole host's volume staged costs, in completed moves. */
+    private static final double STAGED_VOLUME_COST = 10;
+    /** The reward for making room where a staged unit must go. */
     private static final double RELEASE_REWARD = 0.1;
 
     private final Fleet fleet;
     private final SeededRandom random;
     private final HostLoads loads;
-    /** The running VMs on their final hosts, and the parked ones. */
+    /** The running VMs on their final hosts, and the staged ones. */
     private final HostLoads reservedLoads;
 
-    /** Includes every unit that is neither parked nor done. */
+    /** Includes every unit that is neither staged nor done. */
     private final List<Unit> pendingUnits = new ArrayList<>();
 
     private final Map<Integer, List<Unit>> unitsByTarget = new LinkedHashMap<>();
     /** The final hosts, then the others that are on, and then the temporary ones. */
-    private final List<Integer> parkingHosts;
+    private final List<Integer> stagingHosts;
 
     private final int permanentHostCount;
     private final List<Transfer> transfers = new ArrayList<>();
@@ -55,7 +55,7 @@ final class MoveSequencer {
     private static final class Unit {
         final List<RunningVm> vms = new ArrayList<>();
         final int target;
-        int parkingHost = Fleet.NO_HOST;
+        int stagingHost = Fleet.NO_HOST;
         boolean done;
         /** The sum of its VMs' largest shares of a host. */
         double size;
@@ -65,7 +65,7 @@ final class MoveSequencer {
         }
 
         int getHost(RunningVm vm) {
-            return parkingHost == Fleet.NO_HOST ? vm.host : parkingHost;
+            return stagingHost == Fleet.NO_HOST ? vm.host : stagingHost;
         }
     }
 
@@ -95,16 +95,16 @@ final class MoveSequencer {
         pendingUnits.forEach(unit -> unitsByTarget
                 .computeIfAbsent(unit.target, unused -> new ArrayList<>())
                 .add(unit));
-        parkingHosts = new ArrayList<>(IntStream.concat(
+        stagingHosts = new ArrayList<>(IntStream.concat(
                         Arrays.stream(hostByItem),
                         IntStream.range(0, fleet.getHostCount()).filter(fleet::isPoweredOn))
                 .distinct()
                 .boxed()
                 .toList());
-        permanentHostCount = parkingHosts.size();
+        permanentHostCount = stagingHosts.size();
     }
 
-    /** Returns the moves in order. An exhausted {@code budget} only makes the choice of parked units less careful. */
+    /** Returns the moves in order. An exhausted {@code budget} only makes the choice of staged units worse. */
     List<Transfer> findSequence(WorkBudget budget) {
         Deque<Integer> changedHosts = new ArrayDeque<>(unitsByTarget.keySet());
         // Every host with an arrival that fits only with headroom is in here.
@@ -120,13 +120,13 @@ final class MoveSequencer {
                 if (units.isEmpty()) {
                     break;
                 }
-                parkUnit(units, HOSTS_PER_CANDIDATE * candidateCount, changedHosts);
+                stageUnit(units, HOSTS_PER_CANDIDATE * candidateCount, changedHosts);
             }
             long work = loads.getWorkUnits() + reservedLoads.getWorkUnits();
             budget.charge(work - chargedWork);
             chargedWork = work;
         }
-        // All remaining units are parked, so only the rounding of HostLoads has rejected their moves.
+        // All remaining units are staged, so only the rounding of HostLoads has rejected their moves.
         unitsByTarget.values().stream()
                 .flatMap(List::stream)
                 .filter(unit -> !unit.done)
@@ -135,7 +135,7 @@ final class MoveSequencer {
     }
 
     int countTemporaryHosts() {
-        return parkingHosts.size() - permanentHostCount;
+        return stagingHosts.size() - permanentHostCount;
     }
 
     /** Moves every unit that fits its target, starting with those of {@code changedHosts}, and returns them in order. */
@@ -164,8 +164,8 @@ final class MoveSequencer {
             loads.removeVm(vm, unit.getHost(vm));
             loads.addVm(vm, unit.target);
             changedHosts.add(unit.getHost(vm));
-            if (unit.parkingHost != Fleet.NO_HOST) {
-                reservedLoads.removeVm(vm, unit.parkingHost);
+            if (unit.stagingHost != Fleet.NO_HOST) {
+                reservedLoads.removeVm(vm, unit.stagingHost);
             }
         }
     }
@@ -175,8 +175,8 @@ final class MoveSequencer {
         for (RunningVm vm : unit.vms) {
             loads.removeVm(vm, unit.target);
             loads.addVm(vm, unit.getHost(vm));
-            if (unit.parkingHost != Fleet.NO_HOST) {
-                reservedLoads.addVm(vm, unit.parkingHost);
+            if (unit.stagingHost != Fleet.NO_HOST) {
+                reservedLoads.addVm(vm, unit.stagingHost);
             }
         }
     }
@@ -194,13 +194,13 @@ final class MoveSequencer {
         return false;
     }
 
-    /** Returns at most {@code count} random units that are neither parked nor done. */
+    /** Returns at most {@code count} random units that are neither staged nor done. */
     private List<Unit> sampleUnits(int count) {
         int sampledCount = 0;
         while (sampledCount < Math.min(count, pendingUnits.size())) {
             int index = sampledCount + random.nextInt(pendingUnits.size() - sampledCount);
             Unit unit = pendingUnits.get(index);
-            if (unit.done || unit.parkingHost != Fleet.NO_HOST) {
+            if (unit.done || unit.stagingHost != Fleet.NO_HOST) {
                 Collections.swap(pendingUnits, index, pendingUnits.size() - 1);
                 pendingUnits.remove(pendingUnits.size() - 1);
             } else {
@@ -210,59 +210,59 @@ final class MoveSequencer {
         return pendingUnits.subList(0, sampledCount);
     }
 
-    /** Parks the best of {@code units} that has room on a host, or else the best of all on a further host. */
-    private void parkUnit(List<Unit> units, int hostLimit, Deque<Integer> changedHosts) {
+    /** Stages the best of {@code units} that has room on a host, or else the best of all on a further host. */
+    private void stageUnit(List<Unit> units, int hostLimit, Deque<Integer> changedHosts) {
         List<Candidate> candidates = new ArrayList<>();
-        units.forEach(unit -> candidates.add(new Candidate(unit, scoreParking(unit))));
+        units.forEach(unit -> candidates.add(new Candidate(unit, scoreStaging(unit))));
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.score()));
-        List<Integer> hosts = sampleParkingHosts(hostLimit);
+        List<Integer> hosts = sampleStagingHosts(hostLimit);
         for (Candidate candidate : candidates) {
             for (boolean usesHeadroom : new boolean[] {false, true}) {
                 for (int host : hosts) {
-                    if (canPark(candidate.unit(), host, usesHeadroom)) {
-                        park(candidate.unit(), host, usesHeadroom, changedHosts);
+                    if (canStage(candidate.unit(), host, usesHeadroom)) {
+                        moveToStagingHost(candidate.unit(), host, usesHeadroom, changedHosts);
                         return;
                     }
                 }
             }
         }
         int host = fleet.streamAvailableHosts()
-                .filter(available -> !parkingHosts.contains(available))
+                .filter(available -> !stagingHosts.contains(available))
                 .findFirst()
                 .orElseThrow();
-        parkingHosts.add(host);
-        park(candidates.get(0).unit(), host, false, changedHosts);
+        stagingHosts.add(host);
+        moveToStagingHost(candidates.get(0).unit(), host, false, changedHosts);
     }
 
     /** Returns up to {@code limit} consecutive permanent hosts, the last permanent ones, and the temporary ones. */
-    private List<Integer> sampleParkingHosts(int limit) {
+    private List<Integer> sampleStagingHosts(int limit) {
         if (permanentHostCount <= 2 * limit) {
-            return parkingHosts;
+            return stagingHosts;
         }
         int start = random.nextInt(permanentHostCount - 2 * limit);
-        List<Integer> hosts = new ArrayList<>(parkingHosts.subList(start, start + limit));
-        hosts.addAll(parkingHosts.subList(permanentHostCount - limit, parkingHosts.size()));
+        List<Integer> hosts = new ArrayList<>(stagingHosts.subList(start, start + limit));
+        hosts.addAll(stagingHosts.subList(permanentHostCount - limit, stagingHosts.size()));
         return hosts;
     }
 
-    /** Simulates the moves that become possible once {@code unit} is out of the way. */
-    private double scoreParking(Unit unit) {
+    /** Simulates the moves that become possible once {@code unit} has left its hosts. */
+    private double scoreStaging(Unit unit) {
         Deque<Integer> changedHosts = new ArrayDeque<>();
         double score = 0;
         for (RunningVm vm : unit.vms) {
             loads.removeVm(vm, vm.host);
             changedHosts.add(vm.host);
             for (Unit arrival : getArrivals(vm.host)) {
-                score += arrival.done ? 0 : arrival.parkingHost == Fleet.NO_HOST ? 0.01 : RELEASE_REWARD;
+                score += arrival.done ? 0 : arrival.stagingHost == Fleet.NO_HOST ? 0.01 : RELEASE_REWARD;
             }
         }
         unit.done = true;
         List<Unit> completed = completeUnits(changedHosts, true, host -> {});
         if (!loads.canReceive(unit.target, unit.vms, true)) {
-            score -= PARKED_VOLUME_COST * unit.size;
+            score -= STAGED_VOLUME_COST * unit.size;
         }
         for (Unit other : completed) {
-            score += 1 + (other.parkingHost == Fleet.NO_HOST ? 0 : PARKED_VOLUME_COST * other.size);
+            score += 1 + (other.stagingHost == Fleet.NO_HOST ? 0 : STAGED_VOLUME_COST * other.size);
             undoCompletion(other);
         }
         unit.done = false;
@@ -270,21 +270,21 @@ final class MoveSequencer {
         return score - unit.vms.size();
     }
 
-    private boolean canPark(Unit unit, int host, boolean usesHeadroom) {
+    private boolean canStage(Unit unit, int host, boolean usesHeadroom) {
         return host != unit.target
                 && loads.canReceive(host, unit.vms, usesHeadroom)
                 && reservedLoads.canReceive(host, unit.vms, true)
                 && unit.vms.stream().noneMatch(vm -> vm.host == host);
     }
 
-    private void park(Unit unit, int host, boolean usesHeadroom, Deque<Integer> changedHosts) {
+    private void moveToStagingHost(Unit unit, int host, boolean usesHeadroom, Deque<Integer> changedHosts) {
         for (RunningVm vm : unit.vms) {
             loads.removeVm(vm, vm.host);
             loads.addVm(vm, host);
             reservedLoads.addVm(vm, host);
             changedHosts.add(vm.host);
         }
-        unit.parkingHost = host;
+        unit.stagingHost = host;
         transfers.add(new Transfer(unit.vms, host, usesHeadroom));
     }
 }

@@ -65,7 +65,7 @@ class PlanningTest {
                 .contains(
                         "Unused columns: \"Owner\"",
                         "power off: 1 (\"esx-4\")",
-                        "2 moves of 2 VMs in 1 steps",
+                        "(VMs: 2, steps: 1)",
                         "proven minimal");
         harness.runCommand("verify", output, "--full", "--input=vms.csv");
     }
