@@ -127,6 +127,14 @@ class LocalClusterTest {
     }
 
     @Test
+    void aWorkerThatRunsOutOfMetaspaceFailsTheJobWithThatCause() throws Exception {
+        try (LocalCluster cluster = startCluster(directory, 1, 1L << 40, WordCount.class, "-XX:MaxMetaspaceSize=2m")) {
+            assertThatThrownBy(() -> cluster.runJob(WordCount.createJob(1, 1, Duration.ofHours(1))))
+                    .hasMessageContaining("ran out of Metaspace");
+        }
+    }
+
+    @Test
     void workersThatRunOutOfHeapRestartWithMore() throws Exception {
         Job job = WordCount.createJob(1, 1, TIMEOUT);
         try (LocalCluster cluster = startCluster(directory, 1, 1L << 40, LargeWordCount.class)) {

@@ -22,7 +22,7 @@ final class WorkerProcessPool implements AutoCloseable {
 
     private static final int MAX_START_FAILURE_COUNT = 3;
     /** The exit status of -XX:+ExitOnOutOfMemoryError. */
-    private static final int OUT_OF_HEAP_STATUS = 3;
+    private static final int OUT_OF_MEMORY_STATUS = 3;
     /** SIGHUP, SIGINT, SIGKILL and SIGTERM come from outside, so the next start may succeed. */
     private static final Set<Integer> KILLED_STATUSES = Set.of(129, 130, 137, 143);
 
@@ -90,7 +90,11 @@ final class WorkerProcessPool implements AutoCloseable {
         int status = child.process.exitValue();
         String output = child.awaitOutput();
         LOGGER.warn("Worker {} exited with status {}; its output is in {}", child.getName(), status, options.logFile());
-        if (status == OUT_OF_HEAP_STATUS) {
+        if (status == OUT_OF_MEMORY_STATUS) {
+            if (output.contains("OutOfMemoryError: Metaspace")) {
+                throw new IOException("A worker process ran out of Metaspace. Raise or remove -XX:MaxMetaspaceSize in"
+                        + " JAVA_TOOL_OPTIONS, JDK_JAVA_OPTIONS or _JAVA_OPTIONS.");
+            }
             growHeap(child.heapBytesPerSlot);
         } else if (!child.wasConnected() && !KILLED_STATUSES.contains(status)) {
             recordStartFailure("It exited with status " + status + ": " + output);
