@@ -9,6 +9,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
+import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
 import io.roundpack.store.AtomicFiles;
@@ -83,6 +84,7 @@ public final class FleetRun implements Closeable {
         FleetIndex index = new FleetIndex(workloads.stream()
                 .map(workload -> requireNonNull(workload.getSource().cluster()))
                 .toList());
+        checkNoUnindexedRuns(outputDirectory, index);
         FleetRun fleet = new FleetRun(
                 outputDirectory,
                 index,
@@ -97,6 +99,17 @@ public final class FleetRun implements Closeable {
             throw e;
         }
         return fleet;
+    }
+
+    /** A process that ended between the first run and the index leaves runs that cannot be resumed as a fleet. */
+    private static void checkNoUnindexedRuns(Path outputDirectory, FleetIndex index) throws IOException {
+        for (Path runDirectory : index.listRunDirectories(outputDirectory)) {
+            if (OutputDirectory.holdsRun(runDirectory) && !DirectoryLock.isLocked(runDirectory)) {
+                throw new BadInputException(runDirectory + " holds a run, but " + FleetIndex.FILE_NAME
+                        + " is missing, as after a solve that ended before its search. Delete "
+                        + outputDirectory.resolve(FleetIndex.RUNS_DIRECTORY_NAME) + ", or choose another directory.");
+            }
+        }
     }
 
     /** Opens each run as {@link Run#open} does. */

@@ -60,7 +60,7 @@ public final class DirectoryLock implements Closeable {
         return new IOException("The directory " + directory + " is locked: it is in use by another command.");
     }
 
-    static boolean isLocked(Path directory) throws IOException {
+    public static boolean isLocked(Path directory) throws IOException {
         Path file = directory.toRealPath().resolve(FILE_NAME);
         synchronized (LOCKED_FILES) {
             if (LOCKED_FILES.contains(file) || Files.notExists(file)) {

@@ -129,6 +129,21 @@ class FleetTest extends CommandTestBase {
     }
 
     @Test
+    void solveNamesTheRemedyForRunsThatAnInterruptedSolveLeftWithoutAnIndex() throws IOException {
+        Path input = writeTwinClusters();
+        Path firstRun = output.directory().resolve("clusters/1-east");
+        harness.runCommand(
+                "solve", input, TestInstance.HOST_OPTION, "--include=cluster=east", "-o", firstRun, "--max-rounds=0");
+
+        RoundpackProcess solve = harness.startCommand("solve", input, TestInstance.HOST_OPTION, "-o", output);
+
+        assertThat(solve.expectExit(2).readStderr())
+                .contains(
+                        "clusters.json is missing",
+                        "Delete " + output.directory().resolve("clusters"));
+    }
+
+    @Test
     void detachedClustersAreFinishedByTheServiceAndFetchedTogether() throws IOException {
         try (TestCluster cluster = new TestCluster(harness, 1)) {
             cluster.startMasters();
