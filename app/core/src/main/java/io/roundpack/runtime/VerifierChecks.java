@@ -1,7 +1,7 @@
 package io.roundpack.runtime;
 
 import com.google.protobuf.ByteString;
-import io.roundpack.engine.CertificateChecker;
+import io.roundpack.engine.merge.CertificateChecker;
 import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;

@@ -9,6 +9,7 @@ import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.Task;
+import io.roundpack.engine.merge.CertificateChecker;
 import io.roundpack.engine.merge.RoundMerger;
 import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
+import io.roundpack.engine.merge.CertificateChecker;
 import io.roundpack.engine.proto.RoundInput;
 import io.roundpack.engine.proto.TaskInput;
 import io.roundpack.engine.proto.TaskResult;

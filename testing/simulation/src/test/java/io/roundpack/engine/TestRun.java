@@ -3,6 +3,7 @@ package io.roundpack.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.engine.merge.CertificateChecker;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.engine.testing.InterceptedBackend;

@@ -1,6 +1,5 @@
 package io.roundpack.engine.merge;
 
-import io.roundpack.engine.CertificateChecker;
 import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.NodeCertificate;
 import java.util.Optional;

@@ -85,7 +85,7 @@ final class TaskSelector {
         long nowNanos = context.getNowNanos();
         for (Iterator<TaskState> iterator = stragglers.iterator(); iterator.hasNext(); ) {
             TaskState task = iterator.next();
-            if (isWorthDuplicating(task, worker.getSlowdown(), nowNanos)
+            if (shouldDuplicate(task, worker.getSlowdown(), nowNanos)
                     && !task.hasAttemptOn(worker)
                     && isEligible(task, worker)) {
                 iterator.remove();
@@ -103,15 +103,14 @@ final class TaskSelector {
         long nowNanos = context.getNowNanos();
         for (AttemptState attempt : attempts.active) {
             TaskState task = attempt.task;
-            if (task.activeAttempts.get(0) == attempt
-                    && isWorthDuplicating(task, group.getMedianSlowdown(), nowNanos)) {
+            if (task.activeAttempts.get(0) == attempt && shouldDuplicate(task, group.getMedianSlowdown(), nowNanos)) {
                 stragglers.add(task);
             }
         }
         stragglers.sort(Comparator.comparingDouble(task -> -predictRemainingNanos(task, nowNanos)));
     }
 
-    private boolean isWorthDuplicating(TaskState task, double slowdown, long nowNanos) {
+    private boolean shouldDuplicate(TaskState task, double slowdown, long nowNanos) {
         if (task.activeAttempts.isEmpty() || task.activeAttempts.size() >= AttemptPolicy.MAX_ACTIVE_ATTEMPTS_PER_TASK) {
             return false;
         }

@@ -1,4 +1,4 @@
-package io.roundpack.engine;
+package io.roundpack.engine.merge;
 
 import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.NodeCertificate;
