@@ -40,7 +40,8 @@ the figures of one row can be compared.
   on average, within a noise of 10%. The best times of the kernel benchmarks are 0 to 12% worse, and the ratio test's 33%. So only local
   workers have the limits. On top of all other changes, they still gain 0.17 s and 12% of the worker-seconds.
 - **C1 only** was rejected in [cold-start.md](cold-start.md) because of the migration search, which now runs in tasks. At 10,000 VMs the time
-  outside rounds fell from 2.5 to 2.0 s, and the merges of a 17 s run on an open night took 0.55 against 0.58 s.
+  outside rounds fell from 2.5 to 2.0 s, and the merges of a 17 s run on an open night took 0.55 against 0.58 s. But round 0 of a 14 MB file
+  with 100 groups per VM took 14.9 s, not 10.6 s, so an input above 1 MB keeps C2.
 - **picocli** has class files of Java 5. The dump linked them for four lambdas, and then skipped them with a warning.
 
 ## What did not help
@@ -66,6 +67,21 @@ also conflicts with a collector in `JAVA_TOOL_OPTIONS`.
 Round 1's merge takes 0.08 s in the cold command and 0.02 s in a warm master, so the size of its summaries is not the cause. A warm-up
 instance of 100 VMs still had no certificate to merge after 80 million work units, which an easy night cannot spare.
 
+## Result
+
+Against release 0.1.0, in alternating runs with `--workers 8`. The first two rows are eight nights each that were not used above, one
+run per night, and include the gains of the count trees.
+
+| Nights | Wall (s) | Worker-seconds |
+|---|---|---|
+| Hard, seed 2 | 8.06 to 2.19 | 27.2 to 1.7 |
+| Hard, seed 3, on a slower machine | 11.03 to 3.21 | 36.8 to 2.3 |
+| Easy | 1.66 to 1.24 | 0.43 to 0.19 |
+| `bitbrains_medium_1000_1` on a running cluster, median of 13 | 1.14 to 0.94 | |
+
+Of the 2.19 s, 0.72 s pass before the run starts, 0.09 s until the first task, 0.80 s in round 1, 0.09 s in its merge, 0.27 s in
+later rounds and 0.32 s in round 0 and the result (arithmetic means).
+
 ## Kernels
 
 Shares of 11 hard fleet nights in a warm JVM, by flight recorder samples: the master 26% and its column pool 6%, heuristic pricing
@@ -81,7 +97,7 @@ heuristic pricing has 30 to 46%, and the pricing tree's kernel 1 to 9%, so that 
 | Ratio test: inverse ratios in a vectorized pass, and one candidate at first, not four | 4.5 to 3.3 ns per column; 4 to 9% of a tree's search | Yes |
 | Pivot row: three rows per pass | None | No |
 
-The commit "Unroll the master's column loops, and fuse pivot rows" (HASH) has the first and the last of the rejected changes.
+The commit "Unroll the master's column loops, and fuse pivot rows" (e8f77ac) has the first and the last of the rejected changes.
 
 We had guessed that the master is limited by the overhead of its short loops. The results suggest the latency from one column's
 prices to the next instead, which only another order of updates would remove. Of the ratio tests on five fleets, 68% pass no candidate
