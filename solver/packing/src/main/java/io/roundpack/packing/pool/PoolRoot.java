@@ -41,6 +41,9 @@ public final class PoolRoot {
     private static final double INITIAL_DISCOUNT = 1e-3;
     private static final int CUT_ROUND_COUNT = 12;
     private static final int CUTS_PER_ROUND = 100;
+    /** Sets the effort of the first branching, from which the gain per level is estimated. */
+    private static final double ASSUMED_LEVEL_COUNT = 6;
+
     private static final double MIN_LEVEL_GAIN = 1e-5;
     /** An LP that equals the target and that no pair raises has a large tree, although it has no gap. */
     private static final double GAP_UNCERTAINTY = 5e-4;
@@ -123,7 +126,7 @@ public final class PoolRoot {
                 part.getPartCount(),
                 budget.createSlice(budget.getRemaining() * 3 / 4));
         double gain = branching
-                .selectBranching(lp, isMarker, lp.getGap() / 6, budget)
+                .selectBranching(lp, isMarker, Math.max(MIN_LEVEL_GAIN, lp.getGap() / ASSUMED_LEVEL_COUNT), budget)
                 .map(StrongBranching.Branching::gain)
                 .orElse(0.0);
         return result.setRoot(record.setLevelGain(Math.max(MIN_LEVEL_GAIN, gain)))

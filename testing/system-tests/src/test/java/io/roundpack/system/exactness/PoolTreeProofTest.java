@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs whose pool trees span several rounds reach a proven optimum, which the verifier proves again. */
 class PoolTreeProofTest {
-    private static final int SEED_COUNT = Integer.getInteger("roundpack.exactness.seeds", 100) / 100;
+    private static final int SEED_COUNT = Integer.getInteger("roundpack.exactness.seeds", 100) / 50;
     private static final int SLOT_COUNT = 3;
 
     @Test
