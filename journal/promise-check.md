@@ -1,8 +1,10 @@
 # Independent check of the promises
 
-A reviewer who wrote none of the code drove the real commands with separate scripts, without the project's fault harness.
-Everything ran on one machine, on 15 shared cores at a load average of 40 to 65. The code changed during the check, so it
-covers four builds, from 48337cb to db0b31e. It must be repeated after the last fix.
+Every check on this page was run by a model, not by a person. Each time, the model had written none of the code, and drove the
+real commands with its own scripts, without the project's fault harness.
+
+The first check ran on one machine, on 15 shared cores at a load average of 40 to 65. The code changed meanwhile, so it
+covers four builds, from 48337cb to db0b31e.
 
 ## Promises
 
@@ -59,7 +61,7 @@ one or two active runs. The records do not show which heuristic tasks ran, so di
 
 ## Repeat at 7be9a97
 
-A second reviewer, who also wrote none of the code, repeated the fault and digest experiments on 8 cores of one machine, at a
+A second model repeated the fault and digest experiments on 8 cores of one machine, at a
 load average of up to about 39. The instances now include four that stay open: `new_class1_1000_5_01`, `uniform-bind5-k04`,
 `class6_250_5_1` and `measured-bind5-k05`.
 
@@ -73,7 +75,7 @@ load average of up to about 39. The instances now include four that stay open: `
 indirect evidence that the dives ran, and gives no count of dive tasks. The other experiments were not repeated.
 Finding 6 is fixed by 7ae6c78.
 
-### Review of the test changes in 8df52a6
+### The model's check of the test changes in 8df52a6
 
 The tests are less strict than before, and the commit message mentions none of these changes:
 
@@ -85,3 +87,61 @@ The tests are less strict than before, and the commit message mentions none of t
   it no longer detects a needless driver restart.
 
 With all three changes reverted, the tests passed at 7be9a97 in one run, concurrently with the experiments above.
+
+## Check of the faults found in 0.1.0, at 106e044, f5f4f1b and a534687
+
+A third model reproduced the faults that were reported against 0.1.0, and put the count trees, the pool tree, the migration
+phase and the overlapped commit under faults. It used loopback on one shared machine of 32 cores, at a load average of 30 to
+90. The counts are those of the last pass, at a534687, which took 568 s.
+
+Beyond the promises above, it checked these:
+
+| Source | Promise |
+|---|---|
+| durability.md | Two masters continue and restart without the third. An old or empty disk loses no commit. Without a cluster the client returns round 0 |
+| operations.md | Full disks are reported and end no run before its deadline. A run that exhausts memory fails alone. A worker without heap exits with status 3. An input that cannot be stored is refused at once |
+| planning.md | The moves can be executed in their order, and the migration phase is deterministic and resumable |
+| input.md | An input with two readings is refused with the option that settles it |
+| commands.md | A later build opens and resumes the runs of 0.1.0 |
+
+The scripts record every command, signal and reply. Their own checker reads the original input, checks the placement and the
+rounds, and replays the moves. That covers 66 results, and `verify` then checked each, 60 of them with `--full`. As a control, the
+input and false-bound checks ran against 0.1.0: 41 failed, among them the bound of 89 where 87 hosts suffice.
+
+| Experiment | Count | Findings |
+|---|---|---|
+| Seven runs (two each with count trees, pool trees and migrations, and one of 250 rounds of 20 ms), clean and then under faults. Locally: duplicate attempts, worker kills, and SIGKILL within 30 ms of an announced round, then `resume`. On three masters: the leader killed, paused or emptied, or all masters killed, just after a round | 32 client kills; on the cluster 11 worker kills and 11 master faults. 590 rounds have the clean run's `state_digest`, nodes, tasks and work units, and the placements and plans are byte-identical | None |
+| One master lost or full, and each of the others restarted. An old disk beside a current one; an old or empty disk beside the excluded master; an old disk whose configuration excludes the newest master | 4 restarts and 4 disk faults under an open run. No confirmed run or announced round was lost, and no leader was elected without the newest disk | None |
+| 100 MiB and 0 bytes free on all masters, on tmpfs | 2 | 6 |
+| No cluster; a paused master at the deadline; `resume` during and after the outage | 9 | None |
+| The 31 misread or refused files, five placeholders, the RVTools export, and several clusters under SIGKILL and SIGTERM | 40 | 3, 7 |
+| The two false-bound inputs, one with three shortened resumes | 4 | None |
+| Forged plan files and counts | 13 | 5 |
+| Deadlines of 5 to 20 s with current hosts, at 2,000 and 20,000 VMs | 4 | 1, 10 |
+| 20,000 VMs in 100 to 210 groups each, locally and on masters with 1 GiB, also four runs at once beside a small one | No master exited. One of the four runs failed alone. The local peak was 3.0 GiB, and 3.7 GiB at f5f4f1b | 2, 8 |
+| Workers without heap, with another collector, that cannot start, and under `mvn exec:java` | 9 | 9 |
+| Output directories of 0.1.0, and its three masters' data with one finished and two open runs | 8 and 3 | 3, 4 |
+
+The checks of findings 1, 2, 6, 8 and 10 were repeated at 83cc757.
+
+| | Finding | State |
+|---|---|---|
+| 1 | **A missed deadline.** With 20,000 VMs and current hosts, `result.json` appeared at 15.7 to 16.0 s of 15 s in three of three runs, and just after 20 s of 20 s. 106e044 took 10.7 and 10.9 s at the same moment, so the load is not the cause. The client spent about 5 s in `MigrationProblem.computeFallback` after a last migration round that was cut short | Open: 15.1 s of 15 s. New since f5f4f1b |
+| 2 | With 20,000 VMs in 100 groups each, no task completes in 60 s, nor in 30 s with 160 groups. The opening round took 215 s for 5.6e9 work units per task, and every stack sample was in the root LP. A task that is cut short delivers no placement | 63d69a7 makes the first optimal in 21 s. The second still completes no task, and stops after 22 s |
+| 3 | `verify --input` rejected every `.vbp` run | Fixed by f5f4f1b, and checked again |
+| 4 | A run that 0.1.0 had started got no migration phase: 74 moves, where either build alone needed 52 to 55 | Fixed by 2a1b1ac, and checked again |
+| 5 | `verify` accepted a false `headroom_moves` | Fixed, and checked again |
+| 6 | While a client is attached, `status DIR` says `running` and does not name the full disks | Fixed by 2463a16, and checked again |
+| 7 | A `solve` of several clusters that is killed between its first `run.pb` and `clusters.json` leaves a directory that both `resume` and `solve` refuse | The later 32ba476 names a remedy; not checked |
+| 8 | A client that runs out of heap while it reads the input prints a stack trace | Fixed by afa1ebf, and checked again |
+| 9 | Workers that run out of Metaspace are restarted with larger heaps, and the run's error blames the heap | Addressed by the later 8752da2; not checked |
+| 10 | A 5 s deadline was missed at 20,000 VMs in two of three passes (4.8, 5.3 and 6.9 s). At 2,000 VMs, one of seven runs completed no task in 5 s | Both passed in the repeat. Not separated from the load |
+
+The scripts had faults of their own. With `--max-budget 1500ms` the pool run never branched, which only the assertion on its
+task kinds revealed. The first inputs with many groups exceeded the limit of 1,000 characters for a cell, so two refusals passed for
+the wrong reason, and a search for "Metaspace" matched the JVM's echo of its options. All three were corrected. The separate
+Metaspace check of finding 9, and the corrected check of a start failure, ran after the last pass began.
+
+Not covered: separate machines, partitions, power loss, slow disks, clock skew, Slurm, `.xlsx`, `--retention`, the bind address,
+a rolling upgrade, and a second master that stops before the first is excluded. The script never saw a report fail for lack of heap:
+the client failed earlier or not at all. The bounds and the subtree coverage rest on `verify --full` and on one planted optimum.
