@@ -24,11 +24,12 @@ import java.util.OptionalDouble;
  * the first of these that applies:
  *
  * <ol>
- *   <li>{@code PROOF} if an open root tree would prove the incumbent optimal, or if a small proof needs several rounds,
- *       each of which would wait for the heuristics.
+ *   <li>{@code PROOF} if an open root tree would prove the incumbent optimal.
  *   <li>{@code RELAXATION} if the root LP is not usable.
  *   <li>{@code SEARCH}.
  * </ol>
+ *
+ * <p>A round is also planned as {@code PROOF} if a short proof needs several rounds, each of which would wait for the heuristics.
  */
 public final class Strategy {
     /** A tree that is open for longer was underestimated. */
@@ -48,11 +49,22 @@ public final class Strategy {
     /** Plans a round. It is empty if no enabled kind has work. */
     public Optional<RoundRequest> planRound(
             SearchState state, SearchHints hints, FrontierSummary frontier, RoundLimits limits) {
+        SearchHints planned = hasShortProof(hints.getProof(), limits)
+                ? hints.toBuilder().setPhase(Phase.PROOF).build()
+                : hints;
         return SlotAllocator.allocateSlots(
-                new PlanningContext(root, parameters, state, hints, frontier, limits),
+                new PlanningContext(root, parameters, state, planned, frontier, limits),
                 kinds.stream()
                         .filter(kind -> !parameters.getDisabledKindsList().contains(kind.getName()))
                         .toList());
+    }
+
+    private boolean hasShortProof(RootProof proof, RoundLimits limits) {
+        boolean takesSeveralRounds = proof.hasRepair() || proof.getRepairCount() > 0 || proof.getOpenRoundCount() > 0;
+        return takesSeveralRounds
+                && proof.getOpenRoundCount() < MAX_EXCLUSIVE_ROUND_COUNT
+                && proof.getWork() / limits.slotCount()
+                        < Budgets.scaleBudget(root, parameters.getMaxExclusiveProofBudget());
     }
 
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
@@ -91,12 +103,8 @@ public final class Strategy {
 
     private Phase selectPhase(SearchState state, SearchHintsOrBuilder hints) {
         RootProof proof = hints.getProof();
-        boolean isDecisive = proof.hasOpenRoundCount()
-                && proof.getCertificate().getBound() >= state.incumbent().objective();
-        boolean takesSeveralRounds = proof.hasRepair() || proof.getRepairCount() > 0 || proof.getOpenRoundCount() > 0;
-        boolean isSmall = proof.getWork() < Budgets.scaleBudget(root, parameters.getMaxExclusiveProofBudget())
-                && proof.getOpenRoundCount() < MAX_EXCLUSIVE_ROUND_COUNT;
-        if (isDecisive || (takesSeveralRounds && isSmall)) {
+        if (proof.hasOpenRoundCount()
+                && proof.getCertificate().getBound() >= state.incumbent().objective()) {
             return Phase.PROOF;
         }
         return hasUsableLp(hints) ? Phase.SEARCH : Phase.RELAXATION;

@@ -46,6 +46,7 @@ class StrategyTest {
             only the placement is missing | 2 | 8 | 198 | phase: SEARCH root_lp {objective: 197.2} | backtracking_dive local_search
             count trees are too large | 3 | 32 | 190 | phase: SEARCH root_lp {objective: 199.5} count_prover {round_count: 2 has_unfinished_tree: true} | count_prover pricing_prover
             a tree would prove the incumbent | 2 | 400 | 190 | phase: PROOF proof {certificate {bound: 200} work: 1e7 open_round_count: 0} | bound_tree
+            a short proof is under way | 5 | 32 | 195 | phase: SEARCH root_lp {objective: 197.2} proof {certificate {bound: 197} work: 1e10 repair {}} | repair
             the prices were refuted | 5 | 32 | 199 | phase: SEARCH root_lp {objective: 199.5} count_prover {lacks_catalogue: true} proof {certificate {bound: 200} work: 1e12 repair {}} | repair root_lp
             dives have failed | 6 | 400 | 199 | phase: SEARCH search_round_count: 4 root_lp {objective: 198.2} | backtracking_dive cut_prover local_search recombination root_lp staged_dive
             """)
