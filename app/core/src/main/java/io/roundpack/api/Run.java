@@ -376,7 +376,8 @@ public final class Run implements Closeable {
         }
         RoundReport round = rounds.get(rounds.size() - 1);
         Duration wallTime = Comparators.max(round.totalWallTime(), Duration.ofNanos(System.nanoTime() - originNanos));
-        RunResult result = resultFiles.writeResult(workload, round, stop, wallTime, deadlines.getSpareTime());
+        RunResult result = resultFiles.writeResult(
+                workload, round, stop, wallTime, deadlines.getSpareTime(), deadlines.getTimeForResult());
         LOGGER.info(
                 "Run {} has the result of round {}: {}",
                 getId(),

@@ -48,6 +48,11 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
         return result.isExpired() ? LATE_SPARE_TIME : getRemainingTime(cutoff);
     }
 
+    /** Returns the time until the result must be on disk, or the same allowance after the deadline. */
+    Duration getTimeForResult() {
+        return result.isExpired() ? LATE_SPARE_TIME : getRemainingTime(result);
+    }
+
     /** Returns the time until {@code deadline}, or zero after it. */
     static Duration getRemainingTime(Deadline deadline) {
         return Duration.ofNanos(Math.max(0, deadline.timeRemaining(NANOSECONDS)));

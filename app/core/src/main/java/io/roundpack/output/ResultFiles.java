@@ -47,6 +47,8 @@ public final class ResultFiles {
     private static final Duration MIN_SPARE_TIME = Duration.ofSeconds(5);
     /** A work budget fits its time even on a machine that is this much slower than the reference core. */
     private static final int SLOWDOWN_ALLOWANCE = 4;
+    /** A work unit takes about 10 ns in a client without the optimizing compiler, and may use a third of the time. */
+    private static final int FALLBACK_NANOS_PER_WORK_UNIT = 30;
 
     public static final String RESULT_FILE_NAME = "result.json";
     static final List<String> FILE_NAMES = List.of(
@@ -77,16 +79,29 @@ public final class ResultFiles {
     }
 
     /**
-     * Writes the result of {@code round}, and returns it. The plan depends only on the store, except in a run of version
-     * 0.1.0, which has no migration phase and uses up to {@code spareTime} instead.
+     * Writes the result of {@code round}, and returns it. After a full migration round, the plan depends only on the store.
+     *
+     * @param spareTime the time to improve the plan of a run of version 0.1.0, which has no migration phase
+     * @param remainingTime the time until the files must be on disk
      */
-    public RunResult writeResult(Workload workload, RoundReport round, Stop stop, Duration wallTime, Duration spareTime)
+    public RunResult writeResult(
+            Workload workload,
+            RoundReport round,
+            Stop stop,
+            Duration wallTime,
+            Duration spareTime,
+            Duration remainingTime)
             throws IOException {
         CommittedRun run = new CommittedRun(directory.getStore());
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         ByteString plans = run.readRefinement(round.round());
         if (round.refinement().getCompletedRoundCount() == 0) {
-            plans = DeliveredPlan.computeContent(workload, problem, run.readIncumbent(round.round()), plans);
+            plans = DeliveredPlan.computeContent(
+                    workload,
+                    problem,
+                    run.readIncumbent(round.round()),
+                    plans,
+                    remainingTime.toNanos() / FALLBACK_NANOS_PER_WORK_UNIT);
         }
         if (workload.hasCurrentHosts() && problem.getMigration().isEmpty() && spareTime.compareTo(MIN_SPARE_TIME) > 0) {
             plans = DeliveredPlan.improveContent(

@@ -92,7 +92,8 @@ public final class WarmUp {
             Plan plan = DeliveredPlan.fromContent(
                             workload,
                             problem,
-                            DeliveredPlan.computeContent(workload, problem, run.readIncumbent(0), ByteString.EMPTY))
+                            DeliveredPlan.computeContent(
+                                    workload, problem, run.readIncumbent(0), ByteString.EMPTY, Long.MAX_VALUE))
                     .plan();
             PlanCsv.formatPlacement(plan);
             RootPrices.formatCertificate(workload.getInstance(), run.readRootCertificate(0));

@@ -51,7 +51,13 @@ class ResultFilesTest {
             new ResultFiles(output, runFile.getDefinition(), report -> {
                         throw new OutOfMemoryError("Java heap space");
                     })
-                    .writeResult(workload, result.lastRound(), result.stop(), result.wallTime(), Duration.ZERO);
+                    .writeResult(
+                            workload,
+                            result.lastRound(),
+                            result.stop(),
+                            result.wallTime(),
+                            Duration.ZERO,
+                            Duration.ZERO);
         }
 
         assertThat(auditFiles().plan().getHostCount()).isEqualTo(2);

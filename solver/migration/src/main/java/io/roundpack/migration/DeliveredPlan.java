@@ -33,13 +33,16 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
     private static final long BALANCING_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
 
     /**
-     * Completes the {@code content}, possibly empty, of a run without a full migration round, with a small, fixed amount of work.
+     * Completes the {@code content}, possibly empty, of a run without a full migration round, with little work.
      * Without current hosts it only balances the free capacity, which saves moves in the next run.
+     *
+     * @param maxBudget limits the search for few moves
      */
     public static ByteString computeContent(
-            Workload workload, ProblemRecord stored, Solution incumbent, ByteString content) {
+            Workload workload, ProblemRecord stored, Solution incumbent, ByteString content, long maxBudget) {
         if (workload.hasCurrentHosts()) {
-            return new MigrationProblem(completeRecord(workload, stored)).computeFallback(incumbent, content);
+            return new MigrationProblem(completeRecord(workload, stored))
+                    .computeFallback(incumbent, content, maxBudget);
         }
         int[] hosts = PackingRecords.toHosts(incumbent);
         HeadroomBalancer.balanceHosts(new Fleet(stored), hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));

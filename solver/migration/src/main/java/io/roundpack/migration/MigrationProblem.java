@@ -124,8 +124,12 @@ public final class MigrationProblem implements Refinement {
         return new Solution(plans.selectPlan().getMovesCount(), plans.toByteString());
     }
 
-    /** Adds to {@code content} the plans of very short repairs, which the caller's thread runs. It depends on no clock. */
-    public ByteString computeFallback(Solution incumbent, ByteString content) {
+    /**
+     * Adds to {@code content} the plans of very short repairs, which the caller's thread runs.
+     *
+     * @param maxBudget lowers their work, down to a fixed minimum
+     */
+    public ByteString computeFallback(Solution incumbent, ByteString content, long maxBudget) {
         SearchState state = new SearchState(incumbent, 0, content);
         MigrationTask.Builder task = MigrationTask.newBuilder();
         for (MigrationTask selected : selectTasks(new SearchState(incumbent, 0, ByteString.EMPTY), 1, MIN_TASK_COUNT)) {
@@ -133,7 +137,8 @@ public final class MigrationProblem implements Refinement {
                     .filter(hostCount -> fleet.getRecord().hasMaxMoves() || hostCount == incumbent.objective())
                     .forEach(task::addRepairedHostCounts);
         }
-        WorkBudget budget = new WorkBudget(MIN_BUDGET + FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount());
+        WorkBudget budget =
+                new WorkBudget(MIN_BUDGET + Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount()));
         return mergeResults(
                         state,
                         List.of(createRunner(state, 0)

@@ -54,7 +54,7 @@ class MigrationPhaseTest {
         return WorkloadReader.readWorkload(Files.writeString(directory.resolve("vms.csv"), HEADER + rows), options);
     }
 
-    /** Returns the committed plan, after replaying both it and the client's fallback. */
+    /** Returns the committed plan, after replaying it and the client's fallback with the least and the most work. */
     private static DeliveredPlan solveWorkload(Workload workload, MoveLimits limits, long budget) throws Exception {
         ProblemRecord problem = MigrationRecords.createProblemRecord(workload, limits);
         InMemoryRunStore store = new InMemoryRunStore();
@@ -65,10 +65,12 @@ class MigrationPhaseTest {
                 .startRun(options, RunLimits.NONE.withMaxRound(2), round -> {});
         assertThat(outcome.lastTaskError()).isEmpty();
         assertThat(LedgerAudit.auditRun(store).manifests()).hasSizeGreaterThan(1);
-        var unused = replayContent(
-                workload,
-                problem,
-                DeliveredPlan.computeContent(workload, problem, outcome.incumbent(), ByteString.EMPTY));
+        for (long maxBudget : new long[] {0, Long.MAX_VALUE}) {
+            var unused = replayContent(
+                    workload,
+                    problem,
+                    DeliveredPlan.computeContent(workload, problem, outcome.incumbent(), ByteString.EMPTY, maxBudget));
+        }
         return replayContent(
                 workload,
                 problem,
