@@ -8,7 +8,7 @@ the target, the question was whether rounds that build on each other reach it.
 Success on those nights is too rare to tune on. So we removed two VMs from each of eight nights (six `narrow`, `new_class3` and `new_class4`) to
 set the slack about 0.15 hosts above the cover that belief propagation predicts ([last-host.md](last-host.md)), and counted successes on one core.
 The score is the geometric mean of the count plus 0.5, so 0.5 is none. With so few successes, differences under a factor of 1.4 are noise.
-The losing designs are in the commit "Keep the placement prototypes that lost".
+The losing designs are in the commit "Keep the placement prototypes that lost" (d487e1a).
 
 ## Designs
 
@@ -65,5 +65,15 @@ dozens of improvements in sequence, and a merge keeps only one task's.
 
 Six nights with 0.31 to 1.04 hosts of slack stayed open under each of eight settings in 150 to 200 s on one core: `new_class1_1000_5_24` and `_45`,
 `new_class4_1000_5_15`, `new_class5_1000_5_13`, `uniform-bind5-k04-s304` and `-s305`. Their populations stalled 0.05 to 0.5 hosts above the target.
-The staged dive with the other dives closed none of them either, in 1,100 worker-seconds. `measured-bind5-k03-s305` closed under two of those settings,
-and the staged dive closed `measured-bind5-k05-s307` in one of four simulated runs.
+The staged dive with the other dives closed none of them either, in 1,100 worker-seconds. `measured-bind5-k03-s305` closed under two of those settings.
+
+## In whole runs
+
+Simulated seconds on 8 workers until the target, with the provers off and one run per seed. Without recombination, the other dives have its slots.
+The runs without it on the last two nights used a build that was a few commits older.
+
+| Night | With recombination | Without |
+|---|---|---|
+| `new_class3`, 315 hosts | 10, 11, 11, 13 | 13, 13, 27, 37 |
+| `measured-bind5-k05-s307`, 202 | 17, 22, 34, 46 | 22, 39, 51, 56 |
+| `measured-bind5-k03-s305`, 382 | 34; three runs open at 60 | Four runs open at 60 |

@@ -79,7 +79,7 @@ against one task on the whole fleet:
 | `heavy-tailed`, 4 per host | 2,589.1 | 2,645, 2,635, 2,630 | 2,593 |
 
 A part has a tenth of the partners for each VM, so its LP is higher, and new splits recover that slowly. The code is in the commit
-"Keep the placement prototypes that lost" (`PartitionedDive`).
+"Keep the placement prototypes that lost" (d487e1a) (`PartitionedDive`).
 
 The whole fleet had looked out of reach only because its LP did not converge. Pricing took 99% of the time, up to 150 microseconds per move:
 nearly equal VMs all pass the coarse filter, and so do the members of a large anti-affinity group. Mean error of the LP estimate on the 60 fleets after 0.1 s:
