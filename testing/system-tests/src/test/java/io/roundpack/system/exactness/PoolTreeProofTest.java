@@ -24,8 +24,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Runs whose pool trees span several rounds reach a proven optimum, which the verifier proves again. */
+@Execution(ExecutionMode.CONCURRENT)
 class PoolTreeProofTest {
     private static final int SEED_COUNT = Integer.getInteger("roundpack.exactness.seeds", 100) / 50;
     private static final int SLOT_COUNT = 3;
