@@ -110,7 +110,8 @@ final class OverloadSearch {
                 lowestIncrease = increase;
                 bestHost = host;
             }
-            unchargedWork += 2L * dimensionCount;
+            unchargedWork += 2L * dimensionCount
+                    + (items.conflictSlowdown - 1L) * assignment.getItems(host).size();
         }
         assignment.moveItem(item, bestHost);
         assignment.updateExcesses(bestHost);
@@ -190,7 +191,8 @@ final class OverloadSearch {
         int host = outgoingEntry / slotsPerHost;
         int otherHost = incomingEntry / slotsPerHost;
         collectExchange(outgoingEntry, incomingEntry);
-        unchargedWork += 40 + 10L * assignment.getItems(host).size();
+        unchargedWork +=
+                items.conflictSlowdown * (40 + 10L * assignment.getItems(host).size());
         return CONFLICT_PENALTY
                 * (weights[host][dimensionCount] * assignment.countConflictsAfter(host, outgoing, incoming)
                         + weights[otherHost][dimensionCount]

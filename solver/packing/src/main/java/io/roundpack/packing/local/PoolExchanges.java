@@ -132,7 +132,8 @@ final class PoolExchanges {
         }
         collectExchange(query, item, entry);
         int host = index.getHost(entry);
-        budget.charge(30 + 4L * incoming.size() * assignment.getItems(host).size());
+        budget.charge(items.conflictSlowdown
+                * (30 + 4L * incoming.size() * assignment.getItems(host).size()));
         return assignment.countConflictsAfter(host, outgoing, incoming) > 0;
     }
 

@@ -27,6 +27,9 @@ final class ScaledItems {
     final int dimensionCount;
 
     final boolean hasConflicts;
+    /** Multiplies the work of conflict tests. */
+    final int conflictSlowdown;
+
     final int[] types;
     /** The items of a type are consecutive from here. */
     final int[] firstItemByType;
@@ -66,6 +69,7 @@ final class ScaledItems {
             conflictFound |= node.hasAnyConflict(type);
         }
         hasConflicts = conflictFound;
+        conflictSlowdown = node.estimateConflictSlowdown();
         scales = new double[dimensionCount];
         capacities = new int[dimensionCount];
         roundingErrors = new int[dimensionCount];

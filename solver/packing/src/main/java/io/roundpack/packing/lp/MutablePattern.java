@@ -20,6 +20,7 @@ final class MutablePattern {
     private final int[] freeCounts;
     private final boolean[] hasConflicts;
     private final GroupMasks groupMasks;
+    private final int exactConflictWork;
     private final long[] residual;
     private int size;
     private double dualValue;
@@ -46,6 +47,7 @@ final class MutablePattern {
         }
         groupMasks = new GroupMasks(node, ranked.types);
         work = groupMasks.setupWork;
+        exactConflictWork = CONFLICT_WORK * node.estimateConflictSlowdown();
         entries = new int[node.countItems()];
     }
 
@@ -121,7 +123,7 @@ final class MutablePattern {
             }
         }
         for (int position = 0; hasConflicts[rank] && position < size; position++) {
-            work += CONFLICT_WORK;
+            work += exactConflictWork;
             if (node.hasConflict(ranked.types[rank], ranked.types[entries[position]])) {
                 return false;
             }

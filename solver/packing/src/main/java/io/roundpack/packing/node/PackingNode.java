@@ -69,6 +69,16 @@ public final class PackingNode {
         return groups[type];
     }
 
+    /**
+     * Returns how many times longer than usual {@link #hasConflict} takes, from 1 to 4. Millions of group memberships make
+     * the relation so large that most tests miss the cache.
+     */
+    public int estimateConflictSlowdown() {
+        long membershipCount =
+                Arrays.stream(groups).mapToLong(typeGroups -> typeGroups.length).sum();
+        return (int) Math.min(4, 1 + membershipCount / 500_000);
+    }
+
     public boolean hasAnyConflict(int type) {
         return !conflicts[type].isEmpty();
     }

@@ -17,7 +17,7 @@ class DenseConflictPricingTest {
     private static final int GROUP_COUNT = 2000;
     private static final int GROUPS_PER_ITEM = 60;
 
-    private final PackingNode node = createNode();
+    private final PackingNode node = createNode(GROUPS_PER_ITEM);
 
     @Test
     void aPassStopsSoonAfterItsBudgetIsExhaustedAndStillCoversEveryType() {
@@ -54,11 +54,17 @@ class DenseConflictPricingTest {
         assertThat(masks.setupWork).isGreaterThan((long) ITEM_COUNT * GROUPS_PER_ITEM);
     }
 
+    @Test
+    void conflictTestsCostMoreOnlyWithVeryManyMemberships() {
+        assertThat(node.estimateConflictSlowdown()).isEqualTo(1);
+        assertThat(createNode(400).estimateConflictSlowdown()).isEqualTo(2);
+    }
+
     private ColumnGeneration createLp() {
         return new ColumnGeneration(node, WarmStart.createCold(node), new SeededRandom(1));
     }
 
-    private static PackingNode createNode() {
+    private static PackingNode createNode(int groupsPerItem) {
         SeededRandom random = new SeededRandom(1);
         long[][] demands = new long[ITEM_COUNT][];
         int[][] groups = new int[ITEM_COUNT][];
@@ -66,7 +72,7 @@ class DenseConflictPricingTest {
             demands[item] = new long[] {1 + random.nextInt(100), 1 + random.nextInt(100)};
             groups[item] = IntStream.generate(() -> random.nextInt(GROUP_COUNT))
                     .distinct()
-                    .limit(GROUPS_PER_ITEM)
+                    .limit(groupsPerItem)
                     .sorted()
                     .toArray();
         }
