@@ -11,7 +11,8 @@ import java.util.function.LongUnaryOperator;
  * @param heuristics any number of tasks, which workers take longest first
  * @param mainTreeSlotCount slots that the engine fills with subtrees of the main tree
  * @param boundTreeSlotCount slots that the engine fills with subtrees of bound trees
- * @param minMainTaskShare the least share of {@code budget} for a task of the main tree, where starting a subtree is costly
+ * @param minMainTaskShare the least share of {@code budget} for a task of the main tree, if starting a subtree is
+ *     costly, or else 0. Such a tree is widened only until every task has a subtree.
  */
 public record RoundRequest(
         long budget,

@@ -210,9 +210,11 @@ public final class RoundScheduler {
         if (!limitsWindow) {
             windowSize += window.size();
         }
+        // Where starting a subtree is costly, one for each task is enough.
+        boolean isStartCostly = treeId == OpenRange.MAIN_TREE_ID && request.minMainTaskShare() > 0;
         boolean widens = options.isEnabled(PlanningOptions.Policy.WIDENING)
                 && !nearByteLimit
-                && window.size() < windowSize
+                && window.size() < (isStartCostly ? budgets.size() : windowSize)
                 && request.mainTreeSlotCount() + request.boundTreeSlotCount() > 1;
         if (widens) {
             window = SubtreeAssigner.splitRanges(window, windowSize - window.size());

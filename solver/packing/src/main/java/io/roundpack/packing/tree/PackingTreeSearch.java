@@ -144,11 +144,7 @@ public final class PackingTreeSearch {
             }
         }
 
-        /** A pool node cannot be interrupted, so none starts that would mostly run beyond the budget. */
         boolean hasNextNode() {
-            if (pool != null && budget.getRemaining() < pool.getLastNodeWork() / 2) {
-                budget.charge(budget.getRemaining());
-            }
             if (stack.isEmpty() || !budget.isExhausted()) {
                 return !stack.isEmpty();
             }

@@ -28,7 +28,6 @@ final class PoolBrancher {
     private final Map<List<Step>, Start> startsByPath = new HashMap<>();
     private final OpenGaps gapChanges = new OpenGaps();
     private double usedWork;
-    private long lastNodeWork;
 
     PoolBrancher(PackingNode root, PoolTreeRecord record) {
         rootTypeCount = root.getTypeCount();
@@ -57,17 +56,12 @@ final class PoolBrancher {
         return start != null && start.node().hasCompletePool() && start.parentGap() < maxSmallGap;
     }
 
-    long getLastNodeWork() {
-        return lastNodeWork;
-    }
-
     PoolSolver.Outcome solveNode(List<Step> path, WorkBudget budget) {
         gapChanges.removeNode(path);
         Start start = startsByPath.remove(path);
         long initialWork = budget.getUsed();
         PoolSolver.Outcome outcome = solver.solveNode(start != null ? start.node() : followPath(path), budget);
-        lastNodeWork = budget.getUsed() - initialWork;
-        usedWork += (double) lastNodeWork;
+        usedWork += (double) (budget.getUsed() - initialWork);
         return outcome;
     }
 
