@@ -45,6 +45,8 @@ public final class ResultFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResultFiles.class);
 
     private static final Duration MIN_SPARE_TIME = Duration.ofSeconds(5);
+    /** A work budget fits its time even on a machine that is this much slower than the reference core. */
+    private static final int SLOWDOWN_ALLOWANCE = 4;
     /** A work unit takes about 10 ns in a client without the optimizing compiler, and may use a third of the time. */
     private static final int FALLBACK_NANOS_PER_WORK_UNIT = 30;
 
@@ -103,10 +105,7 @@ public final class ResultFiles {
         }
         if (workload.hasCurrentHosts() && problem.getMigration().isEmpty() && spareTime.compareTo(MIN_SPARE_TIME) > 0) {
             plans = DeliveredPlan.improveContent(
-                    workload,
-                    run.readIncumbent(round.round()),
-                    plans,
-                    spareTime.toNanos() / FALLBACK_NANOS_PER_WORK_UNIT);
+                    workload, run.readIncumbent(round.round()), plans, spareTime.toNanos() / SLOWDOWN_ALLOWANCE);
         }
         DeliveredPlan delivered = DeliveredPlan.fromContent(workload, problem, plans);
         ResultRecord record = ResultRecord.newBuilder()
