@@ -86,6 +86,10 @@ tasks, and a task finishes subtrees of up to four levels before it returns. That
 found a night whose LP equals the target, where every subtree looked small and one task ran until the deadline; the overrun
 is now at most a third of the budget.
 
+The cap exposed the engine's widening, which cut each task into slices and returned up to 75 subtrees for five workers; the tree is
+now widened only until every task has a subtree. Ending a task early when its next node would not fit was tried and removed: it
+gave up a part of every slice.
+
 ## Out of reach
 
 | Night | Gap after cuts | Gain per level | Estimate |

@@ -91,7 +91,7 @@ final class PoolTreeTasks implements TaskKind {
         long longBudget = context.scaleBudget(parameters.getPoolTreeBudget());
         return context.frontier().mainSubtreeCount() < slotCount
                 ? longBudget / 8
-                : (long) Math.max(longBudget / 8.0, Math.min(longBudget, estimateWork(context) / slotCount / 2));
+                : (long) Math.max(longBudget / 8.0, Math.min(longBudget, estimateWork(context) / slotCount));
     }
 
     @Override
