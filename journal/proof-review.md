@@ -23,6 +23,8 @@ Not read: `DualSimplex` and the interior-point solver, which only propose duals;
 | The solver limited only the patterns that a node admits, but the verifier enumerates the definition's whole pool, up to 2^22 patterns. | 400 such VMs, below a hand-made path of 256 Together steps: 5,525,626 patterns. Not seen in a whole run. | `verify --full` rejects a true bound. |
 | A count tree's row id overflows for a conflict group id near 2^31. | A hand-built `Instance` with the group `Integer.MAX_VALUE`. | The task fails. |
 
+"Limit a pool task's overrun, and its pools to what a checker holds" (69b779a) fixes the two pool defects.
+
 ## Suspicions that did not hold
 
 | Suspicion | Why not |
