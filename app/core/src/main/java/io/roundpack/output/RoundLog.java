@@ -107,7 +107,6 @@ public final class RoundLog {
 
     static void putEstimates(Estimates estimates, Map<String, Object> fields) {
         estimates.relaxationValue().ifPresent(value -> fields.put("lp_estimate", value));
-        estimates.fractionalBound().ifPresent(value -> fields.put("fractional_bound", value));
     }
 
     private static Map<String, Object> describeTaskKinds(List<TaskKindRecord> taskKinds) {

@@ -109,7 +109,7 @@ class ReportBrowserTest {
                                 .setSlotCount(8)
                                 .setWorkUnits(3_000_000_000L)
                                 .build()),
-                        new Estimates(OptionalDouble.of(lowerBound - 0.5), OptionalDouble.empty())));
+                        new Estimates(OptionalDouble.of(lowerBound - 0.5))));
         byte[] html = ReportHtml.formatReport(new RunReport(
                 "run-1",
                 "deadline",

@@ -117,8 +117,7 @@ public record RoundReport(
 
     private static Estimates decodeEstimates(EstimatesRecord record) {
         return new Estimates(
-                record.hasRelaxationValue() ? OptionalDouble.of(record.getRelaxationValue()) : OptionalDouble.empty(),
-                record.hasFractionalBound() ? OptionalDouble.of(record.getFractionalBound()) : OptionalDouble.empty());
+                record.hasRelaxationValue() ? OptionalDouble.of(record.getRelaxationValue()) : OptionalDouble.empty());
     }
 
     /** Returns nothing for a round of the search, or until a task of the refinement has completed. */

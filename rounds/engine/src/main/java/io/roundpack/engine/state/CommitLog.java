@@ -227,7 +227,6 @@ public final class CommitLog {
     private static EstimatesRecord encodeEstimates(Estimates estimates) {
         EstimatesRecord.Builder record = EstimatesRecord.newBuilder();
         estimates.relaxationValue().ifPresent(record::setRelaxationValue);
-        estimates.fractionalBound().ifPresent(record::setFractionalBound);
         return record.build();
     }
 

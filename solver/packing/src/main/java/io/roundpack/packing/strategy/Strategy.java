@@ -98,7 +98,7 @@ public final class Strategy {
                 next.build().toByteString(),
                 conclusion.openedTrees,
                 conclusion.abandonedTrees,
-                new Estimates(lpEstimate, OptionalDouble.empty()));
+                new Estimates(lpEstimate));
     }
 
     private Phase selectPhase(SearchState state, SearchHintsOrBuilder hints) {
