@@ -30,9 +30,9 @@ public final class MigrationProblem implements Refinement {
     /** A limit on moves needs further rounds to narrow down the host count. */
     private static final int LIMITED_ROUND_COUNT = 5;
 
-    private static final long BUDGET_PER_ITEM = 1_200_000;
+    private static final long BUDGET_PER_ITEM = 1_000_000;
     private static final long MIN_BUDGET = WorkBudget.UNITS_PER_SECOND / 50;
-    private static final long MAX_BUDGET = 7 * WorkBudget.UNITS_PER_SECOND;
+    private static final long MAX_BUDGET = 6 * WorkBudget.UNITS_PER_SECOND;
     private static final int MIN_TASK_COUNT = 3;
     /** Further independent attempts gain almost nothing. */
     private static final int MAX_TASK_COUNT = 32;

@@ -6,9 +6,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Simulated annealing of a {@link Block}'s moves plus its {@link OverloadPenalties}. A step offers one or two items of
- * a bin in exchange for any one entry, and draws the outcome from the Boltzmann distribution. Some steps first try to
- * return a displaced item with a larger change to its two bins. No step adds a conflict.
+ * Simulated annealing of a {@link Block}'s search costs plus its {@link OverloadPenalties}. A step tries a few
+ * {@link SubsetExchange}s of a bin. Some steps first offer one or two of its items in exchange for any one entry, or try
+ * to return a displaced item with a larger change to its two bins. No step adds a conflict.
  * See journal/migration-search.md.
  */
 final class Annealer {
@@ -17,8 +17,23 @@ final class Annealer {
      *
      * @param initialWeight in moves, for an overload of one mean item
      * @param decay falls to zero during the run, so that it ends feasible
+     * @param sizeExponent that of the {@link SizeBias}
+     * @param tableStepInterval one in this many steps scores an {@link ExchangeTable}, besides its subset exchanges
      */
-    record Schedule(float initialWeight, float growth, float decay, float temperature) {}
+    record Schedule(
+            float initialWeight,
+            float growth,
+            float decay,
+            Ramp temperature,
+            Ramp sizeExponent,
+            int tableStepInterval) {}
+
+    /** A parameter that changes linearly during the run. */
+    record Ramp(float first, float last) {
+        float computeValue(float progress) {
+            return first + (last - first) * progress;
+        }
+    }
 
     /** From this part of the run on, weights only grow. */
     private static final float QUENCH_START = 0.7f;
@@ -36,24 +51,24 @@ final class Annealer {
 
     private static final float MAX_RATE_FACTOR = 40;
     private static final int STEPS_PER_BIN_SWAP = 2;
-    private static final int STEPS_PER_REPARTITION = 3;
+    private static final int STEPS_PER_REPARTITION = 10;
+    private static final int MAX_SUBSET_EXCHANGE_ATTEMPTS = 5;
+    /** The index of subsets takes 1 KiB per bin and dimension, and a query reads every bin. A larger block has none. */
+    private static final int MAX_INDEXED_CONSTRAINT_COUNT = 4096;
+    /** The size exponent reaches its last value in this many stages, and keeps it for one more. */
+    private static final int SIZE_STAGE_COUNT = 8;
+
     private static final int MIN_SWEEP_LENGTH = 20;
     /** An exchange that is worse by this many temperatures is practically never drawn. */
     private static final int NOISE_RANGE = 6;
-
-    private static final float[] GUMBEL_QUANTILES = new float[1024];
-
-    static {
-        for (int index = 0; index < GUMBEL_QUANTILES.length; index++) {
-            GUMBEL_QUANTILES[index] = (float) -StrictMath.log(-StrictMath.log((index + 0.5) / GUMBEL_QUANTILES.length));
-        }
-    }
 
     private final Block block;
     private final Schedule schedule;
     private final SeededRandom random;
     private final OverloadPenalties penalties;
     private final Repartition repartition;
+    private final SizeBias sizeBias;
+    private final @Nullable SubsetExchange subsetExchange;
     private final int[] activeEntries;
     private int @Nullable [] bestBins;
     private int bestMoveCount = Integer.MAX_VALUE;
@@ -64,8 +79,13 @@ final class Annealer {
         this.block = block;
         this.schedule = schedule;
         this.random = random;
+        sizeBias = new SizeBias(block);
+        unchargedWork = sizeBias.setExponent(schedule.sizeExponent().first());
         penalties = new OverloadPenalties(block, schedule.initialWeight());
         repartition = new Repartition(block, random);
+        subsetExchange = (long) block.binCount * block.dimensionCount <= MAX_INDEXED_CONSTRAINT_COUNT
+                ? new SubsetExchange(block, penalties, random)
+                : null;
         activeEntries = new int[block.entryCount];
     }
 
@@ -81,7 +101,7 @@ final class Annealer {
         recordState();
         while (bestMoveCount > sufficientMoveCount && !budget.isExhausted()) {
             float progress = (float) budget.getUsed() / totalWork;
-            if (!runSweep(schedule.temperature() * (1 - progress / 2), budget.createSlice(sweepWork))) {
+            if (!runSweep(schedule.temperature().computeValue(progress), budget.createSlice(sweepWork))) {
                 break;
             }
             float decay = schedule.decay() * Math.max(0, 1 - progress / QUENCH_START);
@@ -91,6 +111,8 @@ final class Annealer {
                             / (1 - QUENCH_START)
                             * ((float) (budget.getUsed() + adaptationWork) / totalWork - progress)
                     : 0;
+            int stage = Math.min(SIZE_STAGE_COUNT, (int) (progress * (SIZE_STAGE_COUNT + 1)));
+            budget.charge(sizeBias.setExponent(schedule.sizeExponent().computeValue((float) stage / SIZE_STAGE_COUNT)));
             penalties.adaptWeights(rateFactor * schedule.growth() + commonGrowth, 1 - decay + commonGrowth);
             budget.charge(adaptationWork);
         }
@@ -122,7 +144,12 @@ final class Annealer {
                     : activeEntries[activeEntries.length - 1 - random.nextInt(displacedCount)];
             if (isActive(entry)) {
                 tryReturn(entry, temperature);
-                runStep(entry, selectCompanion(entry), temperature);
+                if (subsetExchange == null || random.nextInt(schedule.tableStepInterval()) == 0) {
+                    runTableStep(entry, selectCompanion(entry), temperature);
+                }
+                if (subsetExchange != null) {
+                    exchangeSubsets(subsetExchange, block.getBin(entry), temperature);
+                }
             }
         }
         budget.charge(unchargedWork);
@@ -155,10 +182,8 @@ final class Annealer {
         }
         // Before the first feasible state, a repartition gains nothing for its time.
         if (bestBins != null && random.nextInt(STEPS_PER_REPARTITION) == 0) {
-            if (repartition.tryReturn(entry)) {
-                penalties.updateBin(bin);
-                penalties.updateBin(origin);
-                recordState();
+            if (repartition.tryReturn(entry, temperature * Math.max(0, drawNoise()))) {
+                recordExchange(bin, origin);
             }
             unchargedWork += repartition.getWorkUnits();
         } else if (random.nextInt(STEPS_PER_BIN_SWAP) == 0) {
@@ -180,8 +205,8 @@ final class Annealer {
                 block.moveEntry(member, bin);
             }
             penalties.swapBins(bin, origin);
-            unchargedWork += 100 + 10L * block.dimensionCount * memberCount;
-            recordState();
+            unchargedWork += 6L * block.dimensionCount * memberCount;
+            recordExchange(bin, origin);
         }
     }
 
@@ -189,23 +214,30 @@ final class Annealer {
         float cost = 0;
         for (int index = 1; index < block.countMembers(bin); index++) {
             int member = block.getMembers(bin)[index];
-            if (block.origins[member] == bin) {
-                cost += block.isPinned(member) ? Float.POSITIVE_INFINITY : block.moveCosts[member];
-            } else if (block.origins[member] == otherBin) {
-                cost -= block.moveCosts[member];
-            }
+            cost += block.isPinned(member) ? Float.POSITIVE_INFINITY : block.computeTransferCost(member, otherBin);
         }
         return cost;
     }
 
-    private void runStep(int first, int second, float temperature) {
+    private void exchangeSubsets(SubsetExchange exchange, int bin, float temperature) {
+        int otherBin = Block.NONE;
+        for (int attempt = 0; attempt < MAX_SUBSET_EXCHANGE_ATTEMPTS && otherBin == Block.NONE; attempt++) {
+            otherBin = exchange.tryExchange(bin, temperature);
+        }
+        unchargedWork += exchange.takeWork() + block.takeConflictWork();
+        if (otherBin != Block.NONE) {
+            recordExchange(bin, otherBin);
+        }
+    }
+
+    private void runTableStep(int first, int second, float temperature) {
         int bin = block.getBin(first);
         // An entry's own table holds the other items of its origin, and hence most of its returns.
         ExchangeTable table = penalties.getTable(random.nextInt(3) == 0 ? first : random.nextInt(block.entryCount));
         penalties.scoreExchanges(table, first, second);
         float limit = penalties.getPenalty(bin) - addMoveCost(table, first) - addMoveCost(table, second);
         for (int entry : block.originalEntries[bin]) {
-            table.addToScore(entry, -block.moveCosts[entry]);
+            table.addToScore(entry, -block.searchCosts[entry]);
         }
         table.addToScores(block.getMembers(bin), block.countMembers(bin), Float.POSITIVE_INFINITY);
         unchargedWork += 100
@@ -223,27 +255,24 @@ final class Annealer {
             if (!block.isVacancy(partner)) {
                 block.moveEntry(partner, bin);
             }
-            penalties.updateBin(bin);
-            penalties.updateBin(otherBin);
-            unchargedWork += 100 + 4L * block.dimensionCount * (block.countMembers(bin) + block.countMembers(otherBin));
-            recordState();
+            recordExchange(bin, otherBin);
         }
         unchargedWork += block.takeConflictWork();
     }
 
     /** Credits the exchanges that return {@code entry} to its origin, and returns the cost of leaving its bin. */
-    private int addMoveCost(ExchangeTable table, int entry) {
+    private float addMoveCost(ExchangeTable table, int entry) {
         int origin = entry == Block.NONE ? Block.NONE : block.origins[entry];
         if (origin == Block.NONE) {
             return 0;
         } else if (origin == block.getBin(entry)) {
-            return block.moveCosts[entry];
+            return block.searchCosts[entry];
         }
-        table.addToScores(block.getMembers(origin), block.countMembers(origin), -block.moveCosts[entry]);
+        table.addToScores(block.getMembers(origin), block.countMembers(origin), -block.searchCosts[entry]);
         return 0;
     }
 
-    /** The lowest score after Gumbel noise is a sample of the Boltzmann distribution. {@code limit} scores no change. */
+    /** Samples the Boltzmann distribution of the scores. {@code limit} scores no change. */
     private int drawPartner(ExchangeTable table, int first, int second, float limit, float temperature) {
         float bestScore = limit - temperature * drawNoise();
         int partner = Block.NONE;
@@ -261,7 +290,7 @@ final class Annealer {
     }
 
     private float drawNoise() {
-        return GUMBEL_QUANTILES[random.nextInt(GUMBEL_QUANTILES.length)];
+        return GumbelNoise.drawNoise(random);
     }
 
     private boolean addsConflict(int first, int second, int partner) {
@@ -269,6 +298,17 @@ final class Annealer {
         return block.hasConflict(first, otherBin, partner, Block.NONE)
                 || (second != Block.NONE && block.hasConflict(second, otherBin, partner, Block.NONE))
                 || block.hasConflict(partner, block.getBin(first), first, second);
+    }
+
+    private void recordExchange(int bin, int otherBin) {
+        penalties.updateBin(bin);
+        penalties.updateBin(otherBin);
+        if (subsetExchange != null) {
+            subsetExchange.invalidateBin(bin);
+            subsetExchange.invalidateBin(otherBin);
+        }
+        unchargedWork += 100 + 4L * block.dimensionCount * (block.countMembers(bin) + block.countMembers(otherBin));
+        recordState();
     }
 
     private void recordState() {

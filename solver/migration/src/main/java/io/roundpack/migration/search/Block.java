@@ -1,9 +1,12 @@
 package io.roundpack.migration.search;
 
+import com.google.common.primitives.Floats;
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.model.Instance;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -19,8 +22,8 @@ final class Block {
     final int dimensionCount;
     /** By entry, the bin on which it needs no move, or {@link #NONE}. */
     final int[] origins;
-    /** By entry, the moves that it needs outside its origin. */
-    final int[] moveCosts;
+    /** By entry, what the search pays while it is outside its origin: its move cost, unless {@link SizeBias} scales it. */
+    final float[] searchCosts;
     /** Fractions of a host, indexed by {@code entry * dimensionCount + dimension}. */
     final float[] demands;
     /** By bin, the entries whose origin it is. */
@@ -29,6 +32,7 @@ final class Block {
     private final Fleet fleet;
     private final int[] hosts;
     private final int[] items;
+    private final int[] moveCosts;
     private final int[] bins;
     /** By bin. The first member is its vacancy. */
     private final int[][] members;
@@ -59,6 +63,7 @@ final class Block {
                 .toArray();
         moveCosts = new int[entryCount];
         Arrays.setAll(moveCosts, entry -> origins[entry] == NONE ? 0 : fleet.getMoveCost(items[entry]));
+        searchCosts = Floats.toArray(Ints.asList(moveCosts));
         originalEntries = Indexes.groupIndexes(origins, binCount);
         scales = new double[dimensionCount];
         Arrays.setAll(scales, dimension -> 1.0 / instance.getCapacity(dimension));
@@ -142,6 +147,26 @@ final class Block {
         return items[entry] >= 0 && bins[entry] != origins[entry];
     }
 
+    /** Returns the moves that {@code entry} needs outside its origin. */
+    int getMoveCost(int entry) {
+        return moveCosts[entry];
+    }
+
+    /** Returns the change in search cost if {@code entry} moves to {@code otherBin}, which must not be its bin. */
+    float computeTransferCost(int entry, int otherBin) {
+        return origins[entry] == bins[entry]
+                ? searchCosts[entry]
+                : origins[entry] == otherBin ? -searchCosts[entry] : 0;
+    }
+
+    float computeSquaredSize(int entry) {
+        float sum = 0;
+        for (int index = entry * dimensionCount; index < (entry + 1) * dimensionCount; index++) {
+            sum += demands[index] * demands[index];
+        }
+        return sum;
+    }
+
     /** Returns the sum of the move costs of the assigned entries that are outside their origins. */
     int getMoveCount() {
         return moveCount;
@@ -163,14 +188,15 @@ final class Block {
 
     /** Returns whether {@code entry} conflicts with a member of {@code bin} other than itself and the two ignored. */
     boolean hasConflict(int entry, int bin, int firstIgnored, int secondIgnored) {
+        return hasConflict(entry, bin, member -> member == firstIgnored || member == secondIgnored);
+    }
+
+    boolean hasConflict(int entry, int bin, IntPredicate isIgnored) {
         int groupCount = items[entry] < 0 ? 0 : fleet.countConflictGroups(items[entry]);
         for (int index = 1; groupCount > 0 && index < memberCounts[bin]; index++) {
             int member = members[bin][index];
             conflictWork += 1 + groupCount;
-            if (member != entry
-                    && member != firstIgnored
-                    && member != secondIgnored
-                    && fleet.hasConflict(items[entry], items[member])) {
+            if (member != entry && fleet.hasConflict(items[entry], items[member]) && !isIgnored.test(member)) {
                 return true;
             }
         }

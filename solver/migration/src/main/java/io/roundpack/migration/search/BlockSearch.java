@@ -14,10 +14,15 @@ import java.util.stream.IntStream;
  */
 public final class BlockSearch {
     private static final int BLOCK_ITEM_COUNT = 1300;
-    private static final long WORK_PER_SQUARED_ENTRY = 500;
-    /** The first passes through small overloads. The second allows almost none, which suits the tightest packings. */
-    private static final List<Annealer.Schedule> SCHEDULES =
-            List.of(new Annealer.Schedule(300, 0.05f, 0.002f, 0.3f), new Annealer.Schedule(100_000, 0.05f, 0, 0.3f));
+    private static final long WORK_PER_SQUARED_ENTRY = 1000;
+    /** For a block in which most items are displaced, such as the incumbent's. */
+    private static final Annealer.Schedule COARSE_SCHEDULE =
+            new Annealer.Schedule(3000, 0.05f, 0.005f, new Annealer.Ramp(0.5f, 0.15f), new Annealer.Ramp(1, 0.4f), 8);
+    /** These keep more of a plan that is already good. Some fleets gain by the size bias and others lose. */
+    private static final List<Annealer.Schedule> FINE_SCHEDULES = List.of(
+            new Annealer.Schedule(
+                    3000, 0.05f, 0.005f, new Annealer.Ramp(0.35f, 0.1f), new Annealer.Ramp(0.4f, 0.1f), 8),
+            new Annealer.Schedule(3000, 0.05f, 0.005f, new Annealer.Ramp(0.3f, 0.15f), new Annealer.Ramp(0, 0), 8));
 
     private BlockSearch() {}
 
@@ -51,7 +56,9 @@ public final class BlockSearch {
                     fleet, listRelatedHosts(fleet, hostByItem, hosts, BLOCK_ITEM_COUNT, random), hostByItem);
             budget.charge(20_000 + 60L * hostByItem.length + 300L * block.entryCount);
             long work = WORK_PER_SQUARED_ENTRY * block.entryCount * block.entryCount;
-            Annealer.Schedule schedule = SCHEDULES.get(random.nextInt(SCHEDULES.size()));
+            Annealer.Schedule schedule = 2 * block.getMoveCount() > block.entryCount - block.binCount
+                    ? COARSE_SCHEDULE
+                    : FINE_SCHEDULES.get(random.nextInt(FINE_SCHEDULES.size()));
             var unused = new Annealer(block, schedule, random).run(hostByItem, 0, budget.createSlice(work));
         }
     }

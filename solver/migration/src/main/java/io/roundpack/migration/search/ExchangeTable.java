@@ -38,6 +38,12 @@ final class ExchangeTable {
         return overload + ROOT_COEFFICIENT * (float) Math.sqrt(overload);
     }
 
+    /** Returns the overload for which {@link #computePenalty} gives {@code penalty}. */
+    static float computeOverload(float penalty) {
+        float root = (float) Math.sqrt(ROOT_COEFFICIENT * ROOT_COEFFICIENT / 4 + penalty) - ROOT_COEFFICIENT / 2;
+        return root * root / 2;
+    }
+
     void resetScores() {
         System.arraycopy(initialScores, 0, scores, 0, scores.length);
     }

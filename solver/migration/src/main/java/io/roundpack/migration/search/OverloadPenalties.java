@@ -73,6 +73,14 @@ final class OverloadPenalties {
         return penalties[bin];
     }
 
+    float getBinWeight(int bin, int dimension) {
+        return binWeights[bin * dimensionCount + dimension];
+    }
+
+    float getEntryWeight(int entry, int dimension) {
+        return entryWeights[entry * dimensionCount + dimension];
+    }
+
     /** Scores the exchange of {@code first}, and {@code second} unless it is none, with each entry of {@code table}. */
     void scoreExchanges(ExchangeTable table, int first, int second) {
         int bin = block.getBin(first);
@@ -132,7 +140,7 @@ final class OverloadPenalties {
         }
     }
 
-    /** Lets the bins' own weights follow their loads, after two bins have exchanged all their items. */
+    /** Lets the bins' own weights follow their loads, after two bins have exchanged all their items. Both then need {@link #updateBin}. */
     void swapBins(int firstBin, int secondBin) {
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             int first = block.getMembers(firstBin)[0] * dimensionCount + dimension;
@@ -141,8 +149,6 @@ final class OverloadPenalties {
             entryWeights[first] = entryWeights[second];
             entryWeights[second] = weight;
         }
-        updateBin(firstBin);
-        updateBin(secondBin);
     }
 
     /** Brings the tables up to date after the members of {@code bin} have changed. */
@@ -172,7 +178,7 @@ final class OverloadPenalties {
         int position = entry - table.firstEntry;
         table.initialScores[position] = block.isPinned(entry)
                 ? Float.POSITIVE_INFINITY
-                : (block.origins[entry] == bin ? block.moveCosts[entry] : 0) - penalties[bin];
+                : (block.origins[entry] == bin ? block.searchCosts[entry] : 0) - penalties[bin];
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             int index = entry * dimensionCount + dimension;
             // A vacancy's weight stays with its bin.

@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 
 /** Makes the current placement feasible on a given number of hosts, with few moves. */
 public final class PlacementRepair {
-    private static final Annealer.Schedule SCHEDULE = new Annealer.Schedule(1.5f, 0.05f, 0.005f, 0.2f);
+    private static final Annealer.Schedule SCHEDULE =
+            new Annealer.Schedule(3, 0.08f, 0.005f, new Annealer.Ramp(0.2f, 0.1f), new Annealer.Ramp(0.5f, 0), 2);
     /** How much the size of a host's items may count against emptying it, relative to their number. */
     private static final double MAX_SIZE_WEIGHT = 2;
     /** The search moves an item on at no cost, so its first bin need not be the best. */

@@ -10,7 +10,7 @@ final class Repartition {
     /** Further items stay where they are. */
     private static final int MAX_ENTRY_COUNT = 32;
 
-    private static final int MAX_NODE_COUNT = 2000;
+    private static final int MAX_NODE_COUNT = 600;
 
     private final Block block;
     private final SeededRandom random;
@@ -28,16 +28,16 @@ final class Repartition {
         this.block = block;
         this.random = random;
         sizes = new float[block.entryCount];
-        for (int index = 0; index < block.demands.length; index++) {
-            sizes[index / block.dimensionCount] += block.demands[index] * block.demands[index];
+        for (int entry = 0; entry < block.entryCount; entry++) {
+            sizes[entry] = block.computeSquaredSize(entry);
         }
     }
 
     /**
-     * Returns whether {@code entry}, which must be outside its origin, is now on it, with both bins feasible and no more
-     * moves than before. Otherwise every entry is where it was.
+     * Returns whether {@code entry}, which must be outside its origin, is now on it, with both bins feasible and their
+     * search cost higher by at most {@code maxCostIncrease}. Otherwise every entry is where it was.
      */
-    boolean tryReturn(int entry) {
+    boolean tryReturn(int entry, float maxCostIncrease) {
         bins[0] = block.origins[entry];
         bins[1] = block.getBin(entry);
         entries[0] = entry;
@@ -48,11 +48,11 @@ final class Repartition {
                 insertEntry(block.getMembers(bin)[member]);
             }
         }
-        int allowance = 0;
+        float allowance = maxCostIncrease;
         for (int index = 0; index < entryCount; index++) {
             int member = entries[index];
             oldBins[index] = block.getBin(member);
-            allowance += hasOriginHere(member) && block.isDisplaced(member) ? block.moveCosts[member] : 0;
+            allowance += hasOriginHere(member) && block.isDisplaced(member) ? block.searchCosts[member] : 0;
             block.moveEntry(member, Block.NONE);
         }
         if (block.canReceive(entry, bins[0])) {
@@ -86,8 +86,8 @@ final class Repartition {
         return block.origins[entry] == bins[0] || block.origins[entry] == bins[1];
     }
 
-    /** {@code allowance} limits the move costs of the remaining entries whose origin is one of the two bins. */
-    private boolean assignEntries(int index, int allowance) {
+    /** {@code allowance} limits the search costs of the remaining entries whose origin is one of the two bins. */
+    private boolean assignEntries(int index, float allowance) {
         if (index == entryCount) {
             return true;
         }
@@ -95,7 +95,7 @@ final class Repartition {
         int preferred = !hasOriginHere(entry) ? random.nextInt(2) : block.origins[entry] == bins[0] ? 0 : 1;
         for (int choice = 0; choice < 2 && nodeCount < MAX_NODE_COUNT; choice++) {
             int bin = bins[preferred ^ choice];
-            int cost = choice > 0 && hasOriginHere(entry) ? block.moveCosts[entry] : 0;
+            float cost = choice > 0 && hasOriginHere(entry) ? block.searchCosts[entry] : 0;
             if (cost <= allowance && block.canReceive(entry, bin)) {
                 nodeCount++;
                 block.moveEntry(entry, bin);
