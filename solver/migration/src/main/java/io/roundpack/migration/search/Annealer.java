@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Simulated annealing of a {@link Block}'s search costs plus its {@link OverloadPenalties}. A step tries a few
  * {@link SubsetExchange}s of a bin. Some steps first offer one or two of its items in exchange for any one entry, or try
  * to return a displaced item with a larger change to its two bins. No step adds a conflict.
- * See journal/migration-search.md.
+ * See journal/migration-search.md and journal/migration-subsets.md.
  */
 final class Annealer {
     /**
