@@ -7,6 +7,7 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 
 /** Round 1. Each task tries the whole night, cheapest step first: local search, the root LP, its rounding and its proof. */
@@ -30,8 +31,7 @@ final class OpeningTasks implements TaskKind {
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
-        LocalSearchTasks.reduceHosts(
-                task, budget.createSlice(task.scaleBudget(task.parameters.getOpeningLocalSearchBudget())));
+        searchLocally(task, budget);
         if (!task.incumbent.isOptimal()) {
             CountProverTasks.proveBound(
                     task,
@@ -39,6 +39,19 @@ final class OpeningTasks implements TaskKind {
                     (double) task.scaleLpBudget(task.parameters.getOpeningLpBudget()),
                     PROOF_WORK_RATIO,
                     budget);
+        }
+    }
+
+    private static void searchLocally(TaskContext task, WorkBudget budget) {
+        SolverParameters parameters = task.parameters;
+        long firstBudget = task.scaleBudget(parameters.getOpeningLocalSearchBudget());
+        LocalSearchTasks.reduceHosts(task, budget.createSlice(firstBudget));
+        long extensionBudget = task.scaleLpBudget(parameters.getOpeningExtensionBudget())
+                - task.scaleBudget(parameters.getOpeningExtensionBudget());
+        int bound = task.incumbent.getLowerBound();
+        int gap = task.incumbent.getHosts().size() - bound;
+        if (extensionBudget > firstBudget && gap > 0 && gap <= parameters.getMaxExtendedOpeningGap() * bound) {
+            LocalSearchTasks.reduceHosts(task, budget.createSlice(extensionBudget));
         }
     }
 }
