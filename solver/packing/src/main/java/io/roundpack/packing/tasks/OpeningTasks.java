@@ -31,7 +31,7 @@ final class OpeningTasks implements TaskKind {
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
-        searchLocally(task, budget);
+        LocalSearchTasks.reduceHosts(task, budget.createSlice(selectLocalSearchBudget(task)));
         if (!task.incumbent.isOptimal()) {
             CountProverTasks.proveBound(
                     task,
@@ -42,16 +42,13 @@ final class OpeningTasks implements TaskKind {
         }
     }
 
-    private static void searchLocally(TaskContext task, WorkBudget budget) {
+    private static long selectLocalSearchBudget(TaskContext task) {
         SolverParameters parameters = task.parameters;
-        long firstBudget = task.scaleBudget(parameters.getOpeningLocalSearchBudget());
-        LocalSearchTasks.reduceHosts(task, budget.createSlice(firstBudget));
-        long extensionBudget = task.scaleLpBudget(parameters.getOpeningExtensionBudget())
-                - task.scaleBudget(parameters.getOpeningExtensionBudget());
-        int bound = task.incumbent.getLowerBound();
-        int gap = task.incumbent.getHosts().size() - bound;
-        if (extensionBudget > firstBudget && gap > 0 && gap <= parameters.getMaxExtendedOpeningGap() * bound) {
-            LocalSearchTasks.reduceHosts(task, budget.createSlice(extensionBudget));
+        long budget = task.scaleBudget(parameters.getOpeningLocalSearchBudget());
+        if (task.root.countItems() < parameters.getMinExtendedOpeningPatternSize() * task.incumbent.getLowerBound()) {
+            return budget;
         }
+        double extension = parameters.getOpeningExtensionBudget();
+        return budget + task.scaleLpBudget(extension) - task.scaleBudget(extension);
     }
 }

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +36,8 @@ class TaskKindQualityTest {
         CATALOGUE,
         /** Five log-normal demands at about three VMs per host. */
         HEAVY_TAILED,
+        /** Five log-normal demands at about 25 VMs per host. */
+        DENSE,
         /** Two triples in which any two VMs, and no VMs of different triples, share a host. The LP value is 3. */
         ODD_CYCLES
     }
@@ -74,12 +77,31 @@ class TaskKindQualityTest {
                 .isGreaterThan(expectedHostCount - expectedBound);
     }
 
+    @Test
+    void theOpeningRoundSolvesALargeDenseInstance() throws Exception {
+        Instance instance = generateInstance(Shape.DENSE, 10_000);
+        SolverParameters.Builder parameters = SolverParameters.newBuilder();
+
+        RoundReport with = solveInstance(instance, parameters, 1, PlanningOptions.DEFAULT);
+        RoundReport without =
+                solveInstance(instance, parameters.setOpeningExtensionBudget(0), 1, PlanningOptions.DEFAULT);
+
+        assertThat(with.incumbentObjective()).isEqualTo(with.lowerBound());
+        assertThat(without.incumbentObjective()).isGreaterThan(with.incumbentObjective());
+    }
+
     private static RoundReport solveInstance(Instance instance, SolverParameters.Builder parameters, int roundCount)
+            throws Exception {
+        return solveInstance(
+                instance, parameters, roundCount, PlanningOptions.DEFAULT.withBudgetRange(1_000_000, MAX_BUDGET));
+    }
+
+    private static RoundReport solveInstance(
+            Instance instance, SolverParameters.Builder parameters, int roundCount, PlanningOptions planning)
             throws Exception {
         ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
                 .setParameters(parameters)
                 .build();
-        PlanningOptions planning = PlanningOptions.DEFAULT.withBudgetRange(1_000_000, MAX_BUDGET);
         return new InProcessBackend(TaskCode.createTaskFunction(), SLOT_COUNT, InProcessBackend.Faults.NONE)
                 .createDriver(new InMemoryRunStore())
                 .startRun(
@@ -100,8 +122,13 @@ class TaskKindQualityTest {
         long[] capacities = new long[DIMENSION_COUNT];
         Arrays.fill(capacities, CAPACITY);
         long[][] demands = new long[vmCount][DIMENSION_COUNT];
+        int medianSize = switch (shape) {
+            case CATALOGUE -> 6_000;
+            case DENSE -> 3_400;
+            case HEAVY_TAILED, ODD_CYCLES -> 22_000;
+        };
         for (long[] row : demands) {
-            double size = (shape == Shape.CATALOGUE ? 6_000 : 22_000) * StrictMath.exp(0.3 * random.nextGaussian());
+            double size = medianSize * StrictMath.exp(0.3 * random.nextGaussian());
             Arrays.setAll(row, dimension ->
                     (long) Math.min(0.9 * CAPACITY, size * StrictMath.exp(0.5 * random.nextGaussian())));
             if (shape == Shape.CATALOGUE) {
