@@ -44,7 +44,7 @@ row differs from the first in one respect. Medians of 7 interleaved runs; equal 
 
 This section describes release 0.1.0. [hard-night-start.md](hard-night-start.md) has the later changes.
 
-The cold goal is met, and the goal on a cluster is missed by about 0.1 s ([figures](../docs/commands.md#speed)).
+The cold goal is met, and the goal on a cluster is missed by about 0.1 s: 1.05 to 1.12 s.
 Of one second on a cluster: 0.13 s JVM, 0.13 s logging and opening the jars, 0.18 s options, 0.07 s input, 0.10 s TLS, 0.09 s
 creating the directory, 0.11 s for the whole run and its mirror, 0.16 s balancing the plan in cold code, 0.05 s result files.
 A native client would remove most of it, at the price of a second build and runtime.

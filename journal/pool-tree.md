@@ -103,3 +103,9 @@ gave up a part of every slice.
 | `panigrahy/class1_500_5_0` | 0.101 | 0.001 | Over 2^100 nodes |
 | `measured-bind2-k03-s307` | 0.039 | 0.0015 | No core: tiny VMs give over 1.5 million patterns below a reduced cost of 0.005 |
 | `uniform-bind5-k04-s303`, `measured-bind5-k05-s302` and `-s306` | | | No core: exact pricing alone takes 13 s, or an estimated 10^5 s with untuned prices |
+
+## On 400 real cores
+
+`new_class5_1000_5_24` was estimated at 8,900 s of work, and was still open after 5 minutes and 12,700 s in the tree. The root took until
+round 5, which lasted 58 s beside heuristics. The tree then grew by a factor of three per round, and filled the cluster only in
+round 12, after 210 s. Its rounds lasted about three times their budget. Splitting the root into hundreds of subtrees in one round is not tried.

@@ -46,7 +46,8 @@ Tuning for 20 s instead of 1 s changed nothing, which was a surprise. Untuned pr
 - A reserve of 80% of the threshold's excess, instead of 25%, made the pass on `analytics` take 8 s for a tree of 0.5 s. The reserve
   is now 0.05 hosts within those two limits.
 
-s307 closes. s301's pass of about 550 s lost more than its reserve.
+s307 closes. s301's pass of about 550 s lost more than its reserve in that run; in the final one on 8 workers it closed after 294 s.
+On 400 cores, s303, s305 and s308 close in about 35 s each. `-k08-s301` does not: its LP estimate falls to 124.97, so its placement is the short side.
 
 ## Not tried
 

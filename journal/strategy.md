@@ -40,3 +40,33 @@ Slots that no kind wants stay empty. In the first version they went to the root 
 paid for seven LP tasks of 0.5 s and waited for them.
 
 Rounds widen from 2 slots by a factor of four each, so a night that ends in round 2 costs the same on 400 workers as on 8.
+
+## Large dense nights lost their short run
+
+The final timing of the commands showed a regression: 10,000 uniform VMs at 20 per host took 20 s and 54 worker-seconds, where
+0.1.0 took 3.5 s and 0.5. The opening gave local search 0.2 s at that size, about half of what it needs, and the night then paid
+for an LP and a round of dives. We had tuned the opening at 1,000 VMs only.
+
+| Design | Of 12 nights with 10,000 VMs at 12 to 25 per host, proven in round 1 |
+|---|---|
+| 0.2 s of local search | 2 |
+| 0.5 s, in proportion to the size | 4 |
+| 0.2 s, then a restart with 1.5 s if the gap is within 1% (f489f40) | 5 |
+| 1.2 s on every night | 7, but the LP of a hard night loses a quarter of its round |
+| 1.7 s in one search, from 12 VMs per host on (kept) | 8 |
+
+A restart loses the state of the search, which is why it gains less than the same work in one piece.
+
+## On 400 real cores
+
+[scaling.md](../docs/scaling.md#an-open-night) has the figures. We expected the simulated 88% to 93% utilization and measured 62%, and
+46% under kills. The simulation divides every slot into decreasing tasks. The planner does so only for the root LP and backtracking
+dives, and recombination and the staged dive, which hold three quarters of the slots, run one task each.
+
+- Filling the idle time with short recombination tasks would raise the utilization of a clean run. We did not build it: 400 workers
+  already end where 32 do on that night, so it would only spend more, and a lost staged dive would still be retried whole.
+- Not tried: a staged dive in several short stages per round, and a round that ends without its last few heuristic tasks, which
+  needs a rule that keeps digests independent of faults.
+- Rounds widen by a fixed factor, whether or not the last width helped. On the shared cluster, a night that 8 workers prove in 14 s
+  planned 790 root LP tasks in round 5, got a small share of the slots, and was still open after 90 s. Widening by measured use is the
+  next thing to try.
