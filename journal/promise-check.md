@@ -145,3 +145,25 @@ Metaspace check of finding 9, and the corrected check of a start failure, ran af
 Not covered: separate machines, partitions, power loss, slow disks, clock skew, Slurm, `.xlsx`, `--retention`, the bind address,
 a rolling upgrade, and a second master that stops before the first is excluded. The script never saw a report fail for lack of heap:
 the client failed earlier or not at all. The bounds and the subtree coverage rest on `verify --full` and on one planted optimum.
+
+## Repeat at 669681c
+
+A further model ran the same scripts unchanged, at a load of 5 to 23: 438 of 439 checks passed, with 34 client kills, 10 worker kills and
+10 leader faults, and all 592 compared rounds equal to the clean runs. The failure is finding 7, whose remedy works. Findings 1, 2, 9 and 10
+pass on their inputs.
+
+It then added heavier inputs of 20,000 VMs with current hosts, and **missed deadlines** again. No placement, plan or bound was wrong.
+
+| Input | Deadline | At 669681c | After the fix, measured by its author |
+|---|---|---|---|
+| 20 resources | 15 s | 3 of 9 late, by up to 1.6 s | 0 of 6 late; at most 12.0 s |
+| 20 groups per VM | 8 s | 8.2 s | 7.8 s |
+| 20 resources | 5 s | 6.2 to 7.8 s | 6.3 s |
+| 20 groups per VM | 5 s | 7.6 to 10.4 s | 8.4 s |
+
+The reserve for the output grew with the VMs but not with their demands and groups. The report summed each resource 144 times. And a `solve` that
+was just late received the allowance that is meant for a later `fetch`. All three are fixed. The 5 s deadlines are shorter than input, round 0
+and output together, which commands.md now says.
+
+The runs with many groups now end optimal, so this check no longer exercises a run that exhausts a master's memory. `check_run.py` accepts a false
+`migrations_lower_bound` and `temporary_hosts`, which `verify` rejects.

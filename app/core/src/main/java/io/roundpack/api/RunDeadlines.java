@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Longs;
 import io.grpc.Deadline;
+import io.roundpack.model.Instance;
 import io.roundpack.model.Workload;
 import java.time.Duration;
+import java.util.stream.IntStream;
 
 /**
  * The instants at the end of a run, in order, on the monotonic clock.
@@ -21,6 +23,8 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     private static final long MAX_RESERVE_MILLIS = 10_000;
     private static final int RESERVE_DIVISOR = 50;
     private static final int VMS_PER_RESERVE_MILLISECOND = 10;
+    /** An entry is one demand or one group membership. */
+    private static final int ENTRIES_PER_RESERVE_MILLISECOND = 80;
     // A caller of the Java API has no start-up to measure, and its output code is still cold.
     private static final long ASSUMED_START_UP_MILLIS = 2500;
     private static final int ASSUMED_START_UP_DIVISOR = 6;
@@ -37,10 +41,22 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
                         Math.max(startupOverheadMillis, remainingMillis / RESERVE_DIVISOR),
                         MIN_RESERVE_MILLIS,
                         MAX_RESERVE_MILLIS)
-                + workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND;
+                + estimateOutputMillis(workload);
         Deadline result = Deadline.after(remainingMillis, MILLISECONDS);
         Deadline cutoff = result.offset(-reserveMillis * 3 / 4, MILLISECONDS);
         return new RunDeadlines(cutoff.offset(-reserveMillis / 4, MILLISECONDS), cutoff, result);
+    }
+
+    private static long estimateOutputMillis(Workload workload) {
+        Instance instance = workload.getInstance();
+        long entryCount = IntStream.range(0, instance.getItemCount())
+                .mapToLong(item -> instance.getDimensionCount() + instance.copyConflictGroups(item).length)
+                .sum();
+        return Math.max(
+                workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND,
+                Math.min(
+                        MAX_RESERVE_MILLIS,
+                        workload.hasCurrentHosts() ? entryCount / ENTRIES_PER_RESERVE_MILLISECOND : 0));
     }
 
     /** Returns the time that the search has left unused. A result that is collected after the deadline has a fixed allowance. */
@@ -48,9 +64,9 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
         return result.isExpired() ? LATE_SPARE_TIME : getRemainingTime(cutoff);
     }
 
-    /** Returns the time until the result must be on disk, or the same allowance after the deadline. */
+    /** Returns the time until the result must be on disk, or the same allowance if the deadline is long past. */
     Duration getTimeForResult() {
-        return result.isExpired() ? LATE_SPARE_TIME : getRemainingTime(result);
+        return result.offset(MAX_RESERVE_MILLIS, MILLISECONDS).isExpired() ? LATE_SPARE_TIME : getRemainingTime(result);
     }
 
     /** Returns the time until {@code deadline}, or zero after it. */

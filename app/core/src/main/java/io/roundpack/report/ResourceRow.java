@@ -32,9 +32,11 @@ record ResourceRow(
     /** Returns the most heavily used resources, in the workload's order. */
     static List<ResourceRow> createRows(Plan plan, int lowerBound, int largestGroupSize) {
         Workload workload = plan.getWorkload();
-        List<BigDecimal> requiredHosts = IntStream.range(
-                        0, workload.getResources().size())
-                .mapToObj(dimension -> computeRequiredHosts(workload, dimension))
+        List<BigDecimal> totals = IntStream.range(0, workload.getResources().size())
+                .mapToObj(workload::computeTotalDemand)
+                .toList();
+        List<BigDecimal> requiredHosts = IntStream.range(0, totals.size())
+                .mapToObj(dimension -> computeRequiredHosts(workload, totals.get(dimension), dimension))
                 .toList();
         List<Integer> dimensions = IntStream.range(0, requiredHosts.size())
                 .boxed()
@@ -45,39 +47,38 @@ record ResourceRow(
                 .sorted()
                 .map(dimension -> {
                     int whatIfBound = dimensions.stream()
-                            .mapToInt(other -> computeVolumeBound(workload, other, other.equals(dimension)))
+                            .mapToInt(other ->
+                                    computeVolumeBound(workload, totals.get(other), other, other.equals(dimension)))
                             .reduce(Math.max(1, largestGroupSize), Math::max);
                     boolean binding = whatIfBound < lowerBound
                             && new CapacityWhatIf(plan, dimension).findPlacementBelow(lowerBound);
                     String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
-                    return createRow(plan, dimension, binding, binding ? "saves a host" : effect);
+                    return createRow(
+                            plan, totals.get(dimension), dimension, binding, binding ? "saves a host" : effect);
                 })
                 .toList();
     }
 
-    private static int computeVolumeBound(Workload workload, int dimension, boolean enlarged) {
+    private static int computeVolumeBound(Workload workload, BigDecimal total, int dimension, boolean enlarged) {
         long capacity = workload.getInstance().getCapacity(dimension);
         BigInteger scaledCapacity = BigInteger.valueOf(enlarged ? CapacityWhatIf.enlargeCapacity(capacity) : capacity);
-        return workload.computeTotalDemand(dimension)
-                .divide(workload.getResources().get(dimension).toQuantity(scaledCapacity), 0, RoundingMode.CEILING)
+        return total.divide(workload.getResources().get(dimension).toQuantity(scaledCapacity), 0, RoundingMode.CEILING)
                 .intValueExact();
     }
 
-    private static BigDecimal computeRequiredHosts(Workload workload, int dimension) {
-        return workload.computeTotalDemand(dimension)
-                .divide(computeUsableCapacity(workload.getResources().get(dimension)), 2, RoundingMode.CEILING);
+    private static BigDecimal computeRequiredHosts(Workload workload, BigDecimal total, int dimension) {
+        return total.divide(computeUsableCapacity(workload.getResources().get(dimension)), 2, RoundingMode.CEILING);
     }
 
     private static BigDecimal computeUsableCapacity(Resource resource) {
         return resource.toQuantity(BigInteger.valueOf(resource.computeUsableCapacity()));
     }
 
-    private static ResourceRow createRow(Plan plan, int dimension, boolean binding, String effect) {
+    private static ResourceRow createRow(Plan plan, BigDecimal total, int dimension, boolean binding, String effect) {
         Workload workload = plan.getWorkload();
         Resource resource = workload.getResources().get(dimension);
-        BigDecimal total = workload.computeTotalDemand(dimension);
         BigDecimal usable = computeUsableCapacity(resource);
-        BigDecimal requiredHosts = computeRequiredHosts(workload, dimension);
+        BigDecimal requiredHosts = computeRequiredHosts(workload, total, dimension);
         return new ResourceRow(
                 dimension,
                 resource.name(),
