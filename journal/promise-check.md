@@ -163,7 +163,7 @@ It then added heavier inputs of 20,000 VMs with current hosts, and **missed dead
 
 The reserve for the output grew with the VMs but not with their demands and groups. The report summed each resource 144 times. And a `solve` that
 was just late received the allowance that is meant for a later `fetch`. All three are fixed. The 5 s deadlines are shorter than input, round 0
-and output together, which commands.md now says.
+and output together, which commands.md now says. The standard scripts then passed 439 of 440 checks at 666d999, again all but finding 7.
 
 The runs with many groups now end optimal, so this check no longer exercises a run that exhausts a master's memory. `check_run.py` accepts a false
 `migrations_lower_bound` and `temporary_hosts`, which `verify` rejects.
