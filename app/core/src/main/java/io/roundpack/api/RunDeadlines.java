@@ -48,15 +48,15 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     }
 
     private static long estimateOutputMillis(Workload workload) {
+        long vmMillis = workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND;
+        if (!workload.hasCurrentHosts()) {
+            return vmMillis;
+        }
         Instance instance = workload.getInstance();
         long entryCount = IntStream.range(0, instance.getItemCount())
                 .mapToLong(item -> instance.getDimensionCount() + instance.copyConflictGroups(item).length)
                 .sum();
-        return Math.max(
-                workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND,
-                Math.min(
-                        MAX_RESERVE_MILLIS,
-                        workload.hasCurrentHosts() ? entryCount / ENTRIES_PER_RESERVE_MILLISECOND : 0));
+        return Math.max(vmMillis, Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND));
     }
 
     /** Returns the time that the search has left unused. A result that is collected after the deadline has a fixed allowance. */
