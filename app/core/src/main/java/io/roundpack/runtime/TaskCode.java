@@ -14,7 +14,8 @@ public final class TaskCode {
     private static final int VERSION_LENGTH = 16;
     private static final String VERSION = computeVersion();
 
-    private static final Map<String, String> RELEASE_BY_VERSION = Map.of("0992e84f2885584b", "0.1.0");
+    private static final Map<String, String> RELEASE_BY_VERSION =
+            Map.of("0992e84f2885584b", "0.1.0", "4f0dca1e6b68c584", "0.2.0");
 
     private TaskCode() {}
 
