@@ -1,0 +1,145 @@
+package io.roundpack.api;
+
+import io.grpc.Deadline;
+import io.roundpack.api.ClusterExecution.StartMode;
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
+import io.roundpack.output.DirectoryStatus;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.Stop;
+import io.roundpack.output.StoredProof;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.runtime.JavaCommand;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterUnreachableException;
+import io.roundpack.service.proto.RunDefinition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A created or opened run before its search. Whoever receives it closes {@code client} and {@code directory}.
+ *
+ * @param startNanos when the command started
+ * @param client present exactly if a cluster owns the run
+ * @param unconfiguredRun present if {@code runFile} is provisional, because the cluster of a new run has not responded
+ */
+record RunSetup(
+        Workload workload,
+        RunFile runFile,
+        Backend backend,
+        StartMode mode,
+        long startNanos,
+        @Nullable ClusterClient client,
+        OutputDirectory directory,
+        @Nullable NewRun unconfiguredRun) {
+
+    /** Implements {@link Run#create}. */
+    static RunSetup createRun(Workload workload, Path outputDirectory, SolveOptions options) throws IOException {
+        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
+        long deadlineMillis = toUnixMillis(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE), options);
+        JavaCommand.checkVectorModule();
+        if (options.moveLimits.maxMoves().isPresent() && !workload.hasCurrentHosts()) {
+            throw new BadInputException("max-moves requires current hosts, but the input has no current_host column.");
+        }
+        OutputDirectory.checkAvailable(outputDirectory);
+        Backend backend = options.backend.orElseGet(Backend::createDefault);
+        NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options, deadlineMillis);
+        return createWithClient(backend, client -> {
+            RunFile runFile = null;
+            if (client != null) {
+                // Before the directory exists, so that wrong credentials or a refused run leave nothing behind.
+                Deadline search = RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
+                        .search();
+                Deadline timeout = options.clusterRequired
+                        ? search
+                        : ClusterExecution.selectFallbackTime(search).minimum(ClusterExecution.createProbeDeadline());
+                try {
+                    runFile = newRun.configureForCluster((Backend.Cluster) backend, client, timeout);
+                } catch (ClusterUnreachableException e) {
+                    if (options.clusterRequired) {
+                        throw e;
+                    }
+                }
+            }
+            NewRun unconfiguredRun = client != null && runFile == null ? newRun : null;
+            runFile = runFile == null ? newRun.configureWithoutLeader(backend) : runFile;
+            OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
+            return new RunSetup(
+                    workload, runFile, backend, StartMode.CREATE, startNanos, client, directory, unconfiguredRun);
+        });
+    }
+
+    /** Implements {@link Run#open}. */
+    static RunSetup openRun(Path outputDirectory, SolveOptions options) throws IOException {
+        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
+        Optional<Long> deadlineMillis = options.deadline.map(deadline -> toUnixMillis(deadline, options));
+        JavaCommand.checkVectorModule();
+        DirectoryStatus status = DirectoryStatus.readStatus(outputDirectory);
+        RunDefinition definition = status.runFile().getDefinition();
+        StoredProof.checkResumable(outputDirectory, status);
+        Backend backend = options.backend.orElseGet(() -> Backend.readSettings(status.runFile()));
+        if (backend instanceof Backend.Cluster && !status.runFile().hasCluster()) {
+            throw new BadInputException("The run in " + outputDirectory + " is not owned by a cluster, so it cannot be"
+                    + " resumed on one.");
+        }
+        RunFile.Builder builder = backend.writeSettings(status.runFile().toBuilder());
+        deadlineMillis.ifPresent(builder::setDeadlineUnixMillis);
+        if (status.stop().map(Stop::reason).equals(Optional.of(StopReason.MAX_ROUNDS))) {
+            builder.setMaxRound(Integer.MAX_VALUE);
+        }
+        if (status.stop().map(Stop::reason).equals(Optional.of(StopReason.MAX_WORKER_SECONDS))) {
+            builder.clearMaxWorkerSeconds();
+        }
+        options.maxRounds.ifPresent(builder::setMaxRound);
+        options.maxWorkerSeconds.ifPresent(builder::setMaxWorkerSeconds);
+        RunFile runFile = builder.build();
+        StartMode mode = deadlineMillis.isPresent() ? StartMode.RESUME_WITH_NEW_DEADLINE : StartMode.RESUME;
+        return createWithClient(
+                backend,
+                client -> new RunSetup(
+                        parseWorkload(definition),
+                        runFile,
+                        backend,
+                        mode,
+                        startNanos,
+                        client,
+                        OutputDirectory.openRun(outputDirectory, runFile),
+                        null));
+    }
+
+    RunDeadlines createDeadlines() {
+        return RunDeadlines.create(
+                runFile.getDeadlineUnixMillis(), workload, Duration.ofNanos(System.nanoTime() - startNanos));
+    }
+
+    private interface Factory {
+        RunSetup createRun(@Nullable ClusterClient client) throws IOException;
+    }
+
+    /** Passes {@code factory} a client if {@code backend} is a cluster, and closes it if no run takes it over. */
+    private static RunSetup createWithClient(Backend backend, Factory factory) throws IOException {
+        if (!(backend instanceof Backend.Cluster cluster)) {
+            return factory.createRun(null);
+        }
+        ClusterClient client = cluster.openClient();
+        try {
+            return factory.createRun(client);
+        } catch (IOException | RuntimeException e) {
+            client.close();
+            throw e;
+        }
+    }
+
+    private static long toUnixMillis(Duration deadline, SolveOptions options) {
+        return System.currentTimeMillis() + deadline.minus(options.elapsedTime).toMillis();
+    }
+
+    static Workload parseWorkload(RunDefinition definition) {
+        return InstanceJson.parseWorkload(definition.getAttachment().toByteArray());
+    }
+}
