@@ -2,38 +2,29 @@ package io.roundpack.migration.order;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Longs;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
 import java.util.Arrays;
 import java.util.List;
 
-/**
- * The VMs on each host. A VM may be on two at once. Quantities so large that a load could overflow are divided by a
- * power of two and rounded against the move, so that a move that is accepted here is always valid.
- */
+/** The VMs on each host, with exact loads. A VM may be on two hosts at once. */
 final class HostLoads {
     private final int dimensionCount;
-    private final int shift;
     private final long[] usableCapacities;
     private final long[] loadLimits;
     private final SetMultimap<Integer, RunningVm> groupedVms = LinkedHashMultimap.create();
-    /** Indexed by {@code host * dimensionCount + dimension}. */
+    /** The low 63 bits of each load, indexed by {@code host * dimensionCount + dimension}. */
     private long[] loads = new long[0];
+    /** The higher bits, which only a host that is overloaded to begin with can have. */
+    private int[] carries = new int[0];
 
     private long checkCount;
 
     HostLoads(Fleet fleet) {
         dimensionCount = fleet.getInstance().getDimensionCount();
-        long[] capacities = fleet.getInstance().copyCapacities();
-        int sumBitCount = 2 * Long.SIZE
-                - Long.numberOfLeadingZeros(Arrays.stream(capacities).max().orElseThrow())
-                - Long.numberOfLeadingZeros(fleet.getVms().size());
-        shift = Math.max(0, sumBitCount - (Long.SIZE - 2));
-        usableCapacities =
-                Arrays.stream(capacities).map(value -> value >> shift).toArray();
-        loadLimits = fleet.getRecord().getLoadLimitsList().stream()
-                .mapToLong(value -> value >> shift)
-                .toArray();
+        usableCapacities = fleet.getInstance().copyCapacities();
+        loadLimits = Longs.toArray(fleet.getRecord().getLoadLimitsList());
     }
 
     static HostLoads createCurrentLoads(Fleet fleet) {
@@ -59,18 +50,18 @@ final class HostLoads {
     private void addLoad(RunningVm vm, int host, int sign) {
         includeHost(host);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
-            loads[host * dimensionCount + dimension] += sign * getDemand(vm, dimension);
+            int index = host * dimensionCount + dimension;
+            long load = loads[index] + sign * vm.demands[dimension];
+            carries[index] += load < 0 ? sign : 0;
+            loads[index] = load & Long.MAX_VALUE;
         }
     }
 
     private void includeHost(int host) {
         if (host * dimensionCount >= loads.length) {
             loads = Arrays.copyOf(loads, 2 * (host + 1) * dimensionCount);
+            carries = Arrays.copyOf(carries, loads.length);
         }
-    }
-
-    private long getDemand(RunningVm vm, int dimension) {
-        return -(-vm.demands[dimension] >> shift);
     }
 
     boolean hasHeadroom() {
@@ -83,11 +74,12 @@ final class HostLoads {
         includeHost(host);
         long[] limits = usesHeadroom ? loadLimits : usableCapacities;
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
-            long load = loads[host * dimensionCount + dimension];
-            for (int index = 0; index < vms.size(); index++) {
-                load += getDemand(vms.get(index), dimension);
+            int loadIndex = host * dimensionCount + dimension;
+            long residual = limits[dimension] - loads[loadIndex];
+            for (int index = 0; index < vms.size() && residual >= 0; index++) {
+                residual -= vms.get(index).demands[dimension];
             }
-            if (load > limits[dimension]) {
+            if (residual < 0 || carries[loadIndex] > 0) {
                 return false;
             }
         }

@@ -126,11 +126,6 @@ final class MoveSequencer {
             budget.charge(work - chargedWork);
             chargedWork = work;
         }
-        // All remaining units are staged, so only the rounding of HostLoads has rejected their moves.
-        unitsByTarget.values().stream()
-                .flatMap(List::stream)
-                .filter(unit -> !unit.done)
-                .forEach(unit -> transfers.add(new Transfer(unit.vms, unit.target, true)));
         return transfers;
     }
 

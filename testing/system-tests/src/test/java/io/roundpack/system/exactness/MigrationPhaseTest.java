@@ -202,6 +202,17 @@ class MigrationPhaseTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void aLongDecimalInOneResourceLeavesTheOthersExact() throws Exception {
+        Workload workload = readWorkload(
+                "a,1,15.999999999999998,h1,,,\nb,1,8,h1,,,\nc,1,8,h1,,,\nd,1,8,h2,,,\n",
+                InputOptions.forHost(Map.of("cpu", "4", "memory", "512")));
+
+        Plan plan = solveWorkload(workload, MoveLimits.DEFAULT, 2_000_000).plan();
+
+        assertThat(plan.listMigrations()).containsExactly(new Plan.Migration("d", "h2", "h1", 1));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             b,h1,h2,1;a,h1,h3,2;x,h3,h1,3;y,h3,h1,3 | above capacity x overcommit
