@@ -6,14 +6,13 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.engine.state.CommitLog;
-import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.MDC;
 
@@ -22,24 +21,26 @@ import org.slf4j.MDC;
  * being committed, and its results are merged only after {@link #awaitWrite}, so a failed write loses nothing but the
  * job. See journal/round-overhead.md.
  */
-final class CommitWriter implements Closeable {
+final class CommitWriter {
     static final Executor BACKGROUND_THREADS = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setNameFormat("commit-%d")
             .setDaemon(true)
             .build());
 
-    private final RunDriver.Environment environment;
+    private final DriverEnvironment environment;
     private final Cancellation cancellation;
-    private @Nullable Future<?> pendingWrite;
+    private final Consumer<RoundReport> listener;
+    private @Nullable FutureTask<?> pendingWrite;
     private volatile long lastWriteNanos;
 
-    CommitWriter(RunDriver.Environment environment, Cancellation cancellation) {
+    CommitWriter(DriverEnvironment environment, Cancellation cancellation, Consumer<RoundReport> listener) {
+        this.listener = listener;
         this.environment = environment;
         this.cancellation = cancellation;
     }
 
-    /** Writes {@code commit} and then runs {@code listener}. A failure of either cancels the running job. */
-    void startWrite(CommitLog.PreparedCommit commit, Runnable listener) throws IOException {
+    /** Writes {@code commit} and then passes {@code report} to the listener. A failure of either cancels the running job. */
+    void startWrite(CommitLog.PreparedCommit commit, RoundReport report) throws IOException {
         awaitWrite();
         Map<String, String> logContext = MDC.getCopyOfContextMap();
         FutureTask<Boolean> write = new FutureTask<>(() -> {
@@ -47,7 +48,7 @@ final class CommitWriter implements Closeable {
             long startNanos = environment.ticker().read();
             try {
                 commit.write();
-                listener.run();
+                listener.accept(report);
                 return true;
             } catch (IOException | RuntimeException | Error e) {
                 cancellation.cancel();
@@ -62,10 +63,12 @@ final class CommitWriter implements Closeable {
 
     /** Returns when the last commit is durable and reported, or throws its failure once. */
     void awaitWrite() throws IOException {
-        Future<?> write = pendingWrite;
+        FutureTask<?> write = pendingWrite;
         pendingWrite = null;
         try {
             if (write != null) {
+                // Does nothing if the executor has started it.
+                write.run();
                 Uninterruptibles.getUninterruptibly(write);
             }
         } catch (ExecutionException e) {
@@ -78,10 +81,5 @@ final class CommitWriter implements Closeable {
     /** Returns the duration of the last finished write, whether or not the driver waited for it. */
     long getLastWriteNanos() {
         return lastWriteNanos;
-    }
-
-    @Override
-    public void close() throws IOException {
-        awaitWrite();
     }
 }

@@ -1,56 +1,46 @@
 package io.roundpack.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import io.roundpack.batch.Attempt;
-import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
-import io.roundpack.batch.Task;
+import io.roundpack.engine.RoundExecutor.RunningRound;
 import io.roundpack.engine.merge.CertificateChecker;
 import io.roundpack.engine.merge.RoundMerger;
 import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
-import io.roundpack.engine.plan.RoundSchedule;
 import io.roundpack.engine.plan.RoundScheduler;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
-import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.state.RoundState;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.RefinementRecord;
-import io.roundpack.records.ledger.RoundTimings;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.store.Blob;
 import io.roundpack.store.RunStore;
-import io.roundpack.store.WriteRejectedException;
+import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** The rounds of one driver epoch: plan, run one job, merge, commit. */
-final class RoundLoop {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RoundLoop.class);
-    /** Each round retries its tasks on several workers, so this many in a row indicate a deterministic error. */
-    private static final int MAX_FAILED_ROUND_COUNT = 10;
-
-    private final RunDriver.Environment environment;
+/**
+ * Decides the rounds of one driver epoch, and when they stop. It needs no thread while a job runs: {@link RunDriver}
+ * waits for each job, and a master interleaves the loops of many runs. One thread at a time may call it.
+ */
+public final class RoundLoop implements Closeable {
+    private final DriverEnvironment environment;
     private final RunOptions options;
+    private final int maxRound;
     private final RoundClock clock;
     private final Cancellation cancellation;
     private final CommitWriter writer;
-    private final Consumer<RoundReport> listener;
     /** The spec of the jobs, which has this build's code version even if another one started the run. */
     private final Blob spec;
 
@@ -58,28 +48,36 @@ final class RoundLoop {
     private final CertificateChecker checker;
     private final Optional<RefinementRounds> refinementRounds;
     private final CommitLog log;
+    private final JobChecker jobChecker;
+    private final RoundExecutor executor;
 
-    /** The time to compute round 0, which round 1 adds to the run's total. */
-    private long initialRoundNanos;
+    private RoundState state;
+    private @Nullable RunningRound runningRound;
 
-    private long lastCommitNanos;
-    private int failedRoundCount;
-    private String lastTaskError = "";
+    /** Fences the run's earlier drivers, and starts the commit of round 0 unless the store holds it. See {@link RunDriver#startRun}. */
+    public RoundLoop(
+            DriverEnvironment environment, RunOptions options, RunLimits limits, Consumer<RoundReport> listener)
+            throws IOException {
+        this(environment, options, limits, listener, new Cancellation());
+    }
 
     RoundLoop(
-            RunDriver.Environment environment,
+            DriverEnvironment environment,
             RunOptions options,
-            RoundClock clock,
-            Cancellation cancellation,
-            CommitWriter writer,
-            Consumer<RoundReport> listener)
+            RunLimits limits,
+            Consumer<RoundReport> listener,
+            Cancellation cancellation)
             throws IOException {
         this.environment = environment;
         this.options = options;
-        this.clock = clock;
+        this.maxRound = limits.maxRound();
+        this.clock = new RoundClock(
+                environment.ticker(),
+                environment.ticker().read(),
+                limits,
+                options.planning().launchCost());
         this.cancellation = cancellation;
-        this.writer = writer;
-        this.listener = listener;
+        this.writer = new CommitWriter(environment, cancellation, listener);
         SearchTaskFunction function = environment.function();
         Blob specBlob = Blob.of(options.toSpec(function.getCodeVersion()).toByteString());
         this.spec = specBlob;
@@ -92,6 +90,11 @@ final class RoundLoop {
                 store,
                 store.countCommits() == 0 ? specBlob : readStoredSpec(store, options),
                 function.getCodeVersion());
+        this.jobChecker = new JobChecker(environment.runId(), log.getEpoch());
+        this.executor = new RoundExecutor(environment, options.slotCount(), spec, clock, log, writer, jobChecker);
+        this.state = log.isEmpty()
+                ? executor.commitInitialRound(RoundMerger.createInitialRound(problem, checker, options.planning()))
+                : log.readLastState();
     }
 
     /** Runs before the log is opened, because a caller with the wrong options must not fence the running driver. */
@@ -104,47 +107,71 @@ final class RoundLoop {
         return Blob.of(content);
     }
 
-    RunOutcome runRounds(int maxRound) throws IOException, InterruptedException {
-        RoundState state = log.isEmpty() ? commitInitialRound() : log.readLastState();
-        while (true) {
-            // A refinement that has begun ends first, so that an interruption does not change the rounds.
-            Manifest last = log.getLastManifest();
-            boolean isUnfinished =
-                    refinementRounds.isPresent() && !last.getRefinement().getFinished();
-            reserveRefinementTime(state);
-            Optional<StopReason> stopReason = findStopReason(state, maxRound);
-            boolean refines = isUnfinished && (last.hasRefinement() || stopReason.isPresent());
-            if (refines) {
-                clock.releaseReserve();
-                stopReason = findExhaustedLimit();
-            }
-            if (stopReason.isPresent()) {
-                writer.awaitWrite();
-                log.checkUpToDate();
-                return new RunOutcome(
-                        stopReason.get(), state.search().incumbent(), RoundReport.fromManifest(last), lastTaskError);
-            }
-            if (log.needsUpgrade()) {
-                state = commitUpgradeRound(state);
-            } else {
-                state = refines ? runRefinementRound(state, refinementRounds.orElseThrow()) : runSearchRound(state);
-            }
+    /** Plans the next round, whose job may run while the last commit is still being written. */
+    public DriverStep planStep() throws IOException {
+        // A refinement that has begun ends first, so that an interruption does not change the rounds.
+        Manifest last = log.getLastManifest();
+        boolean isUnfinished =
+                refinementRounds.isPresent() && !last.getRefinement().getFinished();
+        reserveRefinementTime();
+        Optional<StopReason> stopReason = findStopReason();
+        boolean refines = isUnfinished && (last.hasRefinement() || stopReason.isPresent());
+        if (refines) {
+            clock.releaseReserve();
+            stopReason = findExhaustedLimit();
+        }
+        if (stopReason.isPresent()) {
+            writer.awaitWrite();
+            log.checkUpToDate();
+            return new DriverStep.Stop(new RunOutcome(
+                    stopReason.get(),
+                    state.search().incumbent(),
+                    RoundReport.fromManifest(last),
+                    jobChecker.getLastTaskError()));
+        }
+        if (log.needsUpgrade()) {
+            state = executor.commitUpgradeRound(state, options.planning());
+            return planStep();
+        }
+        runningRound = refines ? startRefinementRound(refinementRounds.orElseThrow()) : startSearchRound();
+        return new DriverStep.RunJob(runningRound.job());
+    }
+
+    /** Merges the result of the last step's job and starts its commit. A cancelled job cancels the run. */
+    public void finishRound(JobResult result) throws IOException {
+        RunningRound round = requireNonNull(runningRound);
+        runningRound = null;
+        if (result.status() == JobResult.Status.CANCELLED) {
+            cancellation.cancel();
+        }
+        if (!cancellation.isCancelled()) {
+            state = executor.finishRound(state, round, result);
         }
     }
 
+    /** Returns when the last commit is durable and reported. */
+    public void awaitCommit() throws IOException {
+        writer.awaitWrite();
+    }
+
+    @Override
+    public void close() throws IOException {
+        awaitCommit();
+    }
+
     /** The first round of the search gets all the time that there is: it gains the most. */
-    private void reserveRefinementTime(RoundState state) {
+    private void reserveRefinementTime() {
         if (refinementRounds.isPresent() && log.getLastManifest().getCompleteTaskCount() > 0) {
             RoundRequest request = refinementRounds.get().requestRound(state, ByteString.EMPTY, 0);
             clock.reserveRounds(
                     refinementRounds.get().countRounds(),
                     request.getLength(),
                     request.countSlots(),
-                    environment.backend().getWorkerCount());
+                    environment.workerCount().getAsInt());
         }
     }
 
-    private Optional<StopReason> findStopReason(RoundState state, int maxRound) {
+    private Optional<StopReason> findStopReason() {
         if (state.isOptimal()) {
             return Optional.of(StopReason.OPTIMAL);
         } else if (state.decidesTarget(options.planning().objectiveTarget())) {
@@ -160,7 +187,7 @@ final class RoundLoop {
             return Optional.of(StopReason.CANCELLED);
         } else if (!clock.hasWorkerTime(log.getLastManifest().getTimings().getTotalWorkerNanos())) {
             return Optional.of(StopReason.MAX_WORKER_SECONDS);
-        } else if (failedRoundCount >= MAX_FAILED_ROUND_COUNT) {
+        } else if (jobChecker.hasPersistentFailure()) {
             return Optional.of(StopReason.TASKS_FAILED);
         } else if (clock.getSearchNanos() == 0) {
             boolean searched = log.getLastManifest().getCompleteTaskCount() > 0;
@@ -169,33 +196,7 @@ final class RoundLoop {
         return Optional.empty();
     }
 
-    /** The manifest has no timings, so that a client can compute the same one while its cluster is unreachable. */
-    private RoundState commitInitialRound() throws IOException {
-        MergedRound round = RoundMerger.createInitialRound(problem, checker, options.planning());
-        initialRoundNanos = clock.measureElapsedNanos();
-        commitRound(round, RoundTimings.getDefaultInstance());
-        return round.state();
-    }
-
-    private RoundState commitUpgradeRound(RoundState state) throws IOException {
-        LOGGER.info(
-                "Run {} changes its code version, which abandons its hints and {} bound trees",
-                environment.runId(),
-                state.proof().liveTrees().size());
-        MergedRound round = RoundMerger.createUpgradeRound(state, options.planning());
-        RoundTimings previous = log.getLastManifest().getTimings();
-        long planNanos = clock.measureElapsedNanos();
-        commitRound(
-                round,
-                RoundTimings.newBuilder()
-                        .setPlanNanos(planNanos)
-                        .setTotalWallNanos(previous.getTotalWallNanos() + planNanos)
-                        .setTotalWorkerNanos(previous.getTotalWorkerNanos())
-                        .build());
-        return round.state();
-    }
-
-    private RoundState runSearchRound(RoundState state) throws IOException, InterruptedException {
+    private RunningRound startSearchRound() {
         PlanningOptions planning = options.planning();
         RoundLimits limits = new RoundLimits(
                 state.round() + 1,
@@ -203,8 +204,7 @@ final class RoundLoop {
                 planning.minBudget(),
                 state.feedback().getSuggestedBudget(),
                 planning.objectiveTarget());
-        return runRound(
-                state,
+        return executor.startRound(
                 problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
                         .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback())),
                 request -> new RoundScheduler(spec, options.seed(), planning, state, request).scheduleRound(),
@@ -212,79 +212,17 @@ final class RoundLoop {
                         .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries)));
     }
 
-    private RoundState runRefinementRound(RoundState state, RefinementRounds rounds)
-            throws IOException, InterruptedException {
+    private RunningRound startRefinementRound(RefinementRounds rounds) throws IOException {
         RefinementRecord previous = log.getLastManifest().getRefinement();
         writer.awaitWrite();
         ByteString content = CommitLog.readRefinement(environment.store(), log.getLastManifest());
         RoundState refinedState = RefinementRounds.replaceHints(state, content);
-        return runRound(
-                state,
+        return executor.startRound(
                 rounds.requestRound(state, content, previous.getCompletedRoundCount()),
                 request -> new RoundScheduler(spec, options.seed(), options.planning(), refinedState, request)
                         .scheduleRefinementRound(),
                 (schedule, result, shortened) ->
                         rounds.mergeResults(state, previous, content, schedule, result.results(), shortened));
-    }
-
-    private interface ResultMerger {
-        MergedRound mergeResults(RoundSchedule schedule, JobResult result, boolean shortened) throws IOException;
-    }
-
-    /** Returns the next committed state, or {@code state} if the run was cancelled. */
-    private RoundState runRound(
-            RoundState state,
-            RoundRequest request,
-            Function<RoundRequest, RoundSchedule> scheduler,
-            ResultMerger merger)
-            throws IOException, InterruptedException {
-        RoundTimings previous = log.getLastManifest().getTimings();
-        RoundTimings.Builder timings = RoundTimings.newBuilder().setTotalWorkerNanos(previous.getTotalWorkerNanos());
-        RoundSchedule schedule = scheduler.apply(shortenRequest(request, timings));
-        Job job = createJob(schedule);
-        timings.setPlanNanos(clock.measureElapsedNanos());
-
-        Optional<JobResult> finished =
-                cancellation.runCancellable(() -> environment.backend().runJob(job));
-        if (finished.isEmpty() || finished.get().status() == JobResult.Status.CANCELLED) {
-            cancellation.cancel();
-            return state;
-        }
-        JobResult result = finished.get();
-        long jobNanos = clock.measureElapsedNanos();
-        writer.awaitWrite();
-        if (cancellation.isCancelled()) {
-            return state;
-        }
-        timings.setCommitNanos(lastCommitNanos + clock.measureElapsedNanos());
-        checkJob(result, state.round() + 1);
-        int workerCount = Ints.constrainToRange(environment.backend().getWorkerCount(), 1, options.slotCount());
-        JobTimings.recordJob(result, jobNanos, workerCount, timings);
-
-        MergedRound round = merger.mergeResults(schedule, result, timings.getShortenedForDeadline());
-        timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
-        timings.setTotalWallNanos(previous.getTotalWallNanos()
-                + (state.round() == 0 ? initialRoundNanos : 0)
-                + timings.getCommitNanos()
-                + timings.getPlanNanos()
-                + jobNanos
-                + timings.getMergeNanos());
-
-        if (!round.state().hasBetterBounds(state)) {
-            timings.setStalledWorkerNanos(
-                    previous.getStalledWorkerNanos() + timings.getTotalWorkerNanos() - previous.getTotalWorkerNanos());
-        }
-
-        commitRound(round, timings.build());
-        int completeTaskCount = round.ledger().getTasksCount();
-        boolean timedOut = 2 * completeTaskCount < schedule.tasks().size()
-                && result.elapsed().compareTo(job.timeLimit()) >= 0;
-        clock.recordRound(
-                timings.setCommitNanos(Math.max(lastCommitNanos, writer.getLastWriteNanos()))
-                        .build(),
-                completeTaskCount,
-                timedOut);
-        return round.state();
     }
 
     /**
@@ -297,72 +235,5 @@ final class RoundLoop {
             results.set(results.size() - 1, Optional.empty());
         }
         return results;
-    }
-
-    /** Lowers the budget of {@code request} to what the deadline and the limit on worker time allow. */
-    private RoundRequest shortenRequest(RoundRequest request, RoundTimings.Builder timings) {
-        long affordableBudget = Math.min(
-                clock.getAffordableBudget(
-                        request.countSlots(), environment.backend().getWorkerCount()),
-                clock.getWorkerTimeBudget(request.countSlots(), timings.getTotalWorkerNanos()));
-        timings.setShortenedForDeadline(affordableBudget < request.getLength());
-        return request.limitLength(affordableBudget);
-    }
-
-    private Job createJob(RoundSchedule schedule) {
-        return new Job(
-                environment.runId(),
-                log.getEpoch(),
-                environment.function().getCodeVersion(),
-                Lists.transform(schedule.tasks(), task -> new Task(task.input(), Duration.ofNanos(task.budget()))),
-                schedule.sharedInputs(),
-                spec.id().bytes(),
-                clock.getJobTimeLimit(
-                        schedule.request().getLength(),
-                        schedule.request().countSlots(),
-                        environment.backend().getWorkerCount()),
-                Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()));
-    }
-
-    private void checkJob(JobResult result, int round) throws WriteRejectedException {
-        if (result.status() == JobResult.Status.FENCED) {
-            throw new WriteRejectedException(
-                    WriteRejectedException.Reason.STALE_EPOCH,
-                    "The job of round " + round + " was fenced: epoch " + log.getEpoch() + " is no longer current.");
-        }
-        if (result.status() == JobResult.Status.CHECKSUM_MISMATCH) {
-            throw new IllegalStateException("Two attempts of a task of round " + round + " gave different outputs: "
-                    + result.attempts().stream()
-                            .map(Attempt::error)
-                            .filter(error -> !error.isEmpty())
-                            .toList());
-        }
-        Optional<Attempt> failure = result.attempts().stream()
-                .filter(attempt -> attempt.outcome() == Attempt.Outcome.FAILED
-                        && result.results().get(attempt.taskIndex()).isEmpty())
-                .findFirst();
-        if (failure.isPresent()) {
-            lastTaskError = failure.get().error();
-            LOGGER.warn(
-                    "Task {} of round {} of run {} failed, and its subtrees stay open: {}",
-                    failure.get().taskIndex(),
-                    round,
-                    environment.runId(),
-                    lastTaskError);
-        }
-        boolean lostWorker = result.attempts().stream().anyMatch(attempt -> attempt.outcome() == Attempt.Outcome.LOST);
-        boolean allFailed =
-                (failure.isPresent() || lostWorker) && result.results().stream().allMatch(Optional::isEmpty);
-        failedRoundCount = allFailed ? failedRoundCount + 1 : 0;
-        if (failure.isEmpty() && failedRoundCount >= MAX_FAILED_ROUND_COUNT) {
-            lastTaskError = "The tasks lost their workers. A worker exits if a task exhausts its heap; see its log.";
-        }
-    }
-
-    private void commitRound(MergedRound round, RoundTimings timings) throws IOException {
-        CommitLog.PreparedCommit commit = log.prepareCommit(round, timings);
-        RoundReport report = RoundReport.fromManifest(log.getLastManifest());
-        writer.startWrite(commit, () -> listener.accept(report));
-        lastCommitNanos = clock.measureElapsedNanos();
     }
 }

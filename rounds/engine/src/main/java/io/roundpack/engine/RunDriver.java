@@ -2,10 +2,11 @@ package io.roundpack.engine;
 
 import com.google.common.base.Ticker;
 import io.roundpack.batch.BatchBackend;
+import io.roundpack.batch.JobResult;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
 import java.io.IOException;
-import java.util.concurrent.Executor;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -13,16 +14,9 @@ import java.util.function.Consumer;
  * continues from the last commit.
  */
 public final class RunDriver {
-    private final Environment environment;
+    private final DriverEnvironment environment;
+    private final BatchBackend backend;
     private final Cancellation cancellation = new Cancellation();
-
-    record Environment(
-            String runId,
-            RunStore store,
-            BatchBackend backend,
-            SearchTaskFunction function,
-            Ticker ticker,
-            Executor commitExecutor) {}
 
     /**
      * Creates a driver that writes each commit while the next job runs.
@@ -31,13 +25,21 @@ public final class RunDriver {
      * @param function the same function as the workers run
      */
     public RunDriver(String runId, RunStore store, BatchBackend backend, SearchTaskFunction function) {
-        this.environment = new Environment(
-                runId, store, backend, function, Ticker.systemTicker(), CommitWriter.BACKGROUND_THREADS);
+        this.backend = backend;
+        this.environment = new DriverEnvironment(
+                runId,
+                store,
+                backend::getWorkerCount,
+                function,
+                Ticker.systemTicker(),
+                CommitWriter.BACKGROUND_THREADS);
     }
 
     /** Creates a driver that does everything on the calling thread, so that {@code ticker} may be a virtual clock. */
     public RunDriver(String runId, RunStore store, BatchBackend backend, SearchTaskFunction function, Ticker ticker) {
-        this.environment = new Environment(runId, store, backend, function, ticker, Runnable::run);
+        this.backend = backend;
+        this.environment =
+                new DriverEnvironment(runId, store, backend::getWorkerCount, function, ticker, Runnable::run);
     }
 
     /**
@@ -52,12 +54,16 @@ public final class RunDriver {
      */
     public RunOutcome startRun(RunOptions options, RunLimits limits, Consumer<RoundReport> listener)
             throws IOException, InterruptedException {
-        long startNanos = environment.ticker().read();
-        RoundClock clock = new RoundClock(
-                environment.ticker(), startNanos, limits, options.planning().launchCost());
-        try (CommitWriter writer = new CommitWriter(environment, cancellation)) {
-            return new RoundLoop(environment, options, clock, cancellation, writer, listener)
-                    .runRounds(limits.maxRound());
+        try (RoundLoop loop = new RoundLoop(environment, options, limits, listener, cancellation)) {
+            DriverStep step = loop.planStep();
+            while (step instanceof DriverStep.RunJob next) {
+                Optional<JobResult> result = cancellation.runCancellable(() -> backend.runJob(next.job()));
+                if (result.isPresent()) {
+                    loop.finishRound(result.get());
+                }
+                step = loop.planStep();
+            }
+            return ((DriverStep.Stop) step).outcome();
         }
     }
 

@@ -1,0 +1,166 @@
+package io.roundpack.engine;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import io.roundpack.batch.Job;
+import io.roundpack.batch.JobResult;
+import io.roundpack.batch.Task;
+import io.roundpack.engine.merge.RoundMerger;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.plan.RoundSchedule;
+import io.roundpack.engine.state.CommitLog;
+import io.roundpack.engine.state.MergedRound;
+import io.roundpack.engine.state.RoundState;
+import io.roundpack.records.ledger.RoundTimings;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.store.Blob;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns a requested round into a job, and the job's result into a commit with its timings. */
+final class RoundExecutor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RoundExecutor.class);
+
+    private final DriverEnvironment environment;
+    private final int slotCount;
+    private final Blob spec;
+    private final RoundClock clock;
+    private final CommitLog log;
+    private final CommitWriter writer;
+    private final JobChecker jobChecker;
+
+    /** The time to compute round 0, which round 1 adds to the run's total. */
+    private long initialRoundNanos;
+
+    private long lastCommitNanos;
+
+    interface ResultMerger {
+        MergedRound mergeResults(RoundSchedule schedule, JobResult result, boolean shortened) throws IOException;
+    }
+
+    /** A round whose job has not ended. */
+    record RunningRound(RoundSchedule schedule, Job job, RoundTimings.Builder timings, ResultMerger merger) {}
+
+    RoundExecutor(
+            DriverEnvironment environment,
+            int slotCount,
+            Blob spec,
+            RoundClock clock,
+            CommitLog log,
+            CommitWriter writer,
+            JobChecker jobChecker) {
+        this.environment = environment;
+        this.slotCount = slotCount;
+        this.spec = spec;
+        this.clock = clock;
+        this.log = log;
+        this.writer = writer;
+        this.jobChecker = jobChecker;
+    }
+
+    /** The manifest has no timings, so that a client can compute the same one while its cluster is unreachable. */
+    RoundState commitInitialRound(MergedRound round) throws IOException {
+        initialRoundNanos = clock.measureElapsedNanos();
+        commitRound(round, RoundTimings.getDefaultInstance());
+        return round.state();
+    }
+
+    RoundState commitUpgradeRound(RoundState state, PlanningOptions planning) throws IOException {
+        LOGGER.info(
+                "Run {} changes its code version, which abandons its hints and {} bound trees",
+                environment.runId(),
+                state.proof().liveTrees().size());
+        MergedRound round = RoundMerger.createUpgradeRound(state, planning);
+        RoundTimings previous = log.getLastManifest().getTimings();
+        long planNanos = clock.measureElapsedNanos();
+        commitRound(
+                round,
+                RoundTimings.newBuilder()
+                        .setPlanNanos(planNanos)
+                        .setTotalWallNanos(previous.getTotalWallNanos() + planNanos)
+                        .setTotalWorkerNanos(previous.getTotalWorkerNanos())
+                        .build());
+        return round.state();
+    }
+
+    RunningRound startRound(
+            RoundRequest request, Function<RoundRequest, RoundSchedule> scheduler, ResultMerger merger) {
+        RoundTimings.Builder timings = RoundTimings.newBuilder()
+                .setTotalWorkerNanos(log.getLastManifest().getTimings().getTotalWorkerNanos());
+        RoundSchedule schedule = scheduler.apply(shortenRequest(request, timings));
+        Job job = createJob(schedule);
+        return new RunningRound(schedule, job, timings.setPlanNanos(clock.measureElapsedNanos()), merger);
+    }
+
+    /** Merges {@code result} once {@code state} is durable, starts the commit, and returns the state after it. */
+    RoundState finishRound(RoundState state, RunningRound running, JobResult result) throws IOException {
+        RoundTimings previous = log.getLastManifest().getTimings();
+        RoundTimings.Builder timings = running.timings();
+        RoundSchedule schedule = running.schedule();
+        long jobNanos = clock.measureElapsedNanos();
+        writer.awaitWrite();
+        timings.setCommitNanos(lastCommitNanos + clock.measureElapsedNanos());
+        jobChecker.checkJob(result, state.round() + 1);
+        int workerCount = Ints.constrainToRange(environment.workerCount().getAsInt(), 1, slotCount);
+        JobTimings.recordJob(result, jobNanos, workerCount, timings);
+
+        MergedRound round = running.merger().mergeResults(schedule, result, timings.getShortenedForDeadline());
+        timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
+        timings.setTotalWallNanos(previous.getTotalWallNanos()
+                + (state.round() == 0 ? initialRoundNanos : 0)
+                + timings.getCommitNanos()
+                + timings.getPlanNanos()
+                + jobNanos
+                + timings.getMergeNanos());
+
+        if (!round.state().hasBetterBounds(state)) {
+            timings.setStalledWorkerNanos(
+                    previous.getStalledWorkerNanos() + timings.getTotalWorkerNanos() - previous.getTotalWorkerNanos());
+        }
+
+        commitRound(round, timings.build());
+        int completeTaskCount = round.ledger().getTasksCount();
+        boolean timedOut = 2 * completeTaskCount < schedule.tasks().size()
+                && result.elapsed().compareTo(running.job().timeLimit()) >= 0;
+        clock.recordRound(
+                timings.setCommitNanos(Math.max(lastCommitNanos, writer.getLastWriteNanos()))
+                        .build(),
+                completeTaskCount,
+                timedOut);
+        return round.state();
+    }
+
+    /** Lowers the budget of {@code request} to what the deadline and the limit on worker time allow. */
+    private RoundRequest shortenRequest(RoundRequest request, RoundTimings.Builder timings) {
+        long affordableBudget = Math.min(
+                clock.getAffordableBudget(
+                        request.countSlots(), environment.workerCount().getAsInt()),
+                clock.getWorkerTimeBudget(request.countSlots(), timings.getTotalWorkerNanos()));
+        timings.setShortenedForDeadline(affordableBudget < request.getLength());
+        return request.limitLength(affordableBudget);
+    }
+
+    private Job createJob(RoundSchedule schedule) {
+        return new Job(
+                environment.runId(),
+                log.getEpoch(),
+                environment.function().getCodeVersion(),
+                Lists.transform(schedule.tasks(), task -> new Task(task.input(), Duration.ofNanos(task.budget()))),
+                schedule.sharedInputs(),
+                spec.id().bytes(),
+                clock.getJobTimeLimit(
+                        schedule.request().getLength(),
+                        schedule.request().countSlots(),
+                        environment.workerCount().getAsInt()),
+                Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()));
+    }
+
+    private void commitRound(MergedRound round, RoundTimings timings) throws IOException {
+        CommitLog.PreparedCommit commit = log.prepareCommit(round, timings);
+        writer.startWrite(commit, RoundReport.fromManifest(log.getLastManifest()));
+        lastCommitNanos = clock.measureElapsedNanos();
+    }
+}
