@@ -60,6 +60,13 @@ abstract class CommandTestBase {
                 .isBefore(deadline);
     }
 
+    /** Copies {@code source} to {@link #output}. */
+    void copyDirectory(Path source) throws IOException {
+        for (Path path : listPaths(source)) {
+            Files.copy(path, output.directory().resolve(source.relativize(path)));
+        }
+    }
+
     /** Returns {@code directory} and everything in it. */
     static List<Path> listPaths(Path directory) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {

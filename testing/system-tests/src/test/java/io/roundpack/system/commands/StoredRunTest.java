@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.roundpack.system.harness.RoundpackProcess;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ class StoredRunTest extends CommandTestBase {
 
     @Test
     void thePriceCertificatesOfAProvenRunVerifyInFullAndResumeKeepsItsResult() throws IOException {
-        copyRun("proven");
+        copyDirectory(DIRECTORY.resolve("proven"));
         JsonNode result = output.readResult();
 
         assertThat(harness.runCommand("verify", output, "--full").readStdout())
@@ -57,7 +56,7 @@ class StoredRunTest extends CommandTestBase {
 
     @Test
     void resumeAbandonsAnOpenPricingTreeAndKeepsTheIncumbentAndTheBound() throws IOException {
-        copyRun("open-pricing-tree");
+        copyDirectory(DIRECTORY.resolve("open-pricing-tree"));
         List<String> digests = output.readStateDigests();
 
         harness.runCommand("resume", output, "--deadline=5m", "--max-rounds=10");
@@ -72,7 +71,7 @@ class StoredRunTest extends CommandTestBase {
 
     @Test
     void resumeFinishesAPackingFrontierAndVerifyNamesTheBuildThatReplaysItsClosedSubtrees() throws IOException {
-        copyRun("packing-frontier");
+        copyDirectory(DIRECTORY.resolve("packing-frontier"));
         assertThat(harness.runCommand("verify", output, "--full").readStdout())
                 .as("a bound that the root's certificate proves")
                 .contains("42 subtrees that another build closed", "lower bound 14");
@@ -90,7 +89,7 @@ class StoredRunTest extends CommandTestBase {
 
     @Test
     void aRejectedBoundIsNeitherShownNorResumed() throws IOException {
-        copyRun("rejected-bound");
+        copyDirectory(DIRECTORY.resolve("rejected-bound"));
         Map<Path, String> files = hashFiles(output.directory());
 
         JsonNode status = readStatus(output);
@@ -102,13 +101,6 @@ class StoredRunTest extends CommandTestBase {
         assertThat(resume.expectExit(1).readStderr()).contains("rejects the stored lower bound");
         assertThat(resume.readStdout()).isEmpty();
         assertThat(hashFiles(output.directory())).isEqualTo(files);
-    }
-
-    private void copyRun(String name) throws IOException {
-        Path source = DIRECTORY.resolve(name);
-        for (Path path : listPaths(source)) {
-            Files.copy(path, output.directory().resolve(source.relativize(path)));
-        }
     }
 
     private static List<Integer> readFields(JsonNode round) {

@@ -1,0 +1,94 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every later release must open, verify and resume the output directories of 0.2.0. Their README has the commands. */
+class StoredRelease020Test extends CommandTestBase {
+    private static final Path DIRECTORY =
+            Path.of("src/test/resources/release-0.2.0").toAbsolutePath();
+
+    @ParameterizedTest
+    @CsvSource({
+        "count-tree, 42, 42,",
+        "pool-tree, 29, 29,",
+        "current-hosts, 8, 8,",
+        "move-limit, 10, 8, current-hosts.csv",
+        "clusters, 5, 5, clusters.csv"
+    })
+    void aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(
+            String name, int expectedHostCount, int expectedBound, String inputName) throws IOException {
+        copyDirectory(DIRECTORY.resolve(name));
+        Map<Path, String> files = hashFiles(output.directory());
+
+        JsonNode status = readStatus(output);
+        harness.runCommand(
+                "verify",
+                output,
+                "--full",
+                inputName == null ? List.of() : List.of("--input", DIRECTORY.resolve(inputName)));
+
+        assertThat(status.get("state").textValue()).isEqualTo("finished");
+        assertThat(status.get("hosts").intValue()).isEqualTo(expectedHostCount);
+        assertThat(status.get("lower_bound").intValue()).isEqualTo(expectedBound);
+        assertThat(hashFiles(output.directory())).isEqualTo(files);
+
+        harness.runCommand("resume", output);
+
+        assertThat(hashFiles(output.directory()))
+                .allSatisfy(
+                        (path, hash) -> assertThat(!path.toString().endsWith(".csv") || hash.equals(files.get(path)))
+                                .as("%s is unchanged", path)
+                                .isTrue());
+        harness.runCommand("verify", output);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"open-count-tree, 42", "open-pool-tree, 29"})
+    void anUnfinishedRunResumesFromItsLastRound(String name, int optimum) throws IOException {
+        copyDirectory(DIRECTORY.resolve(name));
+        List<String> digests = output.readStateDigests();
+
+        harness.runCommand("resume", output, "--deadline=10m", "--max-rounds=6");
+
+        assertThat(output.readStateDigests()).startsWith(digests.toArray(String[]::new));
+        assertThat(output.readRounds()
+                        .subList(digests.size(), output.readRounds().size()))
+                .anyMatch(round -> round.get("tasks").intValue() > 0)
+                .allMatch(round -> round.get("failed_attempts").intValue() == 0);
+        JsonNode result = output.readResult();
+        assertThat(optimum)
+                .isBetween(
+                        result.get("lower_bound").intValue(),
+                        result.get("hosts").intValue());
+        harness.runCommand("verify", output, "--full");
+    }
+
+    @Test
+    void aFleetWithAGapVerifiesAndResumesToItsOptimum() throws IOException {
+        copyDirectory(DIRECTORY.resolve("clusters-with-gap"));
+        harness.runCommand("verify", output, "--input", DIRECTORY.resolve("clusters-with-gap.csv"));
+
+        harness.runCommand("resume", output, "--deadline=5m");
+
+        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(3);
+        assertThat(output.readResult().get("migrations_lower_bound").intValue()).isEqualTo(1);
+        harness.runCommand("verify", output, "--full");
+    }
+
+    @Test
+    void aRunWithRoundedDemandsVerifiesWithItsCaveat() {
+        assertThat(harness.runCommand(
+                                "verify", DIRECTORY.resolve("rounded"), "--input", DIRECTORY.resolve("rounded.csv"))
+                        .readStdout())
+                .contains("rounded up");
+    }
+}
