@@ -8,6 +8,9 @@ import static io.roundpack.model.BadInputException.quoteText;
  * @param isNumeric whether a workbook stores it as a number, so that the text has a decimal point in any locale
  */
 record Cell(int row, String column, String text, boolean isNumeric) {
+    /** The text of a formula without a trustworthy saved value. Every column refuses the text of an error. */
+    static final String UNCALCULATED = "#UNCALCULATED!";
+
     Cell withText(String newText) {
         return new Cell(row, column, newText, isNumeric);
     }
@@ -18,6 +21,13 @@ record Cell(int row, String column, String text, boolean isNumeric) {
 
     /** Errors with an equal column and {@code problem} are reported as one, with the {@code detail} of the first. */
     RowException createError(String problem, String detail) {
+        if (text.equals(UNCALCULATED)) {
+            return new RowException(
+                    row,
+                    column + " uncalculated",
+                    column + " is a formula that was not calculated. Open the workbook in a spreadsheet, recalculate"
+                            + " and save it, or make the exporting program write values.");
+        }
         return new RowException(row, column + " " + problem, column + " " + quoteText(text) + " " + problem + detail);
     }
 }

@@ -52,6 +52,11 @@ final class ColumnHeaders {
         headers.checkNames(columns);
     }
 
+    static boolean isSpecialColumn(String header) {
+        return OptionValues.containsName(RESERVED_COLUMNS, header)
+                || OptionValues.containsName(UNRESERVED_COLUMNS, header);
+    }
+
     /** Returns the headers that the file must have. */
     List<String> listRequiredHeaders() {
         return columns.stream()

@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 
 /** A column header split into a name and a trailing unit, as in "Memory (GiB)", "Provisioned MiB" or "disk_gb". */
 record Header(String name, Unit unit) {
-    private static final Pattern NAME_AND_UNIT = Pattern.compile("(.{1,200})[ _(\\[]([A-Za-z/]{2,10})[)\\]]?");
+    private static final Pattern NAME_AND_UNIT = Pattern.compile("(?s)(.{1,200})[\\s\\h_(\\[]([A-Za-z/]{2,10})[)\\]]?");
 
     static Header parseHeader(String text) {
         Matcher matcher = NAME_AND_UNIT.matcher(text);

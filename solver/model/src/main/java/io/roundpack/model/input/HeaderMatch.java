@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.Iterables;
 import io.roundpack.model.BadInputException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,21 +20,31 @@ record HeaderMatch(RowSource source, Row header, List<List<String>> missingColum
                     match -> match.missingColumns.size())
             .thenComparingInt(match -> -match.header.fields().size());
 
-    private static final int MAX_HEADER_ROW = 100;
+    static final int MAX_HEADER_ROW = 100;
 
-    /** Returns the first row that has all required columns, or else the closest match; empty if there is no row. */
+    /**
+     * Returns the first row, or adjacent rows joined, with all required columns, or else the closest match; empty if there is no row.
+     */
     static Optional<HeaderMatch> findHeader(RowSource source, List<List<String>> requiredColumns) {
         List<HeaderMatch> candidates = new ArrayList<>();
         try {
             source.visitRows(row -> {
-                HeaderMatch match = new HeaderMatch(
-                        source,
-                        row,
-                        requiredColumns.stream()
-                                .filter(headers -> headers.stream().noneMatch(row::hasColumn))
-                                .toList());
+                HeaderMatch match = matchRow(source, row, requiredColumns);
+                HeaderMatch above = Iterables.getLast(candidates, null);
+                if (above != null && above.header.number() == row.number() - 1) {
+                    HeaderMatch joined = matchRow(
+                            source, new TwoRowHeader(above, match, requiredColumns).joinRows(), requiredColumns);
+                    if (joined.isComplete()) {
+                        candidates.clear();
+                        candidates.add(joined);
+                        return row.number() <= MAX_HEADER_ROW;
+                    }
+                }
+                if (above != null && above.isComplete()) {
+                    return false;
+                }
                 candidates.add(match);
-                return row.number() < MAX_HEADER_ROW && !match.isComplete();
+                return row.number() < MAX_HEADER_ROW || match.isComplete();
             });
         } catch (BadInputException e) {
             // Quoted fields are malformed under any delimiter but the file's own.
@@ -42,6 +53,15 @@ record HeaderMatch(RowSource source, Row header, List<List<String>> missingColum
             }
         }
         return candidates.stream().min(BEST_FIRST);
+    }
+
+    private static HeaderMatch matchRow(RowSource source, Row row, List<List<String>> requiredColumns) {
+        return new HeaderMatch(
+                source,
+                row,
+                requiredColumns.stream()
+                        .filter(headers -> headers.stream().noneMatch(row::hasColumn))
+                        .toList());
     }
 
     boolean isComplete() {

@@ -20,11 +20,10 @@ final class MergedCells {
     /** By column index, the first cell of the latest merged cell. */
     private final Map<Integer, Cell> firstCells = new HashMap<>();
 
-    /** Keeps the {@code ranges} that start below {@code headerRow}. */
-    MergedCells(List<CellRangeAddress> ranges, int headerRow) {
+    MergedCells(List<CellRangeAddress> ranges) {
         for (CellRangeAddress range : ranges) {
             int firstRow = range.getFirstRow() + 1;
-            if (firstRow > headerRow) {
+            if (range.getLastRow() > range.getFirstRow()) {
                 firstRows
                         .computeIfAbsent(range.getFirstColumn(), column -> TreeRangeMap.create())
                         .put(Range.closed(firstRow, range.getLastRow() + 1), firstRow);
@@ -34,6 +33,9 @@ final class MergedCells {
 
     /** Returns {@code row} with the value of each merged cell that covers it. Call it in row order. */
     Row fillRow(Row row) {
+        if (firstRows.isEmpty()) {
+            return row;
+        }
         List<String> fields = new ArrayList<>(row.fields());
         firstRows.forEach((column, ranges) -> {
             Integer firstRow = ranges.get(row.number());
@@ -48,6 +50,6 @@ final class MergedCells {
                 row.numericFields().set(column, firstCell.isNumeric());
             }
         });
-        return new Row(row.number(), fields, row.numericFields());
+        return new Row(row.number(), fields, row.numericFields(), row.formulas());
     }
 }

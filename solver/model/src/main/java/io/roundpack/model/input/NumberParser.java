@@ -100,6 +100,10 @@ final class NumberParser {
         if (number.startsWith("-")) {
             throw cell.createError("must not be negative.");
         }
+        if (Dates.isDateOrTime(cell.text())) {
+            throw cell.createError("is a date or time. A spreadsheet converts entries such as 1.5 and 1/2 to dates:"
+                    + " format the cell as a number and enter the value again.");
+        }
         throw cell.createError(
                 "is not a valid number.",
                 ContainerLists.mayBeList(cell.text())

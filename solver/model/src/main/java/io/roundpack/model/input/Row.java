@@ -4,6 +4,7 @@ import static io.roundpack.model.input.OptionValues.normalizeName;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -11,14 +12,19 @@ import java.util.stream.IntStream;
  * The trimmed fields of one row, numbered from 1 as in a spreadsheet.
  *
  * @param numericFields the indexes of the fields that a workbook stores as numbers
+ * @param formulas the formula of each field that has one, by index
  */
-record Row(int number, List<String> fields, BitSet numericFields) {
+record Row(int number, List<String> fields, BitSet numericFields, Map<Integer, String> formulas) {
     Row(int number, List<String> fields) {
-        this(number, fields, new BitSet(0));
+        this(number, fields, new BitSet(0), Map.of());
+    }
+
+    String getField(int index) {
+        return index < fields.size() ? fields.get(index) : "";
     }
 
     Cell getCell(int index, String column) {
-        return new Cell(number, column, index < fields.size() ? fields.get(index) : "", numericFields.get(index));
+        return new Cell(number, column, getField(index), numericFields.get(index));
     }
 
     /** Returns the columns with this header or, if there are none, with this header followed by a unit. */

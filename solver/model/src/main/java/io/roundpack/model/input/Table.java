@@ -19,12 +19,14 @@ final class Table {
     private final BitSet filteredColumns = new BitSet();
     private int excludedRowCount;
 
-    /** Reads the rows below the header of {@code match}. Those of another width go to {@code errors}. */
+    /** Reads the rows below the header of {@code match}. Those of another width go to {@code errors}, and a repeated header, as in concatenated exports, is skipped. */
     Table(HeaderMatch match, InputErrors errors) {
         header = match.header();
         delimiter = match.source().getDelimiter();
         match.source().visitRows(row -> {
-            if (row.number() > header.number() && checkFieldCount(row, errors)) {
+            if (row.number() > header.number()
+                    && !row.fields().equals(header.fields())
+                    && checkFieldCount(row, errors)) {
                 rows.add(row);
                 SizeLimits.checkRowCount(row.number(), rows.size());
             }

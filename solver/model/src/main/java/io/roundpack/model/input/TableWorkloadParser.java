@@ -156,7 +156,8 @@ final class TableWorkloadParser {
             Cell name = names.get(index);
             int rowIndex = index;
             try {
-                if (LabelReader.checkLength(name).text().isEmpty()) {
+                if (LabelReader.checkLength(name).text().isEmpty()
+                        || name.text().equals(Cell.UNCALCULATED)) {
                     throw name.createError("is missing.");
                 }
                 if (TOTAL_LABEL.matcher(name.text()).matches()

@@ -97,6 +97,21 @@ class CsvDialectTest {
         assertThat(workload.getSource().unusedColumns()).containsExactly("Powerstate", "In Use MiB");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"memory\n(GiB)", "memory\r\nGiB", "memory\u00A0GiB"})
+    void wrappedHeaderKeepsItsUnit(String header) {
+        assertThat(readCsv("name,\"" + header + "\"\na,2\n", "memory=4096MiB").computeTotalDemand(0))
+                .isEqualByComparingTo("2048");
+    }
+
+    @Test
+    void repeatedHeaderIsSkippedAndATitleRenamesNoColumn() {
+        Workload workload = readCsv("Cluster,prod\nID,name,cpu\n1,a,1\nID,name,cpu\n2,b,1\n", "cpu=8");
+
+        assertThat(workload.getVms()).extracting(Vm::name).containsExactly("a", "b");
+        assertThat(workload.getSource().unusedColumns()).containsExactly("ID");
+    }
+
     @Test
     void mappedOptionalColumnMustExist() {
         InputOptions options = createOptions("cpu=8").withColumns(Map.of("anti_affinity_group", "Rule"));

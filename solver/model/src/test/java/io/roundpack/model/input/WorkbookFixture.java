@@ -2,6 +2,8 @@ package io.roundpack.model.input;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,7 +15,7 @@ import org.dhatim.fastexcel.Worksheet;
 final class WorkbookFixture {
     private WorkbookFixture() {}
 
-    /** Writes each semicolon-delimited text as a sheet, with numbers and booleans in their own cell types. A cell ^ is merged with the one above. */
+    /** Writes each semicolon-delimited text as a sheet, with numbers and booleans in their own cell types. A cell ^ is merged with the one above, and NUMBER~FORMAT has a number format. */
     static Path writeWorkbook(Path directory, Map<String, String> sheets) throws IOException {
         Path file = directory.resolve("export.xlsx");
         try (OutputStream stream = Files.newOutputStream(file);
@@ -26,6 +28,12 @@ final class WorkbookFixture {
                     for (int column = 0; column < fields.length; column++) {
                         if (fields[column].matches("[\\d.,]+")) {
                             sheet.value(row, column, Double.valueOf(fields[column].replace(",", "")));
+                        } else if (fields[column].contains("~")) {
+                            String[] parts = fields[column].split("~", 2);
+                            sheet.value(row, column, Double.valueOf(parts[0]));
+                            sheet.style(row, column)
+                                    .format(parts[1].replace("\"", "&quot;"))
+                                    .set();
                         } else if (fields[column].matches("True|False")) {
                             sheet.value(row, column, Boolean.valueOf(fields[column]));
                         } else if (fields[column].equals("^")) {
@@ -40,5 +48,13 @@ final class WorkbookFixture {
             });
         }
         return file;
+    }
+
+    /** Replaces each match of {@code pattern} in an entry of the archive. */
+    static void editPart(Path workbook, String part, String pattern, String replacement) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(workbook)) {
+            Path path = archive.getPath(part);
+            Files.writeString(path, Files.readString(path).replaceAll(pattern, replacement));
+        }
     }
 }

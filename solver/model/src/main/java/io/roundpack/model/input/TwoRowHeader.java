@@ -1,0 +1,90 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.input.OptionValues.containsName;
+
+import com.google.common.base.CharMatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Two adjacent rows as one header: headings above their columns' names, or names above their units. */
+record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> requiredColumns) {
+    private static final CharMatcher BRACKETS = CharMatcher.anyOf("()[]");
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+
+    /** Returns the joined header, or the lower row if that is a row of data below a complete header. */
+    Row joinRows() {
+        if (upper.isComplete() && !continuesHeader()) {
+            return lower.header();
+        }
+        int width = lower.header().fields().size();
+        if (lower.source().getDelimiter() == RowSource.NO_DELIMITER) {
+            width = Math.max(width, upper.header().fields().size());
+        }
+        List<String> fields = new ArrayList<>();
+        String heading = "";
+        for (int index = 0; index < width; index++) {
+            // A heading spans the columns up to the next one.
+            heading = getUpperText(index).isEmpty() ? heading : getUpperText(index);
+            fields.add(nameColumn(index, heading));
+        }
+        return new Row(lower.header().number(), fields);
+    }
+
+    /** The second row of a header has no name of a VM or host, no number, and a unit or a merged cell. */
+    private boolean continuesHeader() {
+        List<String> fields = lower.header().fields();
+        return requiredColumns.get(0).stream()
+                        .flatMap(name -> upper.header().findColumns(name).stream())
+                        .allMatch(index -> getLowerText(index).isEmpty() || isRepeated(index))
+                && fields.stream().noneMatch(DIGITS::matchesAnyOf)
+                && IntStream.range(0, fields.size()).anyMatch(index -> isUnit(fields.get(index)) || isRepeated(index));
+    }
+
+    private String nameColumn(int index, String heading) {
+        String upperText = getUpperText(index);
+        String lowerText = getLowerText(index);
+        if (lowerText.isEmpty()) {
+            return upperText;
+        }
+        // Above a complete header, the upper row may be a title.
+        if (lower.isComplete() || isRepeated(index)) {
+            return lowerText;
+        }
+        if (!isUnit(lowerText) && isKnown(heading + " " + lowerText)) {
+            return (heading + " " + lowerText).strip();
+        }
+        if (isKnown(lowerText) || upperText.isEmpty()) {
+            return lowerText;
+        }
+        if (isUnit(lowerText)) {
+            return upperText + " " + lowerText;
+        }
+        boolean spansColumns =
+                getUpperText(index + 1).isEmpty() && !getLowerText(index + 1).isEmpty();
+        return isKnown(upperText) && !spansColumns ? upperText : lowerText;
+    }
+
+    private boolean isKnown(String header) {
+        String name = Header.parseHeader(header).name();
+        return ColumnHeaders.isSpecialColumn(header)
+                || requiredColumns.stream().anyMatch(names -> containsName(names, header) || containsName(names, name));
+    }
+
+    private boolean isRepeated(int index) {
+        return !getLowerText(index).isEmpty() && getLowerText(index).equals(getUpperText(index));
+    }
+
+    private static boolean isUnit(String text) {
+        Unit unit = Unit.findUnit(BRACKETS.trimFrom(text));
+        return unit != null && !unit.isNone();
+    }
+
+    private String getUpperText(int index) {
+        return upper.header().getField(index);
+    }
+
+    private String getLowerText(int index) {
+        return lower.header().getField(index);
+    }
+}

@@ -1,0 +1,113 @@
+package io.roundpack.model.input;
+
+import com.google.common.base.CharMatcher;
+import io.roundpack.model.Resource;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.dhatim.fastexcel.reader.CellType;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the cells of a sheet to text. */
+final class XlsxCells {
+    /** How far the values that a workbook saves with its formulas can be trusted. */
+    enum SavedValues {
+        CALCULATED,
+
+        /** A library wrote the formulas, with the values that its caller supplied, and otherwise 0 or nothing. */
+        SUPPLIED,
+
+        /** A library edited a calculated workbook and asks for a recalculation. */
+        STALE
+    }
+
+    /** A spreadsheet shows 15 digits, and stores 4.1 as 4.0999999999999996. */
+    private static final MathContext DISPLAY_PRECISION = new MathContext(15);
+
+    /** Bounds the length of a number's plain notation. */
+    private static final int MAX_EXPONENT = 400;
+
+    /** How a workbook stores a character that XML cannot hold, such as a carriage return. */
+    private static final Pattern ESCAPED_CHARACTER = Pattern.compile("_x(\\p{XDigit}{4})_");
+
+    /** The built-in date and time formats, including the East Asian and Thai ones. */
+    private static final Pattern DATE_FORMAT_ID = Pattern.compile("1[4-9]|2[0-27-9]|3[0-6]|4[5-7]|5[0-8]|7[1-9]|8[01]");
+
+    private static final Pattern FORMAT_LITERAL = Pattern.compile("\"[^\"]*\"|\\[[^]]*]|[\\\\_*].|(?<=s)\\.0+");
+    private static final Pattern DATE_FORMAT = Pattern.compile("(?i)(?=.*[dmyhs])[^0#?]*");
+
+    private final SavedValues savedValues;
+    private final Map<Integer, Boolean> isDateByFormatId = new HashMap<>();
+
+    XlsxCells(SavedValues savedValues) {
+        this.savedValues = savedValues;
+    }
+
+    Row convertRow(org.dhatim.fastexcel.reader.Row row, int rowNumber) {
+        List<String> fields = new ArrayList<>(row.getCellCount());
+        BitSet numericFields = new BitSet();
+        Map<Integer, String> formulas = new HashMap<>();
+        for (org.dhatim.fastexcel.reader.Cell cell : row) {
+            if (cell == null) {
+                fields.add("");
+                continue;
+            }
+            boolean isFormula = cell.getType() == CellType.FORMULA;
+            if (isFormula) {
+                formulas.put(fields.size(), cell.getFormula());
+            }
+            if (isFormula && !isCalculated(cell.getRawValue())) {
+                fields.add(Cell.UNCALCULATED);
+            } else if (!(cell.getValue() instanceof BigDecimal number) || Math.abs(number.scale()) >= MAX_EXPONENT) {
+                fields.add(CharMatcher.whitespace().trimFrom(unescapeText(cell.getText())));
+            } else if (hasDateFormat(cell)) {
+                LocalDateTime date = cell.asDate();
+                fields.add((date.toLocalTime().equals(LocalTime.MIDNIGHT) ? date.toLocalDate() : date).toString());
+            } else {
+                numericFields.set(fields.size());
+                fields.add(Resource.formatNumber(number.round(DISPLAY_PRECISION)));
+            }
+        }
+        return new Row(rowNumber, fields, numericFields, formulas);
+    }
+
+    private boolean isCalculated(@Nullable String savedValue) {
+        return savedValue != null
+                && switch (savedValues) {
+                    case CALCULATED -> true;
+                    case SUPPLIED -> !savedValue.isEmpty() && !savedValue.equals("0");
+                    case STALE -> false;
+                };
+    }
+
+    private static String unescapeText(String text) {
+        return text.contains("_x")
+                ? ESCAPED_CHARACTER
+                        .matcher(text)
+                        .replaceAll(match ->
+                                Matcher.quoteReplacement(Character.toString(Integer.parseInt(match.group(1), 16))))
+                : text;
+    }
+
+    private boolean hasDateFormat(org.dhatim.fastexcel.reader.Cell cell) {
+        Integer formatId = cell.getDataFormatId();
+        return formatId != null
+                && isDateByFormatId.computeIfAbsent(formatId, id -> isDateFormat(id, cell.getDataFormatString()));
+    }
+
+    private static boolean isDateFormat(int formatId, @Nullable String format) {
+        return format == null
+                ? DATE_FORMAT_ID.matcher(Integer.toString(formatId)).matches()
+                : DATE_FORMAT
+                        .matcher(FORMAT_LITERAL.matcher(format).replaceAll(""))
+                        .matches();
+    }
+}
