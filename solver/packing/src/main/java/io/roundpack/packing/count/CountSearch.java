@@ -94,9 +94,14 @@ final class CountSearch {
         return frames.get(frameDepth);
     }
 
-    void moveToRoot(long newThreshold) {
+    /** Below the root, only a threshold that does not fall keeps the searched part valid. */
+    void setThreshold(long newThreshold) {
         threshold = newThreshold;
         cutoff = (double) (threshold + 1) / PriceVector.HOST_DUAL_VALUE - CUTOFF_MARGIN;
+    }
+
+    void moveToRoot(long newThreshold) {
+        setThreshold(newThreshold);
         root.solve(Double.NEGATIVE_INFINITY, MAX_ITERATION_COUNT);
         depth = 0;
         getFrame(0).lp.copyFrom(root);

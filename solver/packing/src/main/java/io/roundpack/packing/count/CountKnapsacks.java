@@ -1,0 +1,126 @@
+package io.roundpack.packing.count;
+
+import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
+
+import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.pricing.Knapsack;
+import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.CountProofStep;
+import io.roundpack.records.packing.CountRow;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Count trees for many knapsacks whose prices differ from common ones in a few types. They share the rows, which cost more
+ * to derive than a small tree does to search. The LPs are the most precise where a pattern is worth about {@link
+ * PriceVector#HOST_DUAL_VALUE}.
+ */
+public final class CountKnapsacks {
+    /** A deeper path would take too much memory. */
+    private static final int MAX_DEPTH = 400;
+
+    private final PackingNode node;
+    private final long[] commonPrices;
+    private final SizeClasses classes;
+
+    /** {@code commonPrices} has a non-negative value for each type of {@code node}. */
+    public CountKnapsacks(PackingNode node, long[] commonPrices, WorkBudget budget) {
+        this.node = node;
+        this.commonPrices = commonPrices;
+        // The classes take the price total for a host count.
+        double hostCount = 1;
+        for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
+            double volume = 0;
+            for (int type = 0; type < commonPrices.length; type++) {
+                volume += commonPrices[type] > 0 ? node.getCount(type) * node.getRelativeDemand(type, dimension) : 0;
+            }
+            hostCount = Math.max(hostCount, volume);
+        }
+        double scale =
+                hostCount / (double) Math.max(1, Arrays.stream(commonPrices).sum());
+        double[] prices = Arrays.stream(commonPrices)
+                .mapToDouble(price -> price == 0 ? 0 : Math.max(1.0 / HOST_DUAL_VALUE, scale * (double) price))
+                .toArray();
+        classes = new SizeClasses(PriceVector.roundPrices(node, prices, List.of()), budget);
+    }
+
+    /** Returns the tree of the knapsack with {@code prices}, which are non-negative and indexed by type. */
+    public Tree openTree(long[] prices) {
+        return new Tree(prices);
+    }
+
+    /** The count tree of one knapsack. Not thread-safe. */
+    public final class Tree {
+        private final int[] order;
+        private final PriceVector prices;
+        private final CountSearch search;
+
+        private Tree(long[] typePrices) {
+            order = IntStream.concat(
+                            Arrays.stream(classes.order),
+                            IntStream.range(0, typePrices.length)
+                                    .filter(type -> commonPrices[type] == 0 && typePrices[type] > 0))
+                    .toArray();
+            double[] shares = new double[typePrices.length];
+            Arrays.setAll(shares, type -> (double) typePrices[type] / HOST_DUAL_VALUE);
+            prices = PriceVector.roundPrices(node, shares, List.of());
+            search = new CountSearch(new CountModel(new Knapsack(prices, order), classes.rows));
+        }
+
+        /** Returns the type at each position, which the caller must not modify. */
+        public int[] getOrder() {
+            return order;
+        }
+
+        public List<CountRow> getRows() {
+            return classes.rows;
+        }
+
+        /**
+         * Returns a value of at least {@code minValue + margin} that no pattern exceeds. A higher threshold keeps the
+         * searched part valid, so each pattern above it raises it on the spot, to {@code margin} above that pattern.
+         *
+         * @param margin positive; it doubles after each {@code workPerMargin}, which limits the work of any tree
+         * @param patterns receives the patterns that raised the threshold
+         */
+        public long computeUpperBound(
+                long minValue, long margin, long workPerMargin, WorkBudget budget, Consumer<Pattern> patterns) {
+            long bestValue = minValue;
+            long currentMargin = margin;
+            long nextDoublingWork = budget.getUsed() + workPerMargin;
+            search.moveToRoot(bestValue + currentMargin);
+            for (boolean isOpen = true; isOpen; ) {
+                CountSearch.Outcome outcome = search.evaluateNode();
+                search.chargeWork(budget);
+                if (outcome == CountSearch.Outcome.REFUTED) {
+                    patterns.accept(search.counterexample);
+                    bestValue = prices.computeDualValue(search.counterexample);
+                } else if (outcome == CountSearch.Outcome.BRANCHED
+                        && (budget.getUsed() >= nextDoublingWork || search.depth >= MAX_DEPTH)) {
+                    // The query throws if the attempt was cancelled.
+                    var unused = budget.isExhausted();
+                    currentMargin *= 2;
+                    nextDoublingWork = budget.getUsed() + workPerMargin;
+                } else {
+                    isOpen = search.moveToNext(outcome, 0);
+                }
+                search.setThreshold(bestValue + currentMargin);
+            }
+            return bestValue + currentMargin;
+        }
+
+        /** Writes the proof stream of the root. It ends early if a pattern exceeds {@code threshold}. */
+        public void writeProof(long threshold, Consumer<CountProofStep> sink) {
+            search.proofSink = sink;
+            search.moveToRoot(threshold);
+            CountSearch.Outcome outcome;
+            do {
+                outcome = search.evaluateNode();
+            } while (outcome != CountSearch.Outcome.REFUTED && search.moveToNext(outcome, 0));
+        }
+    }
+}
