@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import io.roundpack.packing.pricing.PriceVector;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -25,7 +26,7 @@ final class ColumnSelector {
         double[] keys = new double[patterns.length];
         Arrays.setAll(
                 keys,
-                position -> (double) reducedCosts[position] / PoolPrices.HOST_DUAL_VALUE
+                position -> (double) reducedCosts[position] / PriceVector.HOST_DUAL_VALUE
                         - computePerturbation(pool, patterns[position]));
         double maxKey = findQuantile(keys, (int) (COLUMNS_PER_TYPE * pool.counts.length));
         // For each type, its best keys and patterns so far in descending order of key.

@@ -55,12 +55,15 @@ record EnumeratedPool(
         long gap = PoolPrices.fromArgument(definition.getPrices())
                 .evaluatePatterns(start.pool(), start.patterns(), target, budget)
                 .gap();
-        long maxGap = PoolPrices.ARGUMENT_SCALE * (PriceVector.HOST_DUAL_VALUE - enumeration.minDualValue());
+        long maxGap = PriceVector.HOST_DUAL_VALUE - enumeration.minDualValue();
         PoolArgument argument = PoolArgument.newBuilder()
                 .setDefinition(definition.toBuilder().setMinDualValue(enumeration.minDualValue()))
                 .build();
         boolean isComplete = enumeration.isComplete() && Math.max(0, gap) <= maxGap;
         return new EnumeratedPool(
-                enumeration.patterns(), start, (double) gap / PoolPrices.HOST_DUAL_VALUE, isComplete ? argument : null);
+                enumeration.patterns(),
+                start,
+                (double) gap / PriceVector.HOST_DUAL_VALUE,
+                isComplete ? argument : null);
     }
 }

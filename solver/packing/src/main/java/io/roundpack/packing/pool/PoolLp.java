@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.packing.simplex.DualSimplex;
 import io.roundpack.packing.simplex.LinearProgram;
 import io.roundpack.packing.simplex.SparseVectors;
@@ -17,7 +18,7 @@ final class PoolLp {
     private static final int MAX_PRICING_COUNT = 50;
     private static final int MAX_EXCHANGE_COUNT = 3;
     private static final int ITERATIONS_PER_ROW = 30;
-    private static final long REDUCED_COST_TOLERANCE = PoolPrices.HOST_DUAL_VALUE / 500_000;
+    private static final long REDUCED_COST_TOLERANCE = PriceVector.HOST_DUAL_VALUE / 500_000;
     private static final double MIN_VALUE = 1e-5;
 
     /** The patterns with a positive value. */
@@ -58,7 +59,7 @@ final class PoolLp {
 
     /** Returns the distance from the LP's bound to the target, in hosts. */
     double getGap() {
-        return (double) evaluation.gap() / PoolPrices.HOST_DUAL_VALUE;
+        return (double) evaluation.gap() / PriceVector.HOST_DUAL_VALUE;
     }
 
     PoolPrices getPrices() {
@@ -219,7 +220,7 @@ final class PoolLp {
             if (row < typeCount) {
                 demands[row] = pool.counts[row];
                 // A unit column of a type is fixed at 0, so its cost only sets the row's dual while it is basic.
-                costs[row] = (double) prices.prices()[row] / PoolPrices.HOST_DUAL_VALUE;
+                costs[row] = (double) prices.prices()[row] / PriceVector.HOST_DUAL_VALUE;
             } else {
                 demands[row] = cuts.get(row - typeCount).computeLimit(pool.counts);
                 upperBounds[row] = demands[row] + 1;

@@ -1,7 +1,9 @@
 package io.roundpack.packing.pool;
 
+import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
+
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.PoolFilter;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
@@ -17,52 +19,54 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
-    static final long HOST_DUAL_VALUE = 1L << 30;
-    /** The units of these prices in one unit of a {@link PriceArgument}. */
-    static final long ARGUMENT_SCALE = HOST_DUAL_VALUE / PriceVector.HOST_DUAL_VALUE;
+    /** A {@link PoolFilter} stores this multiple of each value. A common factor changes none of its decisions. */
+    private static final long FILTER_SCALE = 64;
 
     private static final double MAX_PRICE = 16;
 
     /** The reduced cost of each of some patterns, and the most that a pattern of a placement on the target can have. */
     record Evaluation(long[] reducedCosts, long gap) {}
 
+    /** Reverses {@link #toFilter}. */
     static PoolPrices fromFilter(PoolFilter filter) {
         return new PoolPrices(
-                Longs.toArray(filter.getPricesList()),
+                filter.getPricesList().stream()
+                        .mapToLong(price -> price / FILTER_SCALE)
+                        .toArray(),
                 filter.getCutsList().stream().map(RankOneCut::fromRecord).toList(),
-                Longs.toArray(filter.getPenaltiesList()));
+                filter.getPenaltiesList().stream()
+                        .mapToLong(penalty -> penalty / FILTER_SCALE)
+                        .toArray());
     }
 
     static PoolPrices fromArgument(PriceArgument argument) {
         return new PoolPrices(
-                argument.getPricesList().stream()
-                        .mapToLong(price -> price * ARGUMENT_SCALE)
-                        .toArray(),
+                Longs.toArray(argument.getPricesList()),
                 argument.getCutsList().stream()
                         .map(cut -> new RankOneCut(cut.getTypesList(), Collections.nCopies(cut.getTypesCount(), 1), 2))
                         .toList(),
                 argument.getCutsList().stream()
-                        .mapToLong(cut -> cut.getPenalty() * ARGUMENT_SCALE)
+                        .mapToLong(SubsetRowCut::getPenalty)
                         .toArray());
     }
 
     PoolFilter toFilter() {
         return PoolFilter.newBuilder()
-                .addAllPrices(Longs.asList(prices))
+                .addAllPrices(Lists.transform(Longs.asList(prices), price -> price * FILTER_SCALE))
                 .addAllCuts(cuts.stream().map(RankOneCut::toRecord).toList())
-                .addAllPenalties(Longs.asList(penalties))
+                .addAllPenalties(Lists.transform(Longs.asList(penalties), penalty -> penalty * FILTER_SCALE))
                 .build();
     }
 
     /** Returns {@code template} with about these prices, for the same priced types, and these subset-row cuts. */
     PriceArgument toArgument(PriceArgument template) {
         PriceArgument.Builder argument = template.toBuilder().clearCuts();
-        template.getOrderList().forEach(type -> argument.setPrices(type, Math.max(1, prices[type] / ARGUMENT_SCALE)));
+        template.getOrderList().forEach(type -> argument.setPrices(type, Math.max(1, prices[type])));
         for (int cut = 0; cut < penalties.length; cut++) {
-            if (cuts.get(cut).denominator() == 2 && penalties[cut] >= ARGUMENT_SCALE) {
+            if (cuts.get(cut).denominator() == 2 && penalties[cut] > 0) {
                 argument.addCuts(SubsetRowCut.newBuilder()
                         .addAllTypes(cuts.get(cut).types())
-                        .setPenalty(penalties[cut] / ARGUMENT_SCALE));
+                        .setPenalty(penalties[cut]));
             }
         }
         return argument.build();
@@ -74,7 +78,7 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
 
     /** Evaluates {@code patterns} for placements of them on at most {@code target} hosts. None exists if the gap is negative. */
     Evaluation evaluatePatterns(PatternPool pool, int[] patterns, int target, WorkBudget budget) {
-        long gap = target * HOST_DUAL_VALUE;
+        long gap = (long) target * HOST_DUAL_VALUE;
         for (int type = 0; type < prices.length; type++) {
             gap = Math.subtractExact(gap, Math.multiplyExact(prices[type], pool.counts[type]));
         }

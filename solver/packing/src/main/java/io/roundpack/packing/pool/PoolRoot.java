@@ -77,7 +77,7 @@ public final class PoolRoot {
                 .toArray();
         CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices, List.of()), random);
         double gap = Math.max(0, target - master.getSolution().computeObjective(root));
-        double coreGap = selectCoreGap(draft, gap + PoolSolver.CORE_MARGIN, budget);
+        double coreGap = selectCoreGap(draft, gap + NodeRelaxation.CORE_MARGIN, budget);
         if (coreGap < Math.min(gap, MIN_CORE_GAP)) {
             double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);
             return result.setNeededBudget(work / ENUMERATION_SHARE).build();
@@ -102,16 +102,18 @@ public final class PoolRoot {
                 .toArray();
         LpStart lpStart =
                 new LpStart(pool, IntStream.range(0, pool.size()).toArray(), Basis.createInitial(initialPrices));
-        PoolLp lp = new PoolLp(lpStart, target, PoolSolver.CORE_MARGIN, budget);
+        PoolLp lp = new PoolLp(lpStart, target, NodeRelaxation.CORE_MARGIN, budget);
         int roundCount = 0;
-        while (roundCount < CUT_ROUND_COUNT && !budget.isExhausted() && lp.addCuts(CUTS_PER_ROUND, 2, budget)) {
+        while (roundCount < CUT_ROUND_COUNT
+                && !budget.isExhausted()
+                && lp.addCuts(CUTS_PER_ROUND, PoolSolver.MAX_CORE_DENOMINATOR, budget)) {
             roundCount++;
         }
         PoolRootRecord.Builder record = PoolRootRecord.newBuilder()
                 .setTarget(target)
                 .setPricing(pricing)
                 .setCoreGap(Math.max(
-                        PoolSolver.CORE_MARGIN, 1 - (double) core.minDualValue() / PriceVector.HOST_DUAL_VALUE))
+                        NodeRelaxation.CORE_MARGIN, 1 - (double) core.minDualValue() / PriceVector.HOST_DUAL_VALUE))
                 .setEnumerationWork(enumerationWork)
                 .setGap(lp.getGap());
         if (part.getPartIndex() == 0) {
@@ -141,7 +143,7 @@ public final class PoolRoot {
         if (growth * lp.patterns.length < EnumeratedPool.MAX_SIZE) {
             PoolArgument argument = EnumeratedPool.enumeratePool(
                             root,
-                            PoolSolver.definePool(lp, lp.getGap(), record),
+                            NodeRelaxation.definePool(lp, lp.getGap(), record),
                             List.of(),
                             start,
                             record.getTarget(),
