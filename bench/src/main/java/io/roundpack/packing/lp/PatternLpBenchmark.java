@@ -52,15 +52,15 @@ public class PatternLpBenchmark {
             lp.runIteration(0.005, 5, budget);
         }
         prices = lp.copyPrices();
-        ColumnPool pool = new ColumnPool();
-        pool.replaceColumns(lp.createSnapshot(4).getColumns());
-        active = new ActiveColumns(pool, WarmStart.createCold(node).copyPrices());
+        MasterColumns columns = new MasterColumns();
+        columns.replaceColumns(lp.createSnapshot(4).getColumns());
+        active = new ActiveColumns(columns, WarmStart.createCold(node).copyPrices());
         active.selectColumns(prices, random, budget);
         ranked = new RankedTypes(node, prices);
-        packedResiduals = new long[pool.size()];
-        minGains = new double[pool.size()];
-        for (int column = 0; column < pool.size(); column++) {
-            Pattern pattern = pool.getPattern(column);
+        packedResiduals = new long[columns.size()];
+        minGains = new double[columns.size()];
+        for (int column = 0; column < columns.size(); column++) {
+            Pattern pattern = columns.getPattern(column);
             MutablePattern prefix = new MutablePattern(node, ranked);
             for (int index = 0; index < pattern.size() - 2; index++) {
                 prefix.addEntry(ranked.ranks[pattern.getType(index)]);

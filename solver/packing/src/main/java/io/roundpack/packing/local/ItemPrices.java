@@ -3,7 +3,7 @@ package io.roundpack.packing.local;
 import java.util.Arrays;
 
 /**
- * What the pool search gains by assigning each item, as a fraction of a host: a weighted sum of its demands, plus a
+ * What the ejection search gains by assigning each item, as a fraction of a host: a weighted sum of its demands, plus a
  * surcharge that grows while the item finds no host and so estimates how much waste its assignment justifies.
  */
 final class ItemPrices {
@@ -24,7 +24,7 @@ final class ItemPrices {
     private final int lowerBound;
     private final double[] basePrices;
     private final double[] surcharges;
-    /** How fast each surcharge grows. Large items are the hardest to assign last, so they must leave the pool first. */
+    /** How fast each surcharge grows. Large items are the hardest to assign last, so they must be assigned first. */
     private final double[] rates;
     /** By dimension. They sum to 1. */
     private final double[] weights;
@@ -69,8 +69,8 @@ final class ItemPrices {
      *
      * @param elapsedProgress the part of the pass that has gone by since the previous call
      */
-    void updateBasePrices(int hostCount, double[] poolVolumes, double elapsedProgress) {
-        updateWeights(hostCount, poolVolumes, elapsedProgress);
+    void updateBasePrices(int hostCount, double[] unassignedVolumes, double elapsedProgress) {
+        updateWeights(hostCount, unassignedVolumes, elapsedProgress);
 
         for (int item = 0; item < items.itemCount; item++) {
             basePrices[item] = 0;
@@ -82,20 +82,20 @@ final class ItemPrices {
 
     /**
      * Hosts waste a dimension in inverse proportion to its weight, so the weight falls with the slack that the dimension
-     * has at the host count in reach. A proportional-integral controller then keeps the pool's volumes level.
+     * has at the host count in reach. A proportional-integral controller then keeps the unassigned volumes level.
      */
-    private void updateWeights(int hostCount, double[] poolVolumes, double elapsedProgress) {
+    private void updateWeights(int hostCount, double[] unassignedVolumes, double elapsedProgress) {
         double projectedHostCount = hostCount;
         double maximumVolume = 0;
         for (int dimension = 0; dimension < weights.length; dimension++) {
-            projectedHostCount += weights[dimension] * poolVolumes[dimension];
-            maximumVolume = Math.max(maximumVolume, poolVolumes[dimension]);
+            projectedHostCount += weights[dimension] * unassignedVolumes[dimension];
+            maximumVolume = Math.max(maximumVolume, unassignedVolumes[dimension]);
         }
         double targetHostCount = Math.max(lowerBound, Math.rint(projectedHostCount));
         double totalWeight = 0;
         for (int dimension = 0; dimension < weights.length; dimension++) {
             double slack = Math.max(0, targetHostCount - items.volumes[dimension]) + MIN_SLACK;
-            double imbalance = Math.max(-MAX_IMBALANCE, poolVolumes[dimension] - maximumVolume);
+            double imbalance = Math.max(-MAX_IMBALANCE, unassignedVolumes[dimension] - maximumVolume);
             imbalanceIntegrals[dimension] += elapsedProgress * imbalance;
             double correction = PROPORTIONAL_GAIN * imbalance + INTEGRAL_GAIN * imbalanceIntegrals[dimension];
             weights[dimension] = StrictMath.pow(slack, -SLACK_EXPONENT) * StrictMath.exp(correction);

@@ -13,7 +13,7 @@ public final class LocalSearch {
     private static final long FIRST_WORK_PER_ITEM = 100_000;
 
     private static final double FIRST_PASS_WORK_PER_ITEM = 300_000;
-    /** Each pass of the pool search gets this many times the work of the one before. */
+    /** Each pass of the ejection search gets this many times the work of the one before. */
     private static final double PASS_GROWTH = 6;
     /** The part of a pass that is left to the overload search. */
     private static final double OVERLOAD_SHARE = 0.2;
@@ -97,13 +97,13 @@ public final class LocalSearch {
             // The last pass also takes what would be too little for a much longer one.
             long passWork = budget.getRemaining() < 4 * work ? budget.getRemaining() : (long) work;
             WorkBudget passBudget = budget.createSlice(passWork);
-            PoolSearch poolSearch = new PoolSearch(
+            EjectionSearch ejectionSearch = new EjectionSearch(
                     items,
                     lowerBound,
                     upperBound,
                     random,
                     passBudget.createSlice(1 + (long) ((1 - OVERLOAD_SHARE) * passWork)));
-            List<Pattern> partial = poolSearch.runPass();
+            List<Pattern> partial = ejectionSearch.runPass();
             List<Pattern> completed = FirstFitDecreasing.repairPatterns(items.node, partial);
             if (completed.size() < upperBound) {
                 hosts = completed;

@@ -3,11 +3,11 @@ package io.roundpack.packing.lp;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 
-/** Coordinate descent on the columns of a pool that have a positive value or a dual value above 1, copied contiguously. */
+/** Coordinate descent on the master's columns that have a positive value or a dual value above 1, copied contiguously. */
 final class ActiveColumns {
     private static final int MAX_SORTED_SIZE = 32;
 
-    private final ColumnPool pool;
+    private final MasterColumns allColumns;
     private final double[] steps;
     private int[] columns = new int[0];
     private int[] offsets = new int[1];
@@ -15,20 +15,25 @@ final class ActiveColumns {
     private double[] values = new double[0];
     private double[] inverseCurvatures = new double[0];
 
-    ActiveColumns(ColumnPool pool, double[] steps) {
-        this.pool = pool;
+    ActiveColumns(MasterColumns allColumns, double[] steps) {
+        this.allColumns = allColumns;
         this.steps = steps;
     }
 
-    /** Scans the whole pool. The order is by size, which makes the loops over entries predictable, and then random. */
+    /** Scans all columns. The order is by size, which makes the loops over entries predictable, and then random. */
     void selectColumns(double[] prices, SeededRandom random, WorkBudget budget) {
-        int[] selected = new int[pool.size()];
+        int[] selected = new int[allColumns.size()];
         int[] sizeOffsets = new int[MAX_SORTED_SIZE + 2];
         int count = 0;
         int entryCount = 0;
         for (int column = 0; column < selected.length; column++) {
-            if (pool.values[column] > 0
-                    || computeDualValue(prices, pool.entries, pool.offsets[column], pool.offsets[column + 1]) > 1) {
+            if (allColumns.values[column] > 0
+                    || computeDualValue(
+                                    prices,
+                                    allColumns.entries,
+                                    allColumns.offsets[column],
+                                    allColumns.offsets[column + 1])
+                            > 1) {
                 selected[count++] = column;
                 entryCount += getSize(column);
                 sizeOffsets[Math.min(MAX_SORTED_SIZE, getSize(column)) + 1]++;
@@ -43,11 +48,11 @@ final class ActiveColumns {
             columns[sizeOffsets[Math.min(MAX_SORTED_SIZE, getSize(selected[index]))]++] = selected[index];
         }
         copyColumns(entryCount);
-        budget.charge(8L * selected.length + pool.offsets[selected.length] + 30L * count + 2L * entryCount);
+        budget.charge(8L * selected.length + allColumns.offsets[selected.length] + 30L * count + 2L * entryCount);
     }
 
     private int getSize(int column) {
-        return pool.offsets[column + 1] - pool.offsets[column];
+        return allColumns.offsets[column + 1] - allColumns.offsets[column];
     }
 
     private void copyColumns(int entryCount) {
@@ -58,12 +63,12 @@ final class ActiveColumns {
         for (int index = 0; index < columns.length; index++) {
             int column = columns[index];
             offsets[index + 1] = offsets[index] + getSize(column);
-            values[index] = pool.values[column];
+            values[index] = allColumns.values[column];
             // The k-th copy of a type adds 2k - 1, so that the copies add up to the square of their number.
             double curvature = 0;
             int weight = 1;
             for (int entry = offsets[index]; entry < offsets[index + 1]; entry++) {
-                entries[entry] = pool.entries[pool.offsets[column] + entry - offsets[index]];
+                entries[entry] = allColumns.entries[allColumns.offsets[column] + entry - offsets[index]];
                 weight = entry > offsets[index] && entries[entry] == entries[entry - 1] ? weight + 2 : 1;
                 curvature += weight * steps[entries[entry]];
             }
@@ -81,7 +86,7 @@ final class ActiveColumns {
             runPass(prices);
         }
         for (int index = 0; index < columns.length; index++) {
-            pool.values[columns[index]] = values[index];
+            allColumns.values[columns[index]] = values[index];
         }
         budget.charge(passCount * (5L * columns.length + entries.length));
     }

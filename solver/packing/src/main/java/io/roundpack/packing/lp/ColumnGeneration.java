@@ -17,7 +17,7 @@ public final class ColumnGeneration {
 
     private final PackingNode node;
     private final SeededRandom random;
-    private final ColumnPool pool = new ColumnPool();
+    private final MasterColumns columns = new MasterColumns();
     private final double[] prices;
     private final ProximalMaster master;
     private @Nullable SimplexMaster simplex;
@@ -28,13 +28,13 @@ public final class ColumnGeneration {
         this.node = node;
         this.random = random;
         prices = start.copyPrices();
-        pool.replaceColumns(start.getColumns());
-        master = new ProximalMaster(node, pool, prices, random);
+        columns.replaceColumns(start.getColumns());
+        master = new ProximalMaster(node, columns, prices, random);
     }
 
     /** Adds a feasible pattern and returns whether it is new. */
     public boolean addColumn(Pattern pattern) {
-        return pool.add(pattern, 0);
+        return columns.add(pattern, 0);
     }
 
     /**
@@ -52,10 +52,10 @@ public final class ColumnGeneration {
     public void generateColumns(int moveCount, WorkBudget budget) {
         int[] startColumns = new int[prices.length];
         double[] coverage = new double[prices.length];
-        for (int column = 0; column < pool.size(); column++) {
-            double value = pool.values[column];
-            for (int entry = pool.offsets[column]; value > 0 && entry < pool.offsets[column + 1]; entry++) {
-                int type = pool.entries[entry];
+        for (int column = 0; column < columns.size(); column++) {
+            double value = columns.values[column];
+            for (int entry = columns.offsets[column]; value > 0 && entry < columns.offsets[column + 1]; entry++) {
+                int type = columns.entries[entry];
                 coverage[type] += value;
                 if (random.nextDouble() * coverage[type] <= value) {
                     startColumns[type] = column;
@@ -70,7 +70,7 @@ public final class ColumnGeneration {
         for (int type = 0; type < prices.length; type++) {
             if (node.getCount(type) > 0) {
                 boolean isCovered = coverage[type] > 0;
-                Pattern start = isCovered ? pool.getPattern(startColumns[type]) : Pattern.of(type);
+                Pattern start = isCovered ? columns.getPattern(startColumns[type]) : Pattern.of(type);
                 if (!isCovered) {
                     addColumn(start);
                 }
@@ -87,16 +87,16 @@ public final class ColumnGeneration {
     public void solveMaster(double stepSize, int updateCount, WorkBudget budget) {
         simplex = null;
         master.solveLp(stepSize, updateCount, budget);
-        if (pool.size() > MAX_COLUMNS_PER_TYPE * prices.length) {
-            budget.charge((long) COLUMN_COPY_WORK * pool.size());
-            pool.replaceColumns(pool.selectBest(prices, KEPT_COLUMNS_PER_TYPE * prices.length));
+        if (columns.size() > MAX_COLUMNS_PER_TYPE * prices.length) {
+            budget.charge((long) COLUMN_COPY_WORK * columns.size());
+            columns.replaceColumns(columns.selectBest(prices, KEPT_COLUMNS_PER_TYPE * prices.length));
         }
     }
 
     /** Solves the master on the columns so far to a vertex. The work grows with the cube of the type count. */
     public void solveMasterExactly(WorkBudget budget) {
         if (simplex == null) {
-            simplex = new SimplexMaster(node, pool, prices, random);
+            simplex = new SimplexMaster(node, columns, prices, random);
         }
         simplex.solveLp(budget);
     }
@@ -117,6 +117,6 @@ public final class ColumnGeneration {
 
     /** Returns the prices and the best columns, at most {@code columnsPerType} times the type count. */
     public WarmStart createSnapshot(int columnsPerType) {
-        return new WarmStart(pool.selectBest(prices, columnsPerType * prices.length), prices);
+        return new WarmStart(columns.selectBest(prices, columnsPerType * prices.length), prices);
     }
 }

@@ -15,16 +15,16 @@ final class ProximalMaster {
     private static final double MIN_STEP_SHARE = 0.3;
 
     private final int[] counts;
-    private final ColumnPool pool;
+    private final MasterColumns columns;
     private final SeededRandom random;
     private final double[] center;
     private final double[] steps;
     private final double[] unclippedPrices;
 
-    /** Creates a master that updates {@code prices} and the values of {@code pool} in place. */
-    ProximalMaster(PackingNode node, ColumnPool pool, double[] prices, SeededRandom random) {
+    /** Creates a master that updates {@code prices} and the values of {@code columns} in place. */
+    ProximalMaster(PackingNode node, MasterColumns columns, double[] prices, SeededRandom random) {
         this.counts = node.copyCounts();
-        this.pool = pool;
+        this.columns = columns;
         this.random = random;
         this.center = prices;
         this.steps = new double[counts.length];
@@ -34,7 +34,7 @@ final class ProximalMaster {
     /** Moves the center {@code updateCount} times. An uncovered type's price grows by about {@code stepSize} of itself. */
     void solveLp(double stepSize, int updateCount, WorkBudget budget) {
         initializeSteps(stepSize);
-        ActiveColumns active = new ActiveColumns(pool, steps);
+        ActiveColumns active = new ActiveColumns(columns, steps);
         for (int update = 0; update < updateCount; update++) {
             if (update % FULL_SWEEP_PERIOD == 0) {
                 active.selectColumns(unclippedPrices, random, budget);
@@ -60,11 +60,11 @@ final class ProximalMaster {
                     stepSize * (center[type] + MIN_STEP_SHARE * totalPrice / itemCount) / Math.max(1, counts[type]);
             unclippedPrices[type] = center[type] + steps[type] * counts[type];
         }
-        for (int column = 0; column < pool.size(); column++) {
-            for (int entry = pool.offsets[column];
-                    pool.values[column] > 0 && entry < pool.offsets[column + 1];
+        for (int column = 0; column < columns.size(); column++) {
+            for (int entry = columns.offsets[column];
+                    columns.values[column] > 0 && entry < columns.offsets[column + 1];
                     entry++) {
-                unclippedPrices[pool.entries[entry]] -= steps[pool.entries[entry]] * pool.values[column];
+                unclippedPrices[columns.entries[entry]] -= steps[columns.entries[entry]] * columns.values[column];
             }
         }
     }

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * Solves the covering LP to a vertex by the primal simplex method with a dense basis inverse. A pivot is quadratic in
- * the row count, so it suits nodes of a few hundred types. The pool may grow between solves but must not shrink.
+ * the row count, so it suits nodes of a few hundred types. Columns may be added between solves but not removed.
  */
 final class SimplexMaster {
     private static final double TOLERANCE = 1e-9;
@@ -19,12 +19,12 @@ final class SimplexMaster {
 
     private static final int MAX_PIVOTS_PER_ROW = 50;
 
-    private final ColumnPool pool;
+    private final MasterColumns columns;
     private final double[] prices;
     private final int[] rowTypes;
     private final int[] rowByType;
     private final double[][] inverse;
-    /** A column of the pool, or the complement of a row for that row's surplus. */
+    /** A column, or the complement of a row for that row's surplus. */
     private final int[] basis;
 
     private final double[] basicValues;
@@ -32,9 +32,9 @@ final class SimplexMaster {
     private int cursor;
     private long work;
 
-    /** Starts from the basis of single-copy hosts and pivots toward the current values of {@code pool}. */
-    SimplexMaster(PackingNode node, ColumnPool pool, double[] prices, SeededRandom random) {
-        this.pool = pool;
+    /** Starts from the basis of single-copy hosts and pivots toward the current values of {@code columns}. */
+    SimplexMaster(PackingNode node, MasterColumns columns, double[] prices, SeededRandom random) {
+        this.columns = columns;
         this.prices = prices;
         rowTypes = IntStream.range(0, prices.length)
                 .filter(type -> node.getCount(type) > 0)
@@ -47,15 +47,15 @@ final class SimplexMaster {
         Arrays.fill(prices, 0);
         for (int row = 0; row < rowTypes.length; row++) {
             Pattern single = Pattern.of(rowTypes[row]);
-            pool.add(single, 0);
+            columns.add(single, 0);
             rowByType[rowTypes[row]] = row;
             inverse[row][row] = 1;
-            basis[row] = pool.getIndex(single);
+            basis[row] = columns.getIndex(single);
             basicValues[row] = node.getCount(rowTypes[row]) - PERTURBATION * random.nextDouble();
             prices[rowTypes[row]] = 1;
         }
-        int[] support = IntStream.range(0, pool.size())
-                .filter(column -> pool.values[column] > 0)
+        int[] support = IntStream.range(0, columns.size())
+                .filter(column -> columns.values[column] > 0)
                 .toArray();
         for (int pivotCount = 0; pivotCount < 2 * support.length; pivotCount++) {
             int entering = support[0];
@@ -73,16 +73,16 @@ final class SimplexMaster {
         }
     }
 
-    /** Updates the prices and the values of the pool in place. */
+    /** Updates the prices and the values of the columns in place. */
     void solveLp(WorkBudget budget) {
         int pivotCount = 0;
         while (pivotCount < MAX_PIVOTS_PER_ROW * rowTypes.length && improveBasis()) {
             pivotCount++;
         }
-        Arrays.fill(pool.values, 0);
+        Arrays.fill(columns.values, 0);
         for (int row = 0; row < basis.length; row++) {
             if (basis[row] >= 0) {
-                pool.values[basis[row]] = Math.max(0, basicValues[row]);
+                columns.values[basis[row]] = Math.max(0, basicValues[row]);
             }
         }
         budget.charge(work);
@@ -91,13 +91,13 @@ final class SimplexMaster {
 
     /** Pivots on the best variable of the next block that has an improving one. Returns false at the optimum. */
     private boolean improveBasis() {
-        int variableCount = rowTypes.length + pool.size();
+        int variableCount = rowTypes.length + columns.size();
         int entering = 0;
         double bestGain = TOLERANCE;
         for (int scanned = 0;
                 scanned < variableCount && (scanned < 8 * rowTypes.length || bestGain == TOLERANCE);
                 scanned++) {
-            cursor = cursor + 1 < pool.size() ? cursor + 1 : -rowTypes.length;
+            cursor = cursor + 1 < columns.size() ? cursor + 1 : -rowTypes.length;
             double gain = computeGain(cursor);
             if (gain > bestGain) {
                 bestGain = gain;
@@ -110,7 +110,7 @@ final class SimplexMaster {
     /** Returns the negated reduced cost. */
     private double computeGain(int variable) {
         work += 5;
-        return variable < 0 ? -prices[rowTypes[~variable]] : pool.computeDualValue(variable, prices) - 1;
+        return variable < 0 ? -prices[rowTypes[~variable]] : columns.computeDualValue(variable, prices) - 1;
     }
 
     private boolean applyPivot(int entering, double gain) {
@@ -150,8 +150,8 @@ final class SimplexMaster {
             return -inverseRow[~variable];
         }
         double sum = 0;
-        for (int entry = pool.offsets[variable]; entry < pool.offsets[variable + 1]; entry++) {
-            sum += inverseRow[rowByType[pool.entries[entry]]];
+        for (int entry = columns.offsets[variable]; entry < columns.offsets[variable + 1]; entry++) {
+            sum += inverseRow[rowByType[columns.entries[entry]]];
         }
         return sum;
     }

@@ -75,9 +75,9 @@ public final class WarmStart {
 
     /** Sums the values of equal columns and keeps the {@code count} with the highest value plus dual value. */
     public WarmStart limitColumns(int count) {
-        ColumnPool pool = new ColumnPool();
-        pool.replaceColumns(columns);
-        return new WarmStart(pool.selectBest(prices, count), prices);
+        MasterColumns distinct = new MasterColumns();
+        distinct.replaceColumns(columns);
+        return new WarmStart(distinct.selectBest(prices, count), prices);
     }
 
     /**

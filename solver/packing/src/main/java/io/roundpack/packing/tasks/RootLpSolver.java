@@ -42,7 +42,7 @@ final class RootLpSolver {
                     1 - budget.getRemaining() / totalWork,
                     (double) (iterationCount - priorIterationCount) / maxIterationCount);
             double stepSize = firstStepSize * StrictMath.pow(FINAL_STEP_SIZE / firstStepSize, progress * progress);
-            // While the pool is poor, long walks are wasted.
+            // While the columns are poor, long walks are wasted.
             lp.generateColumns(Math.min(MAX_MOVE_COUNT, 1 + iterationCount / 30), budget);
             lp.solveMaster(stepSize, Math.min(MAX_UPDATE_COUNT, 8 + iterationCount / 10), budget);
             iterationCount++;

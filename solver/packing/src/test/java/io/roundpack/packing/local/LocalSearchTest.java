@@ -61,9 +61,9 @@ class LocalSearchTest {
     }
 
     @Test
-    void poolSearchAloneLeavesAtMostOneHostOfItems() {
+    void ejectionSearchAloneLeavesAtMostOneHostOfItems() {
         PackingNode node = new PlantedInstance(2, new Shape(50, 8, 8, 9300, 10_000), 5).node;
-        List<Pattern> partial = new PoolSearch(
+        List<Pattern> partial = new EjectionSearch(
                         new ScaledItems(node), 50, 55, new SeededRandom(1), new WorkBudget(300_000_000))
                 .runPass();
         assertThat(partial).allMatch(node::isFeasible).hasSizeLessThanOrEqualTo(50);

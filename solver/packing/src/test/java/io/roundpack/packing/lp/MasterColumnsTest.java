@@ -11,26 +11,26 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class ColumnPoolTest {
+class MasterColumnsTest {
     private final Random random = new Random(1);
 
     @Test
     void equalPatternsShareOneColumn() {
-        ColumnPool pool = new ColumnPool();
+        MasterColumns columns = new MasterColumns();
         for (int refill = 0; refill < 2; refill++) {
-            pool.replaceColumns(List.of());
+            columns.replaceColumns(List.of());
             Map<Pattern, Double> expected = new LinkedHashMap<>();
             for (int count = 0; count < 5000; count++) {
                 Pattern pattern = Pattern.of(random.ints(3, 0, 20).toArray());
-                assertThat(pool.add(pattern, 1)).isEqualTo(!expected.containsKey(pattern));
+                assertThat(columns.add(pattern, 1)).isEqualTo(!expected.containsKey(pattern));
                 expected.merge(pattern, 1.0, Double::sum);
             }
-            assertThat(IntStream.range(0, pool.size())
-                            .mapToObj(pool::getPattern)
+            assertThat(IntStream.range(0, columns.size())
+                            .mapToObj(columns::getPattern)
                             .toList())
                     .isEqualTo(List.copyOf(expected.keySet()));
             expected.forEach((pattern, value) ->
-                    assertThat(pool.values[pool.getIndex(pattern)]).isEqualTo(value));
+                    assertThat(columns.values[columns.getIndex(pattern)]).isEqualTo(value));
         }
     }
 

@@ -3,8 +3,8 @@ package io.roundpack.packing.local;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 
-/** The neighborhood of the pool search: a subset of the unassigned items replaces a cheaper subset of one host. */
-final class PoolExchanges {
+/** The neighborhood of the ejection search: a subset of the unassigned items replaces a cheaper subset of one host. */
+final class EjectionExchanges {
     private static final int MAX_PARTNER_COUNT = 3;
     /** A step doubles its number of queries from here until one of them gains. */
     private static final int FIRST_QUERY_COUNT = 250;
@@ -31,7 +31,7 @@ final class PoolExchanges {
     private int bestEntry;
     private int bestQuery;
 
-    PoolExchanges(Assignment assignment, int slotsPerHost, int queryLimit, SeededRandom random, WorkBudget budget) {
+    EjectionExchanges(Assignment assignment, int slotsPerHost, int queryLimit, SeededRandom random, WorkBudget budget) {
         this.assignment = assignment;
         this.queryLimit = queryLimit;
         this.random = random;
@@ -65,7 +65,7 @@ final class PoolExchanges {
         index.indexHost(assignment.addHost());
     }
 
-    /** Empties the host with the lowest sum of {@code prices} into the pool. */
+    /** Removes the host with the lowest sum of {@code prices}, and leaves its items unassigned. */
     void removeCheapestHost(double[] prices) {
         index.indexHost(assignment.removeCheapestHost(prices));
         index.indexHost(assignment.getHostCount());
@@ -99,12 +99,12 @@ final class PoolExchanges {
     }
 
     private void selectPartners(int item) {
-        IntList pool = assignment.getItems(Assignment.NO_HOST);
+        IntList unassigned = assignment.getItems(Assignment.NO_HOST);
         partners.clear();
-        for (int position = 0; position < pool.size() && partners.size() < Long.SIZE; position++) {
-            pool.swap(position, position + random.nextInt(pool.size() - position));
-            if (pool.get(position) != item) {
-                partners.add(pool.get(position));
+        for (int position = 0; position < unassigned.size() && partners.size() < Long.SIZE; position++) {
+            unassigned.swap(position, position + random.nextInt(unassigned.size() - position));
+            if (unassigned.get(position) != item) {
+                partners.add(unassigned.get(position));
             }
         }
     }

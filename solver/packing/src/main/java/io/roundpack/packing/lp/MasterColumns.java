@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** The distinct columns of a master LP in compressed sparse form, with their values. */
-final class ColumnPool {
+final class MasterColumns {
     private final List<Pattern> patterns = new ArrayList<>();
 
     /** A hash table with linear probing, at most half full. A slot holds a pattern's hash and its column plus 1, or 0. */
