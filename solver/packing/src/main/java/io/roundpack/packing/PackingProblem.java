@@ -14,10 +14,10 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.packing.strategy.SlotAllocator;
 import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
-import io.roundpack.packing.tasks.PackingTreeTasks;
-import io.roundpack.packing.tasks.TaskKinds;
+import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.FrontierSummary;
@@ -43,7 +43,7 @@ public final class PackingProblem implements SearchProblem {
         this.record = record;
         instance = PackingRecords.toInstance(record);
         rootTypes = new RootTypes(instance);
-        strategy = new Strategy(rootTypes.getNode(), record.getParameters(), TaskKinds.ALL);
+        strategy = new Strategy(rootTypes.getNode(), record.getParameters(), Escalation.RULES);
     }
 
     /** Creates the problem from a serialized {@link ProblemRecord}. */
@@ -86,7 +86,7 @@ public final class PackingProblem implements SearchProblem {
         Optional<RoundRequest> request = record.getHeuristicsDisabled()
                 ? Optional.empty()
                 : strategy.planRound(state, parseHints(state), frontier, limits);
-        return request.orElseGet(() -> PackingTreeTasks.planAlone(frontier, limits.slotCount(), limits));
+        return request.orElseGet(() -> SlotAllocator.planTrees(frontier, limits.slotCount(), limits));
     }
 
     @Override

@@ -1,8 +1,7 @@
 package io.roundpack.packing;
 
 import com.google.protobuf.TextFormat;
-import io.roundpack.packing.strategy.TaskKind;
-import io.roundpack.packing.tasks.TaskKinds;
+import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.SolverParameters;
 import java.util.List;
 
@@ -32,7 +31,7 @@ public final class ParameterParser {
                         field.getName() + " (" + value + ") must be finite and not negative.");
             }
         });
-        List<String> names = TaskKinds.ALL.stream().map(TaskKind::getName).toList();
+        List<String> names = Escalation.getKindNames();
         if (!names.containsAll(parameters.getDisabledKindsList())) {
             throw new IllegalArgumentException(
                     "disabled_kinds (" + parameters.getDisabledKindsList() + ") must be among " + names + ".");

@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** The restricted pattern LP with subset-row cuts, solved precisely. Its rows are the types, then the cuts. */
 public final class CutMaster {
+    /** A solve factorizes a dense matrix with one row per type. */
+    public static final int MAX_TYPE_COUNT = 2000;
+
     private static final int MAX_CUT_COUNT = 600;
     private static final double MAX_PRICE = 16;
     private static final double MIN_VALUE = 1e-4;

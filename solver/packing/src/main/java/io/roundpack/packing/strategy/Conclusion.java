@@ -2,7 +2,6 @@ package io.roundpack.packing.strategy;
 
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.node.PackingNode;
-import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.SearchState;
@@ -12,7 +11,6 @@ import java.util.List;
 /** The state after a round while the kinds of task update it, each seeing the updates of the earlier ones. */
 public final class Conclusion {
     public final PackingNode root;
-    public final SolverParameters parameters;
 
     /** The merged incumbent and bound. */
     public final SearchState state;
@@ -26,14 +24,10 @@ public final class Conclusion {
     /** The least LP value of the packing tree's open nodes, or 0. */
     public double treeEstimate;
 
-    Conclusion(
-            PackingNode root,
-            SolverParameters parameters,
-            SearchState state,
-            FrontierSummary frontier,
-            SearchHints hints) {
+    Conclusion(PackingNode root, SearchState state, FrontierSummary frontier, SearchHints hints) {
+
         this.root = root;
-        this.parameters = parameters;
+
         this.state = state;
         this.frontier = frontier;
         this.hints = hints.toBuilder();

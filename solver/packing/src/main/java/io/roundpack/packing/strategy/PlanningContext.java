@@ -1,6 +1,7 @@
 package io.roundpack.packing.strategy;
 
 import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.records.packing.SolverParameters;
@@ -16,6 +17,14 @@ public record PlanningContext(
         SearchHints hints,
         FrontierSummary frontier,
         RoundLimits limits) {
+    /** Provers that keep failing run in only two of this many rounds. */
+    public static final int RETRY_PERIOD = 8;
+
+    /** Heuristic pricing leaves the LP estimate too high by its last change plus this many hosts, up to the maximum. */
+    private static final double MIN_ESTIMATE_ERROR = 0.02;
+
+    private static final double MAX_ESTIMATE_ERROR = 0.35;
+
     public Phase getPhase() {
         return hints.getPhase();
     }
@@ -38,13 +47,8 @@ public record PlanningContext(
         return (double) root.countItems() / getHostCount();
     }
 
-    /** Returns whether the LP estimate less {@code error} rounds up to the incumbent, so that only the proof is missing. */
-    private boolean isLpBoundTight(double error) {
-        return getLpEstimate() - error > getHostCount() - 1;
-    }
-
     /** Returns whether the LP estimate promises more than the claimed bound. */
-    public boolean isBoundShort() {
+    public boolean mayImproveBound() {
         return getLpEstimate() > getClaimedBound();
     }
 
@@ -54,17 +58,30 @@ public record PlanningContext(
     }
 
     /** Returns whether a better placement may exist. An LP estimate that excludes one is doubted once its proof fails. */
-    public boolean isPlacementShort() {
+    public boolean mayImproveIncumbent() {
         double error = 0;
         if (hints.getSearchRoundCount() > 0 && !hints.hasProof()) {
             // An estimate that has stopped falling is nearly exact.
-            error = Math.min(parameters.getMaxEstimateError(), parameters.getMinEstimateError() + getLpDrift());
+            error = Math.min(MAX_ESTIMATE_ERROR, MIN_ESTIMATE_ERROR + getLpDrift());
         }
-        return getPhase() == Phase.SEARCH && !isLpBoundTight(error);
+        return getPhase() == Phase.SEARCH && getLpEstimate() - error <= getHostCount() - 1;
+    }
+
+    /** Returns whether the provers may run. They need not wait for a tree that one task will close. */
+    public boolean needsProposal() {
+        RootProof proof = hints.getProof();
+        boolean isClosing = proof.hasOpenRoundCount()
+                && proof.getOpenRoundCount() == 0
+                && proof.getWork() < scaleBudget(parameters.getMinBudget());
+        return (getPhase() == Phase.SEARCH || getPhase() == Phase.RELAXATION) && (!hints.hasProof() || isClosing);
+    }
+
+    public boolean hasOpenRootTree() {
+        return hints.getProof().hasOpenRoundCount();
     }
 
     public boolean isRetryRound() {
-        return limits.round() % Math.max(1, parameters.getRetryPeriod()) < 2;
+        return limits.round() % RETRY_PERIOD < 2;
     }
 
     /** Converts a budget of {@link SolverParameters} to work units. */

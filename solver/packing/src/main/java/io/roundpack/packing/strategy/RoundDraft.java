@@ -52,8 +52,11 @@ public final class RoundDraft {
                 Collections.nCopies(count, new HeuristicTask(getKindName(input), input.toByteString(), taskBudget)));
     }
 
-    public void addMainTreeSlots(int slotCount) {
-        mainTreeSlotCount += slotCount;
+    /** Divides {@code slotCount} slots between the packing tree and the open bound trees. */
+    public void addTreeSlots(PlanningContext context, int slotCount) {
+        RoundRequest request = SlotAllocator.planTrees(context.frontier(), slotCount, context.limits());
+        mainTreeSlotCount += request.mainTreeSlotCount();
+        boundTreeSlotCount += request.boundTreeSlotCount();
     }
 
     /** Keeps the engine from dividing a slot of the main tree into tasks below {@code share} of the budget. */

@@ -3,10 +3,13 @@ package io.roundpack.packing.strategy;
 import com.google.common.primitives.Longs;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.WorkBudget;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Chooses the width and length of a round, and divides its slots among the kinds of task by their weights. */
@@ -15,36 +18,49 @@ public final class SlotAllocator {
 
     private SlotAllocator() {}
 
-    /** Plans a round for those of {@code kinds} that have work, in their order. Empty if none has. */
-    static Optional<RoundRequest> allocateSlots(PlanningContext context, List<TaskKind> kinds) {
-        List<TaskKind> activeKinds =
-                kinds.stream().filter(kind -> kind.getWeight(context) > 0).toList();
-        RoundDraft round = new RoundDraft(selectBudget(context, activeKinds));
+    /** Plans a round for the kinds that {@code rules} give a positive weight, in their order. Empty if there is none. */
+    static Optional<RoundRequest> allocateSlots(PlanningContext context, List<Rule> rules) {
+        Map<TaskKind, Double> weights = new LinkedHashMap<>();
+        rules.stream()
+                .filter(rule -> rule.condition().test(context))
+                .forEach(rule -> weights.putIfAbsent(rule.kind(), rule.weight().applyAsDouble(context)));
+        weights.values().removeIf(weight -> weight <= 0);
+        List<TaskKind> kinds = List.copyOf(weights.keySet());
+        List<Double> kindWeights = List.copyOf(weights.values());
+        RoundDraft round = new RoundDraft(selectBudget(context, kinds));
         int slotCount = selectSlotCount(context);
-        for (int index = 0; index < activeKinds.size(); index++) {
-            double remainingWeight = 0;
-            for (TaskKind kind : activeKinds.subList(index, activeKinds.size())) {
-                remainingWeight += kind.getWeight(context);
-            }
-            TaskKind kind = activeKinds.get(index);
+        for (int index = 0; index < kinds.size(); index++) {
+            double remainingWeight = kindWeights.stream().skip(index).reduce(0.0, Double::sum);
             // Each kind has its own multiple of the round, so that their roundings are independent.
             int kindSlotCount = countSlots(
-                    kind.getWeight(context) / remainingWeight,
+                    kindWeights.get(index) / remainingWeight,
                     slotCount - round.countSlots(),
                     (3 * index + 1) * (context.limits().round() - 1));
             if (kindSlotCount > 0) {
-                kind.planTasks(context, kindSlotCount, round);
+                kinds.get(index).planTasks(context, kindSlotCount, round);
             }
         }
         return round.countSlots() == 0 ? Optional.empty() : Optional.of(round.toRequest());
     }
 
+    /** Returns a round of the trees alone, which has work whenever the frontier is not empty. */
+    public static RoundRequest planTrees(FrontierSummary frontier, int slotCount, RoundLimits limits) {
+        boolean hasBoundTrees = !frontier.boundTrees().isEmpty();
+        int mainShare = hasBoundTrees ? countSlots(0.5, slotCount, 7 * limits.round()) : slotCount;
+        int mainSlotCount = (int) Math.min(frontier.mainSubtreeCount(), mainShare);
+        return new RoundRequest(
+                Math.max(limits.minBudget(), limits.suggestedBudget()),
+                List.of(),
+                mainSlotCount,
+                hasBoundTrees ? slotCount - mainSlotCount : 0);
+    }
+
     /** Rounds {@code share} of {@code slotCount} up or down, so that even one slot is shared fairly over the rounds. */
-    public static int countSlots(double share, int slotCount, int round) {
+    static int countSlots(double share, int slotCount, int round) {
         return (int) Math.ceil(share * slotCount - (round * GOLDEN_RATIO) % 1);
     }
 
-    /** Most nights end early, so rounds widen one by one, unless launches cost more than that saves. */
+    /** Most runs end early, so rounds widen one by one, unless launches cost more than that saves. */
     private static int selectSlotCount(PlanningContext context) {
         SolverParameters parameters = context.parameters();
         RoundLimits limits = context.limits();

@@ -35,15 +35,23 @@ public final class Strategy {
     /** A tree that is open for longer was underestimated. */
     private static final int MAX_EXCLUSIVE_ROUND_COUNT = 4;
 
+    /** A root proof of at most this budget has its later rounds to itself. */
+    private static final double MAX_EXCLUSIVE_BUDGET = 3;
+
     private final PackingNode root;
     private final SolverParameters parameters;
     private final List<TaskKind> kinds;
+    private final List<Rule> enabledRules;
 
-    /** @param kinds in the order in which they take slots and conclude a round */
-    public Strategy(PackingNode root, SolverParameters parameters, List<TaskKind> kinds) {
+    /** @param rules in the order in which their kinds take slots and conclude a round */
+    public Strategy(PackingNode root, SolverParameters parameters, List<Rule> rules) {
         this.root = root;
         this.parameters = parameters;
-        this.kinds = kinds;
+        kinds = rules.stream().map(Rule::kind).distinct().toList();
+        enabledRules = rules.stream()
+                .filter(rule ->
+                        !parameters.getDisabledKindsList().contains(rule.kind().getName()))
+                .toList();
     }
 
     /** Plans a round. It is empty if no enabled kind has work. */
@@ -53,18 +61,14 @@ public final class Strategy {
                 ? hints.toBuilder().setPhase(Phase.PROOF).build()
                 : hints;
         return SlotAllocator.allocateSlots(
-                new PlanningContext(root, parameters, state, planned, frontier, limits),
-                kinds.stream()
-                        .filter(kind -> !parameters.getDisabledKindsList().contains(kind.getName()))
-                        .toList());
+                new PlanningContext(root, parameters, state, planned, frontier, limits), enabledRules);
     }
 
     private boolean hasShortProof(RootProof proof, RoundLimits limits) {
         boolean takesSeveralRounds = proof.hasRepair() || proof.getRepairCount() > 0 || proof.getOpenRoundCount() > 0;
         return takesSeveralRounds
                 && proof.getOpenRoundCount() < MAX_EXCLUSIVE_ROUND_COUNT
-                && proof.getWork() / limits.slotCount()
-                        < Budgets.scaleBudget(root, parameters.getMaxExclusiveProofBudget());
+                && proof.getWork() / limits.slotCount() < Budgets.scaleBudget(root, MAX_EXCLUSIVE_BUDGET);
     }
 
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
@@ -84,7 +88,7 @@ public final class Strategy {
 
     public RoundConclusion concludeRound(
             SearchState state, SearchHints hints, FrontierSummary frontier, TaskSummary summary) {
-        Conclusion conclusion = new Conclusion(root, parameters, state, frontier, hints);
+        Conclusion conclusion = new Conclusion(root, state, frontier, hints);
         kinds.forEach(kind -> kind.concludeRound(summary, conclusion));
         SearchHints.Builder next = conclusion.hints;
         if (hints.getPhase() == Phase.SEARCH) {

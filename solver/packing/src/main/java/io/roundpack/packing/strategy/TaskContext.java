@@ -1,8 +1,10 @@
 package io.roundpack.packing.strategy;
 
+import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.RootLpRecord;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.Incumbent;
@@ -10,6 +12,7 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.WorkBudget;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -69,6 +72,19 @@ public final class TaskContext {
         if (rootColumns.size() < MAX_REPORTED_COLUMN_COUNT) {
             rootColumns.add(pattern);
         }
+    }
+
+    public void reportProposal(Proposal proposal) {
+        summary.getProposalBuilder().setCertificate(proposal.certificate()).setWork(proposal.work());
+        if (proposal.needsRepair()) {
+            summary.getProposalBuilder().getRepairBuilder().setRepaired(proposal.certificate());
+        }
+    }
+
+    /** Improves the incumbent without an LP. */
+    public void runLocalSearch(WorkBudget budget) {
+        LocalSearch.reduceHosts(root, incumbent.getHosts(), incumbent.getLowerBound(), random.nextLong(), budget)
+                .ifPresent(incumbent::offer);
     }
 
     public TaskSummary buildSummary() {

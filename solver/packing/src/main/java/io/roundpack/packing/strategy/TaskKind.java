@@ -14,10 +14,7 @@ public interface TaskKind {
     /** Returns the name in reports and in {@code disabled_kinds}. It is also that of its case of {@link TaskInput}. */
     String getName();
 
-    /** Returns this kind's claim on the slots of a round, relative to the others'; 0 if it has no work. */
-    double getWeight(PlanningContext context);
-
-    /** Returns the shortest round in which this kind is useful. Called only if its weight is positive. */
+    /** Returns the shortest round in which this kind is useful. Called only if a {@link Rule} gives it a positive weight. */
     default long getMinBudget(PlanningContext context) {
         return 0;
     }

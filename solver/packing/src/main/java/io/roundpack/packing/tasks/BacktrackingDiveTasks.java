@@ -7,7 +7,6 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
-import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 
 /** Independent LP dives, each within one task. */
@@ -18,18 +17,6 @@ final class BacktrackingDiveTasks implements TaskKind {
     @Override
     public String getName() {
         return "backtracking_dive";
-    }
-
-    @Override
-    public double getWeight(PlanningContext context) {
-        SolverParameters parameters = context.parameters();
-        if (!context.isPlacementShort()) {
-            return 0;
-        }
-        return context.getPatternSize() >= parameters.getLargePatternSize()
-                        || context.hints().getSearchRoundCount() < parameters.getQuickSearchRoundCount()
-                ? parameters.getQuickBacktrackingDiveWeight()
-                : parameters.getBacktrackingDiveWeight();
     }
 
     @Override

@@ -15,7 +15,6 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
-import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 
@@ -29,29 +28,23 @@ final class CutProverTasks implements TaskKind {
         return "cut_prover";
     }
 
-    @Override
-    public double getWeight(PlanningContext context) {
-        SolverParameters parameters = context.parameters();
+    static boolean mayProveBound(PlanningContext context) {
         CutLpRecord cutLp = context.hints().getCutLp();
         int bound = selectBound(context);
-        boolean isPromising = cutLp.getStalledRoundCount() < parameters.getMaxStalledRoundCount()
+        boolean isPromising = cutLp.getStalledRoundCount() < 2
                 || (context.isRetryRound() && cutLp.getObjective() > bound - 1 + MIN_PROGRESS);
-        // A solve takes seconds at 1,000 types, so the quick dives and provers go first.
-        boolean isDue = context.hints().getSearchRoundCount() >= parameters.getCutProverDelay();
-        return RootTreeTasks.needsProposal(context)
-                        && isDue
-                        && isPromising
-                        && context.root().getTypeCount() <= parameters.getMaxCutLpTypeCount()
-                        && bound <= context.getHostCount()
-                ? parameters.getProofWeight()
-                : 0;
+        return context.needsProposal()
+                && context.hints().getSearchRoundCount() >= 2
+                && isPromising
+                && context.root().getTypeCount() <= CutMaster.MAX_TYPE_COUNT
+                && bound <= context.getHostCount();
     }
 
     /** Aims one host above what the other provers should reach, until they have failed twice. */
     private static int selectBound(PlanningContext context) {
         double objective = context.getLpEstimate();
         int proximalBound = context.hints().getPricingProver().getFailedRoundCount() < 2
-                ? (int) Math.ceil(objective - context.parameters().getMinProximalSlack())
+                ? (int) Math.ceil(objective - 0.1)
                 : (int) objective;
         return Math.max(context.state().lowerBound(), proximalBound) + 1;
     }
@@ -85,7 +78,7 @@ final class CutProverTasks implements TaskKind {
                 .setSolution(WarmStartRecords.toRecord(master.getSolution()))
                 .addAllCuts(master.getCuts())
                 .setObjective((double) master.roundPrices().computeTotal() / PriceVector.HOST_DUAL_VALUE);
-        prover.getProposal().ifPresent(proposal -> RootTreeTasks.reportProposal(task, proposal));
+        prover.getProposal().ifPresent(task::reportProposal);
     }
 
     @Override

@@ -6,13 +6,11 @@ import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.local.LocalSearch;
-import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
-import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 
 /** Local search from the rounded root LP, or without prices where they say little. See docs/local-search.md. */
@@ -25,18 +23,6 @@ final class LocalSearchTasks implements TaskKind {
     @Override
     public String getName() {
         return "local_search";
-    }
-
-    @Override
-    public double getWeight(PlanningContext context) {
-        SolverParameters parameters = context.parameters();
-        if (context.getPhase() != Phase.RELAXATION && !context.isPlacementShort()) {
-            return 0;
-        }
-        return context.getPatternSize() < parameters.getLargePatternSize()
-                        && !isVolumeTight(context.root(), context.hints())
-                ? parameters.getLocalSearchWeight()
-                : parameters.getDenseLocalSearchWeight();
     }
 
     @Override
@@ -54,19 +40,12 @@ final class LocalSearchTasks implements TaskKind {
             LpRounding.searchPlacement(task.root, task.getRootStart(), task.incumbent, task.random, slice);
         }
         if (!hasPrices || isVolumeTight) {
-            reduceHosts(task, budget);
+            task.runLocalSearch(budget);
         }
     }
 
-    private static boolean isVolumeTight(PackingNode root, SearchHints hints) {
+    static boolean isVolumeTight(PackingNode root, SearchHints hints) {
         return hints.getPhase() == Phase.SEARCH
                 && hints.getRootLp().getObjective() < MAX_TIGHT_VOLUME_RATIO * LocalSearch.computeVolume(root);
-    }
-
-    static void reduceHosts(TaskContext task, WorkBudget budget) {
-        Incumbent incumbent = task.incumbent;
-        LocalSearch.reduceHosts(
-                        task.root, incumbent.getHosts(), incumbent.getLowerBound(), task.random.nextLong(), budget)
-                .ifPresent(incumbent::offer);
     }
 }

@@ -1,7 +1,6 @@
 package io.roundpack.packing.tasks;
 
 import io.roundpack.packing.hints.NoInput;
-import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
@@ -10,18 +9,17 @@ import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 
-/** Round 1. Each task tries the whole night, cheapest step first: local search, the root LP, its rounding and its proof. */
+/** Round 1. Each task tries the whole instance, cheapest step first: local search, the root LP, its rounding and its proof. */
 final class OpeningTasks implements TaskKind {
     private static final double PROOF_WORK_RATIO = 0.8;
+    private static final double LP_BUDGET = 0.1;
+
+    /** From this number of VMs per host on, local search also gets {@code opening_extension_budget}. */
+    private static final double MIN_EXTENDED_PATTERN_SIZE = 12;
 
     @Override
     public String getName() {
         return "opening";
-    }
-
-    @Override
-    public double getWeight(PlanningContext context) {
-        return context.getPhase() == Phase.OPENING ? 1 : 0;
     }
 
     @Override
@@ -31,21 +29,21 @@ final class OpeningTasks implements TaskKind {
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
-        LocalSearchTasks.reduceHosts(task, budget.createSlice(selectLocalSearchBudget(task)));
+        task.runLocalSearch(budget.createSlice(selectLocalSearchBudget(task)));
         if (!task.incumbent.isOptimal()) {
-            CountProverTasks.proveBound(
-                    task,
-                    task.incumbent.getLowerBound() + 1,
-                    (double) task.scaleLpBudget(task.parameters.getOpeningLpBudget()),
-                    PROOF_WORK_RATIO,
-                    budget);
+            new RootLpSolver(task)
+                    .proveBound(
+                            task.incumbent.getLowerBound() + 1,
+                            (double) task.scaleLpBudget(LP_BUDGET),
+                            PROOF_WORK_RATIO,
+                            budget);
         }
     }
 
     private static long selectLocalSearchBudget(TaskContext task) {
         SolverParameters parameters = task.parameters;
         long budget = task.scaleBudget(parameters.getOpeningLocalSearchBudget());
-        if (task.root.countItems() < parameters.getMinExtendedOpeningPatternSize() * task.incumbent.getLowerBound()) {
+        if (task.root.countItems() < MIN_EXTENDED_PATTERN_SIZE * task.incumbent.getLowerBound()) {
             return budget;
         }
         double extension = parameters.getOpeningExtensionBudget();

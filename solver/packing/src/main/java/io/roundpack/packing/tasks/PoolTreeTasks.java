@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import io.roundpack.packing.bound.CutMaster;
 import io.roundpack.packing.hints.OpenGapRecord;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PoolRootPart;
@@ -17,7 +18,6 @@ import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.SolverParameters;
-import io.roundpack.search.RoundRequest;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -32,15 +32,17 @@ final class PoolTreeTasks implements TaskKind {
     private static final double MIN_TASK_SHARE = 0.33;
 
     /** With a larger gap the root waits longer, because a dive is then more likely to find a placement. */
-    private static final double MAX_PROMPT_GAP = 0.2;
+    private static final double MAX_UNDELAYED_GAP = 0.2;
 
-    /** Any tree goes on slowly, so that every night is proven in the end. */
+    /** Any tree goes on slowly, so that every instance is proven in the end. */
     private static final double MIN_WEIGHT = 0.02;
 
+    private static final double MAX_WEIGHT = 20;
+    private static final int MAX_ROOT_TASK_COUNT = 12;
     private static final double MAX_ESTIMATE_ERROR = 5;
 
-    private static final long LONG_ATTEMPT_FACTOR = 4;
-    private static final int MIN_LONG_ATTEMPT_SLOT_COUNT = 64;
+    private static final long EXTENSION_FACTOR = 4;
+    private static final int MIN_EXTENSION_SLOT_COUNT = 64;
 
     /** Returns whether the main tree's slots are this kind's to plan. */
     static boolean hasRoot(PlanningContext context) {
@@ -52,18 +54,9 @@ final class PoolTreeTasks implements TaskKind {
         return "pool_tree";
     }
 
-    @Override
-    public double getWeight(PlanningContext context) {
+    /** Returns the weight of the open tree, which falls with its estimated work. */
+    static double computeWeight(PlanningContext context) {
         SolverParameters parameters = context.parameters();
-        if (context.getPhase() != Phase.SEARCH) {
-            return 0;
-        }
-        if (!hasRoot(context)) {
-            return needsRoot(context) ? parameters.getProofWeight() : 0;
-        }
-        if (context.hints().getProof().hasOpenRoundCount()) {
-            return 0;
-        }
         double secondsPerSlot = estimateWork(context) / context.limits().slotCount() / WorkBudget.UNITS_PER_SECOND;
         double weight = Math.max(MIN_WEIGHT, StrictMath.pow(parameters.getPoolTreeSeconds() / secondsPerSlot, 2));
         // A tree that far outlasts its first estimate gives slots back, whatever the gaps of its open nodes promise.
@@ -72,7 +65,7 @@ final class PoolTreeTasks implements TaskKind {
                 PoolRoot.estimateWork(tree.getRoot(), tree.getRoot().getGap())
                         + context.scaleBudget(parameters.getPoolTreeBudget());
         double overrunFactor = Math.max(1, tree.getUsedWork() / (MAX_ESTIMATE_ERROR * expectedWork));
-        return Math.min(weight, parameters.getMaxPoolTreeWeight() / (overrunFactor * overrunFactor) + MIN_WEIGHT);
+        return Math.min(weight, MAX_WEIGHT / (overrunFactor * overrunFactor) + MIN_WEIGHT);
     }
 
     @Override
@@ -80,9 +73,9 @@ final class PoolTreeTasks implements TaskKind {
         SolverParameters parameters = context.parameters();
         if (!hasRoot(context)) {
             long budget = context.scaleBudget(parameters.getPoolRootBudget());
-            return deservesLongAttempt(context) ? LONG_ATTEMPT_FACTOR * budget : budget;
+            return needsExtendedRootBudget(context) ? EXTENSION_FACTOR * budget : budget;
         }
-        if (getWeight(context) < 1) {
+        if (computeWeight(context) < 1) {
             return 0;
         }
         // Each task first solves the LP of its subtree from the root's basis, so rounds are long unless slots would
@@ -97,13 +90,11 @@ final class PoolTreeTasks implements TaskKind {
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         if (hasRoot(context)) {
-            RoundRequest request = PackingTreeTasks.planAlone(context.frontier(), slotCount, context.limits());
-            round.addMainTreeSlots(request.mainTreeSlotCount());
-            round.addBoundTreeSlots(request.boundTreeSlotCount());
+            round.addTreeSlots(context, slotCount);
             round.setMinMainTaskShare(MIN_TASK_SHARE);
             return;
         }
-        int partCount = Math.min(slotCount, context.parameters().getMaxPoolRootTaskCount());
+        int partCount = Math.min(slotCount, MAX_ROOT_TASK_COUNT);
         for (int partIndex = 0; partIndex < partCount; partIndex++) {
             PoolRootPart.Builder part = PoolRootPart.newBuilder()
                     .setTarget(context.getHostCount() - 1)
@@ -182,35 +173,38 @@ final class PoolTreeTasks implements TaskKind {
         return combined;
     }
 
-    private static boolean needsRoot(PlanningContext context) {
+    /** Returns whether the instance suits a pool tree and an attempt at its root is due. */
+    static boolean needsRoot(PlanningContext context) {
         SolverParameters parameters = context.parameters();
         PackingNode root = context.root();
         PoolTreeRecord tree = context.hints().getPoolTree();
         double gap = context.getHostCount() - 1 - context.getLpEstimate();
         // An attempt can fail because the root LP is still rough, so it is repeated ever more rarely.
         double dueRound = tree.getAttemptedTarget() == 0
-                ? parameters.getPoolRootDelay() * Math.max(1, StrictMath.pow(Math.min(1, gap) / MAX_PROMPT_GAP, 2))
-                : 4 * tree.getAttemptRound() + parameters.getRetryPeriod();
+                ? parameters.getPoolRootDelay() * Math.max(1, StrictMath.pow(Math.min(1, gap) / MAX_UNDELAYED_GAP, 2))
+                : 4 * tree.getAttemptRound() + PlanningContext.RETRY_PERIOD;
         long singleTypeCount =
                 Arrays.stream(root.copyCounts()).filter(count -> count == 1).count();
-        return (context.hints().getSearchRoundCount() >= dueRound || deservesLongAttempt(context))
+        return context.getPhase() == Phase.SEARCH
+                && !tree.hasRoot()
+                && (context.hints().getSearchRoundCount() >= dueRound || needsExtendedRootBudget(context))
                 && gap > parameters.getMinPoolGap()
                 && gap <= parameters.getMaxPoolGap()
                 && context.getPatternSize() <= parameters.getMaxPoolPatternSize()
                 && root.getTypeCount() > parameters.getMaxSmallTypeCount()
-                && root.getTypeCount() <= parameters.getMaxCutLpTypeCount()
+                && root.getTypeCount() <= CutMaster.MAX_TYPE_COUNT
                 && singleTypeCount >= parameters.getMinPoolSingleTypeShare() * root.getTypeCount();
     }
 
     /** Where enumerations are slow, only a large cluster can close the tree, and only if the gap is small. */
-    private static boolean deservesLongAttempt(PlanningContext context) {
+    private static boolean needsExtendedRootBudget(PlanningContext context) {
         double neededBudget = context.hints().getPoolTree().getNeededBudget();
         return neededBudget > 0
                 && neededBudget
-                        <= LONG_ATTEMPT_FACTOR
+                        <= EXTENSION_FACTOR
                                 * context.scaleBudget(context.parameters().getPoolRootBudget())
-                && context.limits().slotCount() >= MIN_LONG_ATTEMPT_SLOT_COUNT
-                && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_PROMPT_GAP;
+                && context.limits().slotCount() >= MIN_EXTENSION_SLOT_COUNT
+                && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_UNDELAYED_GAP;
     }
 
     /** Returns the work units that the open subtrees should take. */

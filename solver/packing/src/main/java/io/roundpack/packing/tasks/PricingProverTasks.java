@@ -1,8 +1,6 @@
 package io.roundpack.packing.tasks;
 
 import io.roundpack.packing.bound.RootProver;
-import io.roundpack.packing.hints.CountProverRecord;
-import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PricingProverRecord;
 import io.roundpack.packing.hints.ProofGoal;
 import io.roundpack.packing.hints.RootProof;
@@ -14,7 +12,6 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
-import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 
@@ -23,33 +20,30 @@ import java.util.List;
  * further attempt admits a larger one, so that weaker bounds come first.
  */
 final class PricingProverTasks implements TaskKind {
+    private static final int MAX_TASK_COUNT = 3;
+
+    /** Each attempt admits a tree that is this many times larger, up to {@code max_tree_seconds}. */
+    private static final double TREE_GROWTH = 3;
+
+    /** While the bound is this share below the LP, only trees that their prover can search itself are admitted. */
+    private static final double MAX_INITIAL_GAP = 0.05;
+
+    /** While a round moves the LP estimate by this share of its excess over the bound, a tree must fit in half a round. */
+    private static final double MAX_LP_DRIFT_SHARE = 0.05;
+
+    /** A proposal replaces an unrefuted tree only if it is this many times cheaper. */
+    private static final double REPLACEMENT_SPEEDUP = 4;
+
     @Override
     public String getName() {
         return "pricing_prover";
     }
 
-    @Override
-    public double getWeight(PlanningContext context) {
-        boolean isPromising = context.hints().getPricingProver().getFailedRoundCount()
-                        < 2 * context.parameters().getRetryPeriod()
-                || context.isRetryRound();
-        CountProverRecord countProver = context.hints().getCountProver();
-        boolean hasCountProverFailed = countProver.getLacksCatalogue()
-                || (countProver.getHasUnfinishedTree() && countProver.getRoundCount() > 1)
-                || context.hints().getSearchRoundCount() > 1;
-        boolean seeksProof = context.getPhase() == Phase.SEARCH
-                && RootTreeTasks.needsProposal(context)
-                && context.isBoundShort()
-                && hasCountProverFailed
-                && isPromising;
-        return seeksProof || seeksReplacement(context) ? context.parameters().getProofWeight() : 0;
-    }
-
-    private static boolean seeksReplacement(PlanningContext context) {
-        int slotCount = context.limits().slotCount();
-        return context.hints().getProof().hasOpenRoundCount()
-                && estimateTreeWork(context) > context.parameters().getReplacementSpeedup() * estimateRoundWork(context)
-                && (slotCount >= context.parameters().getRetryPeriod() || context.isRetryRound());
+    /** Returns whether the open root tree is so large that a prover may find a much smaller one in time. */
+    static boolean mayReplaceTree(PlanningContext context) {
+        return context.hasOpenRootTree()
+                && estimateTreeWork(context) > REPLACEMENT_SPEEDUP * estimateRoundWork(context)
+                && (context.limits().slotCount() >= PlanningContext.RETRY_PERIOD || context.isRetryRound());
     }
 
     /** A tree that outlasts its estimate is taken to need as much again. */
@@ -72,12 +66,10 @@ final class PricingProverTasks implements TaskKind {
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         ProofGoal.Builder goal = createGoal(context, round);
-        int maxCount = Math.min(
-                context.parameters().getMaxPricingProverCount(),
-                1 + context.limits().slotCount() / 8);
-        if (!RootTreeTasks.needsProposal(context)) {
+        int maxCount = Math.min(MAX_TASK_COUNT, 1 + context.limits().slotCount() / 8);
+        if (!context.needsProposal()) {
             goal.setMinBound(context.hints().getProof().getCertificate().getBound())
-                    .setMaxWork(estimateTreeWork(context) / context.parameters().getReplacementSpeedup());
+                    .setMaxWork(estimateTreeWork(context) / REPLACEMENT_SPEEDUP);
             maxCount = 1;
         }
         round.addTasks(TaskInput.newBuilder().setPricingProver(goal), Math.min(slotCount, maxCount));
@@ -85,19 +77,19 @@ final class PricingProverTasks implements TaskKind {
 
     /** Returns the goal of any bound above the proven one, with a tree of the size that this attempt admits. */
     static ProofGoal.Builder createGoal(PlanningContext context, RoundDraft round) {
-        SolverParameters parameters = context.parameters();
+
         PricingProverRecord history = context.hints().getPricingProver();
         int lowerBound = context.getClaimedBound();
         double workPerSlot = Math.min(
-                parameters.getMaxTreeSeconds() * WorkBudget.UNITS_PER_SECOND,
-                round.getBudget() * StrictMath.pow(parameters.getTreeEscalationFactor(), history.getRoundCount()) / 2);
+                context.parameters().getMaxTreeSeconds() * WorkBudget.UNITS_PER_SECOND,
+                round.getBudget() * StrictMath.pow(TREE_GROWTH, history.getRoundCount()) / 2);
         // Prices that still move have trees hundreds of times larger than the final ones, and refuted ones too.
         double excess = context.getLpEstimate() - lowerBound;
-        if (context.getLpDrift() > parameters.getMaxLpDriftShare() * excess) {
+        if (context.getLpDrift() > MAX_LP_DRIFT_SHARE * excess) {
             workPerSlot = Math.min(workPerSlot, round.getBudget() / 2.0);
         }
-        boolean needsCheapBound = history.getFailedRoundCount() == 0
-                && context.getLpEstimate() > (1 + parameters.getMaxInitialGap()) * lowerBound + 1;
+        boolean needsCheapBound =
+                history.getFailedRoundCount() == 0 && context.getLpEstimate() > (1 + MAX_INITIAL_GAP) * lowerBound + 1;
         return ProofGoal.newBuilder()
                 .setMinBound(lowerBound + 1)
                 .setMaxBound(context.getHostCount())
@@ -112,7 +104,7 @@ final class PricingProverTasks implements TaskKind {
         RootProver prover = createProver(task, input.getPricingProver());
         prover.runProximalLp(task.getRootStart(), budget);
         task.summary.setHasPricingAttempt(true);
-        prover.getProposal().ifPresent(proposal -> RootTreeTasks.reportProposal(task, proposal));
+        prover.getProposal().ifPresent(task::reportProposal);
     }
 
     static RootProver createProver(TaskContext task, ProofGoal goal) {

@@ -11,7 +11,6 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
-import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.SortedMap;
@@ -30,23 +29,10 @@ final class RecombinationTasks implements TaskKind {
     private static final double MIN_IMPROVEMENT = 0.015;
     /** Each costs about 30 kB of hints at 1,000 VMs. */
     private static final int MAX_ISLAND_COUNT = 8;
-    /** Below this, a member has too few hosts to share. */
-    private static final int MIN_ITEM_COUNT = 200;
 
     @Override
     public String getName() {
         return "recombination";
-    }
-
-    @Override
-    public double getWeight(PlanningContext context) {
-        SolverParameters parameters = context.parameters();
-        boolean isUseful = context.isPlacementShort()
-                && context.hints().getSearchRoundCount() >= parameters.getQuickSearchRoundCount()
-                && context.root().countItems() >= MIN_ITEM_COUNT
-                && context.root().getTypeCount() <= parameters.getMaxRecombinationTypeCount()
-                && context.getPatternSize() < parameters.getLargePatternSize();
-        return isUseful ? parameters.getRecombinationWeight() : 0;
     }
 
     @Override

@@ -32,11 +32,6 @@ final class RepairTasks implements TaskKind {
     }
 
     @Override
-    public double getWeight(PlanningContext context) {
-        return context.hints().getProof().hasRepair() ? context.parameters().getProofWeight() : 0;
-    }
-
-    @Override
     public long getMinBudget(PlanningContext context) {
         return context.scaleBudget(context.parameters().getMinPricingProverBudget());
     }

@@ -1,11 +1,15 @@
 package io.roundpack.packing.tasks;
 
+import io.roundpack.packing.bound.CountProver;
+import io.roundpack.packing.bound.Proposal;
+import io.roundpack.packing.bound.RootProver;
 import io.roundpack.packing.dive.LpRounding;
 import io.roundpack.packing.hints.RootLpRecord;
 import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.search.WorkBudget;
+import java.util.Optional;
 
 /** One task's copy of the shared root LP. */
 final class RootLpSolver {
@@ -20,7 +24,10 @@ final class RootLpSolver {
     private static final int MAX_UPDATE_COUNT = 12;
     private static final int REPORTED_COLUMNS_PER_TYPE = 2;
 
-    final ColumnGeneration lp;
+    /** Each LP of a proof gets this many times the work of the one before. */
+    private static final double LP_GROWTH = 1.3;
+
+    private final ColumnGeneration lp;
     private final TaskContext task;
     private int iterationCount;
 
@@ -57,6 +64,49 @@ final class RootLpSolver {
                 task.incumbent,
                 task.random,
                 budget.createSlice(task.scaleBudget(task.parameters.getRoundingBudget())));
+    }
+
+    /**
+     * Improves the root LP, rounds it and proves its bound, until placement and bound meet. Unconverged prices have huge
+     * trees, so an attempt gets only {@code proofWorkRatio} times the work of the LP before it. Without size classes, a small
+     * pricing tree is tried instead.
+     */
+    void proveBound(int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
+        CountProver prover = new CountProver(task.root, minBound - 1, task.random);
+        boolean isFinished;
+        boolean isLast;
+        boolean lacksCatalogue;
+        double lpWork = firstLpWork;
+        do {
+            improveSolution(budget.createSlice((long) Math.min(lpWork, 0.6 * budget.getRemaining())));
+            roundSolution(budget);
+            long proofWork = (long) (proofWorkRatio * lpWork);
+            lpWork *= LP_GROWTH;
+            isLast = budget.getRemaining() < proofWork + 1.5 * lpWork;
+            isFinished = prover.attemptProof(
+                    lp, task.incumbent.getHostCount(), isLast ? budget : budget.createSlice(proofWork));
+            lacksCatalogue = !isFinished && !prover.hasCatalogue();
+        } while (!isLast
+                && !lacksCatalogue
+                && !budget.isExhausted()
+                && prover.getBound() < task.incumbent.getHostCount());
+        Optional<Proposal> proposal = prover.createProposal(budget);
+        if (lacksCatalogue && !budget.isExhausted()) {
+            improveSolution(budget.createSlice(budget.getRemaining() / 2));
+            roundSolution(budget);
+            RootProver.Goal goal = new RootProver.Goal(
+                    prover.getBound() + 1, task.incumbent.getHostCount(), (double) budget.getRemaining());
+            RootProver pricingProver = new RootProver(task.root, goal, task.random, lp::addColumn);
+            pricingProver.attemptProof(lp, budget);
+            proposal = pricingProver.getProposal().isPresent() ? pricingProver.getProposal() : proposal;
+        }
+        reportSolution();
+        proposal.ifPresent(task::reportProposal);
+        task.summary
+                .getCountProverBuilder()
+                .setHasUnfinishedTree(!isFinished)
+                .setLacksCatalogue(lacksCatalogue)
+                .setFailedRoundCount(proposal.isPresent() ? 0 : 1);
     }
 
     /** Adds the solution to the task's summary. */

@@ -34,29 +34,6 @@ final class RootLpTasks implements TaskKind {
     }
 
     @Override
-    public double getWeight(PlanningContext context) {
-        return switch (context.getPhase()) {
-            case RELAXATION -> 1;
-            case SEARCH -> getSearchWeight(context);
-            case OPENING, PROOF, UNRECOGNIZED -> 0;
-        };
-    }
-
-    private static double getSearchWeight(PlanningContext context) {
-        // The count provers improve the LP too, so beside them it needs no slots until two rounds have failed.
-        if (context.hints().getSearchRoundCount() < 2) {
-            return context.hints().getCountProver().getLacksCatalogue()
-                    ? context.parameters().getEarlyLpWeight()
-                    : 0;
-        }
-        boolean delaysProof =
-                context.isBoundShort() && context.hints().getCountProver().getHasUnfinishedTree();
-        return delaysProof
-                ? context.parameters().getShortBoundLpWeight()
-                : context.parameters().getRootLpWeight();
-    }
-
-    @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         round.addDividedTasks(
                 TaskInput.newBuilder().setRootLp(NoInput.getDefaultInstance()),

@@ -2,8 +2,6 @@ package io.roundpack.packing.tasks;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.packing.bound.CertificateTrees;
-import io.roundpack.packing.bound.Proposal;
-import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskSummary;
@@ -11,7 +9,6 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.Conclusion;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
-import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.BoundTree;
@@ -20,33 +17,11 @@ import java.util.List;
 
 /** Opens the tree of the best proposal for the root's bound, and searches it. At most one such tree is open. */
 final class RootTreeTasks implements TaskKind {
+    private static final int MAX_REPAIR_COUNT = 2;
+
     @Override
     public String getName() {
         return "root_tree";
-    }
-
-    /** Returns whether the provers may run. They need not wait for a tree that one task will close. */
-    static boolean needsProposal(PlanningContext context) {
-        RootProof proof = context.hints().getProof();
-        boolean isClosing = proof.hasOpenRoundCount()
-                && proof.getOpenRoundCount() == 0
-                && proof.getWork() < context.scaleBudget(context.parameters().getMinBudget());
-        return (context.getPhase() == Phase.SEARCH || context.getPhase() == Phase.RELAXATION)
-                && (!context.hints().hasProof() || isClosing);
-    }
-
-    static void reportProposal(TaskContext task, Proposal proposal) {
-        task.summary.getProposalBuilder().setCertificate(proposal.certificate()).setWork(proposal.work());
-        if (proposal.needsRepair()) {
-            task.summary.getProposalBuilder().getRepairBuilder().setRepaired(proposal.certificate());
-        }
-    }
-
-    @Override
-    public double getWeight(PlanningContext context) {
-        return context.hints().getProof().hasOpenRoundCount()
-                ? context.parameters().getProofWeight()
-                : 0;
     }
 
     @Override
@@ -104,7 +79,7 @@ final class RootTreeTasks implements TaskKind {
     /** A prover searches a count tree before it proposes it, so only pricing trees are repaired. */
     private static void handleRefutation(Conclusion conclusion) {
         RootProof proof = conclusion.hints.getProof();
-        if (proof.getRepairCount() >= conclusion.parameters.getMaxRepairCount()
+        if (proof.getRepairCount() >= MAX_REPAIR_COUNT
                 || proof.getCertificate().getPrices().hasCountBranching()) {
             conclusion.hints.clearProof();
         } else {

@@ -13,7 +13,6 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
-import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.WorkBudget;
 import java.util.Comparator;
 import java.util.List;
@@ -37,20 +36,8 @@ final class StagedDiveTasks implements TaskKind {
     }
 
     @Override
-    public double getWeight(PlanningContext context) {
-        SolverParameters parameters = context.parameters();
-        boolean isDue = context.hints().getSearchRoundCount() >= parameters.getQuickSearchRoundCount();
-        if (!context.isPlacementShort() || !isDue) {
-            return 0;
-        }
-        return context.getPatternSize() < parameters.getLargePatternSize()
-                ? parameters.getStagedDiveWeight()
-                : parameters.getLargePatternStagedDiveWeight();
-    }
-
-    @Override
     public long getMinBudget(PlanningContext context) {
-        return context.scaleBudget(context.parameters().getMinStagedDiveBudget());
+        return context.scaleBudget(3);
     }
 
     @Override

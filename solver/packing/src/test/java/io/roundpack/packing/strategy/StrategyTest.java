@@ -10,7 +10,7 @@ import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.RandomInstances;
 import io.roundpack.packing.node.RootTypes;
-import io.roundpack.packing.tasks.TaskKinds;
+import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.RoundConclusion;
@@ -35,7 +35,7 @@ class StrategyTest {
     private static final PackingNode ROOT = new RootTypes(RandomInstances.create(1, 1000, 5, 1000, 5)).getNode();
     private static final FrontierSummary FRONTIER = new FrontierSummary(1, List.of());
 
-    private final Strategy strategy = new Strategy(ROOT, SolverParameters.getDefaultInstance(), TaskKinds.ALL);
+    private final Strategy strategy = new Strategy(ROOT, SolverParameters.getDefaultInstance(), Escalation.RULES);
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

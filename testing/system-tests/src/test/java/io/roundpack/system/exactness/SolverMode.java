@@ -10,8 +10,7 @@ import io.roundpack.engine.testing.InProcessBackend.Faults;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.PackingRecords;
-import io.roundpack.packing.strategy.TaskKind;
-import io.roundpack.packing.tasks.TaskKinds;
+import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.store.RunStore;
@@ -56,8 +55,7 @@ enum SolverMode {
             return SolverParameters.getDefaultInstance();
         }
         return SolverParameters.newBuilder()
-                .addAllDisabledKinds(TaskKinds.ALL.stream()
-                        .map(TaskKind::getName)
+                .addAllDisabledKinds(Escalation.getKindNames().stream()
                         .filter(name -> !Set.of("opening", "root_tree", "repair", "pool_tree", "packing_tree")
                                 .contains(name))
                         .toList())

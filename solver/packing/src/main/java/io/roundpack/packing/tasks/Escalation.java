@@ -1,0 +1,165 @@
+package io.roundpack.packing.tasks;
+
+import io.roundpack.packing.hints.CountProverRecord;
+import io.roundpack.packing.hints.Phase;
+import io.roundpack.packing.strategy.PlanningContext;
+import io.roundpack.packing.strategy.Rule;
+import io.roundpack.packing.strategy.TaskKind;
+import java.util.List;
+
+/**
+ * The one table of when each kind of task runs, and with which weight. Cheap kinds come first in a run, and each further
+ * kind starts once those have failed. Only this class reads one kind's history to plan another. See docs/solver.md.
+ */
+public final class Escalation {
+    private static final TaskKind COUNT_PROVER = new CountProverTasks();
+    private static final TaskKind PRICING_PROVER = new PricingProverTasks();
+    private static final TaskKind CUT_PROVER = new CutProverTasks();
+    private static final TaskKind REPAIR = new RepairTasks();
+    private static final TaskKind ROOT_TREE = new RootTreeTasks();
+    private static final TaskKind POOL_TREE = new PoolTreeTasks();
+    private static final TaskKind PACKING_TREE = new PackingTreeTasks();
+    private static final TaskKind OPENING = new OpeningTasks();
+    private static final TaskKind ROOT_LP = new RootLpTasks();
+    private static final TaskKind LOCAL_SEARCH = new LocalSearchTasks();
+    private static final TaskKind BACKTRACKING_DIVE = new BacktrackingDiveTasks();
+    private static final TaskKind RECOMBINATION = new RecombinationTasks();
+    private static final TaskKind STAGED_DIVE = new StagedDiveTasks();
+
+    /**
+     * In the order in which the kinds take slots and conclude a round. Kinds that can use only a few slots come first, and
+     * the root tree concludes after all that propose one.
+     */
+    public static final List<Rule> RULES = List.of(
+            new Rule(COUNT_PROVER, Escalation::needsCountProver, 1),
+            new Rule(PRICING_PROVER, Escalation::needsPricingProver, 1),
+            new Rule(PRICING_PROVER, PricingProverTasks::mayReplaceTree, 1),
+            new Rule(CUT_PROVER, CutProverTasks::mayProveBound, 1),
+            new Rule(REPAIR, context -> context.hints().getProof().hasRepair(), 1),
+            new Rule(ROOT_TREE, PlanningContext::hasOpenRootTree, 1),
+            new Rule(POOL_TREE, PoolTreeTasks::needsRoot, 1),
+            new Rule(POOL_TREE, Escalation::mayBranchOnPools, PoolTreeTasks::computeWeight),
+            new Rule(PACKING_TREE, Escalation::isTinyBeforeSearch, 1),
+            new Rule(PACKING_TREE, Escalation::mayBranchWithPricing, Escalation::computePackingTreeWeight),
+            new Rule(OPENING, context -> context.getPhase() == Phase.OPENING, 1),
+            new Rule(ROOT_LP, context -> context.getPhase() == Phase.RELAXATION, 1),
+            new Rule(ROOT_LP, context -> isLateSearch(context) && needsBetterPrices(context), 1),
+            new Rule(ROOT_LP, Escalation::isLateSearch, 0.1),
+            // In the early search, count provers improve the LP too, if the VMs have size classes.
+            new Rule(ROOT_LP, context -> context.getPhase() == Phase.SEARCH && lacksCatalogue(context), 0.2),
+            new Rule(LOCAL_SEARCH, context -> needsLocalSearch(context) && suitsLocalSearch(context), 0.3),
+            new Rule(LOCAL_SEARCH, Escalation::needsLocalSearch, 0.05),
+            new Rule(BACKTRACKING_DIVE, Escalation::needsIndependentDives, 0.5),
+            new Rule(BACKTRACKING_DIVE, PlanningContext::mayImproveIncumbent, 0.08),
+            new Rule(RECOMBINATION, Escalation::needsRecombination, 0.45),
+            new Rule(
+                    STAGED_DIVE,
+                    context -> context.mayImproveIncumbent() && isLateSearch(context),
+                    context -> hasLargePatterns(context) ? 0.2 : 0.35));
+
+    /** The search rounds that are left to the kinds whose rounds do not build on each other. */
+    private static final int EARLY_ROUND_COUNT = 2;
+
+    private static final double MIN_LARGE_PATTERN_SIZE = 7.5;
+
+    /** With fewer VMs, a member has too few hosts to share. */
+    private static final int MIN_RECOMBINATION_ITEM_COUNT = 200;
+
+    /** With more types, a task creates too few children. */
+    private static final int MAX_RECOMBINATION_TYPE_COUNT = 2500;
+
+    private Escalation() {}
+
+    public static List<String> getKindNames() {
+        return RULES.stream().map(rule -> rule.kind().getName()).distinct().toList();
+    }
+
+    private static boolean isLateSearch(PlanningContext context) {
+        return context.getPhase() == Phase.SEARCH && context.hints().getSearchRoundCount() >= EARLY_ROUND_COUNT;
+    }
+
+    private static boolean lacksCatalogue(PlanningContext context) {
+        return context.hints().getCountProver().getLacksCatalogue();
+    }
+
+    private static boolean hasLargePatterns(PlanningContext context) {
+        return context.getPatternSize() >= MIN_LARGE_PATTERN_SIZE;
+    }
+
+    /** With size classes, longer rounds and better prices make a tree fit. Without, the classes may have been missed. */
+    private static boolean needsCountProver(PlanningContext context) {
+        boolean isPromising = !lacksCatalogue(context)
+                || (context.hints().getPricingProver().getFailedRoundCount() > 1 && context.isRetryRound());
+        boolean hasWork = context.getPhase() == Phase.RELAXATION
+                || (context.getPhase() == Phase.SEARCH
+                        && context.getLpEstimate() > CountProverTasks.selectMinBound(context) - 1);
+        return hasWork && isPromising;
+    }
+
+    private static boolean needsPricingProver(PlanningContext context) {
+        CountProverRecord countProver = context.hints().getCountProver();
+        boolean hasCountProverFailed = countProver.getLacksCatalogue()
+                || (countProver.getHasUnfinishedTree() && countProver.getRoundCount() > 1)
+                || isLateSearch(context);
+        boolean isPromising =
+                context.hints().getPricingProver().getFailedRoundCount() < 2 * PlanningContext.RETRY_PERIOD
+                        || context.isRetryRound();
+        return context.getPhase() == Phase.SEARCH
+                && context.needsProposal()
+                && context.mayImproveBound()
+                && hasCountProverFailed
+                && isPromising;
+    }
+
+    /** Better prices have far smaller trees. */
+    private static boolean needsBetterPrices(PlanningContext context) {
+        return context.mayImproveBound() && context.hints().getCountProver().getHasUnfinishedTree();
+    }
+
+    private static boolean mayBranchOnPools(PlanningContext context) {
+        return context.getPhase() == Phase.SEARCH && !context.hasOpenRootTree() && PoolTreeTasks.hasRoot(context);
+    }
+
+    private static boolean mayBranchWithPricing(PlanningContext context) {
+        return context.getPhase() == Phase.SEARCH && !context.hasOpenRootTree() && !PoolTreeTasks.hasRoot(context);
+    }
+
+    /** The packing tree solves such an instance before the heuristics have started. */
+    private static boolean isTinyBeforeSearch(PlanningContext context) {
+        int maxTypeCount = context.parameters().getMaxTinyTypeCount();
+        return (context.getPhase() == Phase.OPENING || context.getPhase() == Phase.RELAXATION)
+                && context.root().getTypeCount() <= maxTypeCount
+                && context.root().countItems() <= 2 * maxTypeCount
+                && context.limits().slotCount() > 1;
+    }
+
+    /** With many types, a node is too slow to close a gap, and each split before the pool tree starts doubles that tree. */
+    private static double computePackingTreeWeight(PlanningContext context) {
+        int roundCount = context.hints().getSearchRoundCount();
+        int typeCount = context.root().getTypeCount();
+        if (typeCount <= context.parameters().getMaxSmallTypeCount()) {
+            return roundCount == 0 ? 0 : 2.3;
+        }
+        return Math.min(0.1, 2.0 * (roundCount - 20) / typeCount);
+    }
+
+    private static boolean needsLocalSearch(PlanningContext context) {
+        return context.getPhase() == Phase.RELAXATION || context.mayImproveIncumbent();
+    }
+
+    private static boolean suitsLocalSearch(PlanningContext context) {
+        return hasLargePatterns(context) || LocalSearchTasks.isVolumeTight(context.root(), context.hints());
+    }
+
+    private static boolean needsIndependentDives(PlanningContext context) {
+        return context.mayImproveIncumbent() && (!isLateSearch(context) || hasLargePatterns(context));
+    }
+
+    private static boolean needsRecombination(PlanningContext context) {
+        return context.mayImproveIncumbent()
+                && isLateSearch(context)
+                && !hasLargePatterns(context)
+                && context.root().countItems() >= MIN_RECOMBINATION_ITEM_COUNT
+                && context.root().getTypeCount() <= MAX_RECOMBINATION_TYPE_COUNT;
+    }
+}
