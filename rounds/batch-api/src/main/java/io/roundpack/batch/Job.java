@@ -16,6 +16,7 @@ import java.util.List;
  * @param combineInput passed to every {@link TaskFunction#combineSummaries} call
  * @param timeLimit the time from submission, launch delay included, after which unfinished tasks are abandoned
  * @param stalledWork the worker time that the owner has used since it last made progress; guides only scheduling
+ * @param minWorkerCount a backend that cannot run this many tasks at once may abandon those that have not started
  */
 public record Job(
         String owner,
@@ -25,7 +26,8 @@ public record Job(
         List<Blob> sharedInputs,
         ByteString combineInput,
         Duration timeLimit,
-        Duration stalledWork) {
+        Duration stalledWork,
+        int minWorkerCount) {
     /** Creates a job of a new owner. */
     public Job(
             String owner,
@@ -35,7 +37,7 @@ public record Job(
             List<Blob> sharedInputs,
             ByteString combineInput,
             Duration timeLimit) {
-        this(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, Duration.ZERO);
+        this(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, Duration.ZERO, 0);
     }
 
     public Job {
@@ -47,6 +49,6 @@ public record Job(
     }
 
     public Job withStalledWork(Duration work) {
-        return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, work);
+        return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, work, minWorkerCount);
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.engine;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.engine.plan.RoundSchedule;
+import io.roundpack.engine.plan.SlotLimit;
 import io.roundpack.engine.proto.TaskResult;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.MergedRound;
@@ -37,10 +38,11 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
 
     RoundRequest requestRound(RoundState state, ByteString content, int completedRoundCount) {
         long minBudget = options.planning().minBudget();
+        int slotCount = new SlotLimit(options.slotCount(), state.feedback()).getSlotCount();
         return refinement
                 .planRound(
                         replaceHints(state, content).search(),
-                        new RoundLimits(completedRoundCount + 1, options.slotCount(), minBudget, minBudget))
+                        new RoundLimits(completedRoundCount + 1, slotCount, minBudget, minBudget))
                 .limitLength(options.planning().budgetLimit());
     }
 
@@ -49,7 +51,7 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
      *
      * @param previous the last commit's record, whose blob holds {@code content}
      * @param results by task index
-     * @param shortened whether the tasks had less than the requested budget
+     * @param shortened whether the tasks had less than the requested budget, or too few workers
      */
     MergedRound mergeResults(
             RoundState state,

@@ -8,6 +8,7 @@ import io.roundpack.batch.Task;
 import io.roundpack.engine.merge.RoundMerger;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.plan.RoundSchedule;
+import io.roundpack.engine.plan.SlotLimit;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.state.RoundState;
@@ -87,11 +88,14 @@ final class RoundExecutor {
     }
 
     RunningRound startRound(
-            RoundRequest request, Function<RoundRequest, RoundSchedule> scheduler, ResultMerger merger) {
+            RoundState state,
+            RoundRequest request,
+            Function<RoundRequest, RoundSchedule> scheduler,
+            ResultMerger merger) {
         RoundTimings.Builder timings = RoundTimings.newBuilder()
                 .setTotalWorkerNanos(log.getLastManifest().getTimings().getTotalWorkerNanos());
         RoundSchedule schedule = scheduler.apply(shortenRequest(request, timings));
-        Job job = createJob(schedule);
+        Job job = createJob(schedule, new SlotLimit(slotCount, state.feedback()));
         return new RunningRound(schedule, job, timings.setPlanNanos(clock.measureElapsedNanos()), merger);
     }
 
@@ -104,10 +108,15 @@ final class RoundExecutor {
         writer.awaitWrite();
         timings.setCommitNanos(lastCommitNanos + clock.measureElapsedNanos());
         jobChecker.checkJob(result, state.round() + 1);
-        int workerCount = Ints.constrainToRange(environment.workerCount().getAsInt(), 1, slotCount);
-        JobTimings.recordJob(result, jobNanos, workerCount, timings);
+        int workerCount = environment.workerCount().getAsInt();
+        JobTimings.recordJob(result, jobNanos, Ints.constrainToRange(workerCount, 1, slotCount), timings);
 
-        MergedRound round = running.merger().mergeResults(schedule, result, timings.getShortenedForDeadline());
+        SlotLimit slotLimit = new SlotLimit(slotCount, state.feedback());
+        boolean lacksWorkers = slotLimit.lacksWorkers(
+                schedule.request().countSlots(), workerCount, result.status() != JobResult.Status.COMPLETE);
+        MergedRound round =
+                running.merger().mergeResults(schedule, result, timings.getShortenedForDeadline() || lacksWorkers);
+        round = round.withFeedback(slotLimit.updateFeedback(round.state().feedback(), workerCount, lacksWorkers));
         timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
         timings.setTotalWallNanos(previous.getTotalWallNanos()
                 + (state.round() == 0 ? initialRoundNanos : 0)
@@ -143,7 +152,7 @@ final class RoundExecutor {
         return request.limitLength(affordableBudget);
     }
 
-    private Job createJob(RoundSchedule schedule) {
+    private Job createJob(RoundSchedule schedule, SlotLimit slotLimit) {
         return new Job(
                 environment.runId(),
                 log.getEpoch(),
@@ -155,7 +164,8 @@ final class RoundExecutor {
                         schedule.request().getLength(),
                         schedule.request().countSlots(),
                         environment.workerCount().getAsInt()),
-                Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()));
+                Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()),
+                slotLimit.getMinWorkerCount(schedule.request().countSlots()));
     }
 
     private void commitRound(MergedRound round, RoundTimings timings) throws IOException {

@@ -11,6 +11,7 @@ import io.roundpack.engine.merge.RoundMerger;
 import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.plan.RoundScheduler;
+import io.roundpack.engine.plan.SlotLimit;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.engine.state.RoundState;
@@ -200,11 +201,12 @@ public final class RoundLoop implements Closeable {
         PlanningOptions planning = options.planning();
         RoundLimits limits = new RoundLimits(
                 state.round() + 1,
-                options.slotCount(),
+                new SlotLimit(options.slotCount(), state.feedback()).getSlotCount(),
                 planning.minBudget(),
                 state.feedback().getSuggestedBudget(),
                 planning.objectiveTarget());
         return executor.startRound(
+                state,
                 problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
                         .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback())),
                 request -> new RoundScheduler(spec, options.seed(), planning, state, request).scheduleRound(),
@@ -218,6 +220,7 @@ public final class RoundLoop implements Closeable {
         ByteString content = CommitLog.readRefinement(environment.store(), log.getLastManifest());
         RoundState refinedState = RefinementRounds.replaceHints(state, content);
         return executor.startRound(
+                state,
                 rounds.requestRound(state, content, previous.getCompletedRoundCount()),
                 request -> new RoundScheduler(spec, options.seed(), options.planning(), refinedState, request)
                         .scheduleRefinementRound(),

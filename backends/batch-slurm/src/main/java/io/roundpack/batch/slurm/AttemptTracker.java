@@ -98,6 +98,7 @@ final class AttemptTracker {
 
     private boolean mayAttempt(int taskIndex) {
         return !outputs.containsKey(taskIndex)
+                && countAttempts(taskIndex, Outcome.CANCELLED) == 0
                 && AttemptPolicy.allowsRetry(
                         countAttempts(taskIndex, Outcome.FAILED), countAttempts(taskIndex, Outcome.LOST));
     }
@@ -119,7 +120,7 @@ final class AttemptTracker {
 
     /** Records that an element claimed an attempt, and returns whether that is new. */
     boolean recordClaim(Claim claim, Duration now) {
-        AttemptState attempt = getAttempt(claim);
+        AttemptState attempt = getAttempt(claim.attempt());
         if (attempt.element != null) {
             return false;
         }
@@ -128,13 +129,32 @@ final class AttemptTracker {
         return true;
     }
 
+    /** Returns the first attempts that no element has claimed. */
+    List<AttemptId> listUnstartedTasks() {
+        return streamAttempts()
+                .filter(attempt -> attempt.id.number() == 0 && attempt.element == null && attempt.outcome == null)
+                .map(attempt -> attempt.id)
+                .toList();
+    }
+
+    /** Abandons the task of {@code attempt}, which no element can claim any more. */
+    void recordWithdrawal(AttemptId attempt, Duration now) {
+        getAttempt(attempt).recordOutcome(Outcome.CANCELLED, "", now);
+    }
+
+    int countRunningAttempts() {
+        return (int) streamAttempts()
+                .filter(attempt -> attempt.element != null && attempt.outcome == null)
+                .count();
+    }
+
     boolean hasOutput(Claim claim) {
-        return getAttempt(claim).runTime != null;
+        return getAttempt(claim.attempt()).runTime != null;
     }
 
     void recordOutput(Claim claim, AttemptOutput output, Duration now) {
         recordClaim(claim, now);
-        AttemptState attempt = getAttempt(claim);
+        AttemptState attempt = getAttempt(claim.attempt());
         attempt.runTime = Duration.ofNanos(output.getRunNanos());
         if (!output.getError().isEmpty()) {
             attempt.recordOutcome(Outcome.FAILED, output.getError(), now);
@@ -217,10 +237,8 @@ final class AttemptTracker {
                 now);
     }
 
-    private AttemptState getAttempt(Claim claim) {
-        return attemptsByTask
-                .get(claim.attempt().taskIndex())
-                .get(claim.attempt().number());
+    private AttemptState getAttempt(AttemptId id) {
+        return attemptsByTask.get(id.taskIndex()).get(id.number());
     }
 
     private Stream<AttemptState> streamAttempts() {

@@ -1,6 +1,11 @@
 package io.roundpack.batch.slurm;
 
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** An array element as squeue reports it. */
@@ -34,15 +39,22 @@ record ElementStatus(String state, String reason, String partitions, int restart
     private static final Pattern TIME_LIMIT_REASON =
             Pattern.compile("PartitionTimeLimit|\\w+MaxWallDurationPerJobLimit");
 
+    /** What squeue prints for AccountNotAllowed and QOSNotAllowed. The group is the partition. */
+    private static final Pattern ACCESS_REASON = Pattern.compile(".* use this partition(?: \\((\\S+) .*)?");
+
     /** The reasons that last as long as the cluster's configuration, whatever other jobs do. */
-    private static final Pattern PERMANENT_REASON = Pattern.compile(TIME_LIMIT_REASON
-            + "|AccountNotAllowed|QOSNotAllowed|DependencyNeverSatisfied|(Assoc|QOS)Max\\w+Per(Job|Node)\\w*");
+    private static final Pattern PERMANENT_REASON = Pattern.compile(TIME_LIMIT_REASON + "|" + ACCESS_REASON
+            + "|AccountNotAllowed|QOSNotAllowed|InvalidQOS|DependencyNeverSatisfied|PartitionNodeLimit|MaxMemPerLimit"
+            + "|QOSMin\\w+|(Assoc|QOS)Max\\w+Per(Job|Node)\\w*");
 
     /** Until Slurm's next scheduling pass, PartitionConfig stands for any limit, or for a partition that is down. */
+    boolean hasUnspecificReason() {
+        return state.equals("PENDING") && reason.equals("PartitionConfig");
+    }
+
     boolean mayExceedMaxTime() {
-        return state.equals("PENDING")
-                && (reason.equals("PartitionConfig")
-                        || TIME_LIMIT_REASON.matcher(reason).matches());
+        return hasUnspecificReason()
+                || (state.equals("PENDING") && TIME_LIMIT_REASON.matcher(reason).matches());
     }
 
     /** With several partitions, the reason may hold for only one of them. */
@@ -50,6 +62,15 @@ record ElementStatus(String state, String reason, String partitions, int restart
         return state.equals("PENDING")
                 && !partitions.contains(",")
                 && PERMANENT_REASON.matcher(reason).matches();
+    }
+
+    /** If one of several partitions refuses the account or the QOS, returns the others, comma-separated. */
+    Optional<String> findOtherPartitions() {
+        Matcher access = ACCESS_REASON.matcher(reason);
+        List<String> others = new ArrayList<>(Splitter.on(',').splitToList(partitions));
+        return state.equals("PENDING") && access.matches() && others.remove(access.group(1)) && !others.isEmpty()
+                ? Optional.of(String.join(",", others))
+                : Optional.empty();
     }
 
     /**
@@ -62,6 +83,10 @@ record ElementStatus(String state, String reason, String partitions, int restart
 
     boolean hasFailed() {
         return state.equals("FAILED") || state.equals("OUT_OF_MEMORY");
+    }
+
+    boolean hasTimedOut() {
+        return state.equals("TIMEOUT");
     }
 
     boolean isPreempted() {

@@ -78,6 +78,11 @@ record JobDirectory(Path path) implements BlobReader {
                 .toList();
     }
 
+    /** Removes {@code attempt} from the queue. Returns false if an element has claimed it. */
+    boolean withdrawAttempt(AttemptId attempt) throws IOException {
+        return Files.deleteIfExists(resolveFile(QUEUED, attempt));
+    }
+
     /** Returns whether this claim won the attempt. */
     boolean claimAttempt(Claim claim) throws IOException {
         try {

@@ -1,6 +1,7 @@
 package io.roundpack.batch.slurm;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
@@ -24,22 +25,35 @@ final class JobMonitor {
     /** This many arrays in a row that end without one claim show that elements cannot start at all. */
     private static final int MAX_UNUSED_ARRAY_COUNT = 3;
 
+    /** At the default interval, this many queries outlast Slurm's default of 60 s between full scheduling passes. */
+    private static final int MAX_UNSPECIFIC_QUERY_COUNT = 15;
+
     private final Job job;
     private final JobDirectory directory;
     private final SlurmClient client;
+    private final CapacityEstimate capacity;
     private final Duration queryInterval;
+    /** How long the running attempts must stay at their peak to show that Slurm grants no more elements. */
+    private final Duration rampUpTime;
+
     private final AttemptTracker tracker;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
     private final Set<ElementId> reportedFailures = new HashSet<>();
+    private final Set<String> timedOutArrays = new HashSet<>();
     private Map<ElementId, ElementStatus> elements = Map.of();
     private int unusedArrayCount;
+    private int unspecificQueryCount;
+    private int peakRunningCount;
+    private Duration peakTime = Duration.ZERO;
     private volatile boolean cancelled;
 
-    JobMonitor(Job job, JobDirectory directory, SlurmClient client, Duration queryInterval) {
+    JobMonitor(Job job, JobDirectory directory, SlurmClient client, CapacityEstimate capacity, Duration queryInterval) {
         this.job = job;
         this.directory = directory;
         this.client = client;
+        this.capacity = capacity;
         this.queryInterval = queryInterval;
+        rampUpTime = Comparators.max(queryInterval, CapacityEstimate.findLongestDuration(job.tasks()));
         tracker = new AttemptTracker(job.tasks());
     }
 
@@ -65,6 +79,7 @@ final class JobMonitor {
             }
             // Files are read after the query, so an element that finished normally causes no retry.
             readProgress();
+            observeCapacity();
             enqueueAttempts();
             Optional<JobResult.Status> status = tracker.findFinalStatus().or(this::findStopReason);
             if (status.isPresent()) {
@@ -104,6 +119,35 @@ final class JobMonitor {
         }
     }
 
+    /** Updates the worker count. If it is below the job's minimum, only the tasks that have started are completed. */
+    private void observeCapacity() throws IOException {
+        int runningCount = tracker.countRunningAttempts();
+        if (runningCount > peakRunningCount) {
+            peakRunningCount = runningCount;
+            peakTime = stopwatch.elapsed();
+            capacity.recordRunningCount(runningCount);
+        }
+        List<AttemptId> unstarted = tracker.listUnstartedTasks();
+        if (peakRunningCount == 0
+                || unstarted.size() <= peakRunningCount
+                || stopwatch.elapsed().compareTo(peakTime.plus(rampUpTime)) < 0) {
+            return;
+        }
+        if (peakRunningCount < job.minWorkerCount()) {
+            LOGGER.warn(
+                    "Slurm runs only {} elements of job {} at once, so its {} unstarted tasks are withdrawn",
+                    peakRunningCount,
+                    directory.getJobName(),
+                    unstarted.size());
+            for (AttemptId attempt : unstarted) {
+                if (directory.withdrawAttempt(attempt)) {
+                    tracker.recordWithdrawal(attempt, stopwatch.elapsed());
+                }
+            }
+        }
+        capacity.recordLimit(peakRunningCount);
+    }
+
     private void enqueueAttempts() throws IOException {
         for (AttemptId attempt : tracker.createAttempts(stopwatch.elapsed())) {
             directory.enqueueAttempt(
@@ -128,6 +172,10 @@ final class JobMonitor {
             if (status.hasFailed() && reportedFailures.add(element)) {
                 LOGGER.warn("{}", describeElement(element));
             }
+            // The elements of an array time out together, which is one observation.
+            if (status.hasTimedOut() && timedOutArrays.add(element.getArrayId())) {
+                capacity.recordTimeout();
+            }
         });
         return true;
     }
@@ -135,14 +183,26 @@ final class JobMonitor {
     private void replaceElements() throws IOException, InterruptedException {
         List<ElementStatus> active =
                 elements.values().stream().filter(ElementStatus::isActive).toList();
+        boolean hasUnspecificReason = !active.isEmpty() && active.stream().allMatch(ElementStatus::hasUnspecificReason);
+        unspecificQueryCount = hasUnspecificReason ? unspecificQueryCount + 1 : 0;
+        Optional<String> otherPartitions = active.stream()
+                .flatMap(status -> status.findOtherPartitions().stream())
+                .findFirst();
         if (client.requestsTimeLimit() && active.stream().anyMatch(ElementStatus::mayExceedMaxTime)) {
             LOGGER.warn(
                     "Slurm job {} may exceed a time limit, so it is resubmitted with the default",
                     directory.getJobName());
             client.omitTimeLimit();
-            client.cancelElements(directory, /* includeStarted= */ false);
-            elements = Maps.filterValues(elements, status -> !status.mayExceedMaxTime());
-        } else if (!active.isEmpty() && active.stream().allMatch(ElementStatus::canNeverStart)) {
+            cancelPendingElements();
+        } else if (otherPartitions.isPresent()) {
+            LOGGER.warn(
+                    "A partition refuses the account or QOS of Slurm job {}, so it is resubmitted to {}",
+                    directory.getJobName(),
+                    otherPartitions.get());
+            client.restrictPartitions(otherPartitions.get());
+            cancelPendingElements();
+        } else if (unspecificQueryCount >= MAX_UNSPECIFIC_QUERY_COUNT
+                || (!active.isEmpty() && active.stream().allMatch(ElementStatus::canNeverStart))) {
             throw new IOException("Slurm will never start job " + directory.getJobName() + ", which is " + active.get(0)
                     + " in partition " + active.get(0).partitions() + ". Change the sbatch options.");
         }
@@ -157,13 +217,21 @@ final class JobMonitor {
         }
     }
 
+    private void cancelPendingElements() throws IOException, InterruptedException {
+        client.cancelElements(directory, /* includeStarted= */ false);
+        elements = Maps.filterValues(elements, status -> !status.state().equals("PENDING"));
+        unusedArrayCount = 0;
+    }
+
     private void submitMissingElements() throws IOException, InterruptedException {
         int availableCount = countActiveElements() - tracker.countSupersededAttempts();
         int missingCount =
                 Math.min(client.getMaxArraySize(), tracker.countNeededAttempts()) - Math.max(0, availableCount);
         if (missingCount > 0 && !directory.listQueuedAttempts().isEmpty()) {
             try {
-                client.submitArray(directory, missingCount, getRemainingTime());
+                Duration elementTime = capacity.computeElementTime(job.tasks(), client.getMaxArraySize());
+                client.submitArray(
+                        directory, missingCount, Comparators.min(elementTime, getRemainingTime()), getRemainingTime());
                 unusedArrayCount++;
             } catch (IOException e) {
                 if (!client.hasSubmitted()) {

@@ -29,6 +29,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
 
     private final SlurmConfig config;
     private final SlurmClient client;
+    private final CapacityEstimate capacity;
     private final Map<JobMonitor, String> ownerByRunningJob = new ConcurrentHashMap<>();
 
     /** Removes ended jobs, so that a slow controller or file system cannot delay a job's result. */
@@ -38,6 +39,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
     public SlurmBackend(SlurmConfig config) {
         this.config = config;
         client = new SlurmClient(config);
+        capacity = new CapacityEstimate(config.workerCount());
     }
 
     @Override
@@ -52,7 +54,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         }
         JobDirectory directory =
                 new JobDirectory(Files.createTempDirectory(config.directory(), JOB_PREFIX + job.owner() + "-"));
-        JobMonitor monitor = new JobMonitor(job, directory, client, config.queryInterval());
+        JobMonitor monitor = new JobMonitor(job, directory, client, capacity, config.queryInterval());
         ownerByRunningJob.put(monitor, job.owner());
         boolean hasBusyElements = true;
         try {
@@ -116,7 +118,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
 
     @Override
     public int getWorkerCount() {
-        return client.getMaxArraySize();
+        return Math.min(client.getMaxArraySize(), capacity.getWorkerCount());
     }
 
     /** Waits until the ended jobs have been removed from Slurm's queue and from the directory. */

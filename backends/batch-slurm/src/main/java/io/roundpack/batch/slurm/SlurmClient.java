@@ -44,6 +44,8 @@ final class SlurmClient {
     private volatile int maxArraySize;
     private volatile boolean hasSubmitted;
     private volatile boolean requestsTimeLimit = true;
+    /** Replaces the site's partitions unless it is empty. */
+    private volatile String partitions = "";
 
     SlurmClient(SlurmConfig config) {
         this.config = config;
@@ -82,21 +84,21 @@ final class SlurmClient {
         return maxArraySize;
     }
 
-    void submitArray(JobDirectory job, int elementCount, Duration remainingTime)
+    void submitArray(JobDirectory job, int elementCount, Duration elementTime, Duration remainingTime)
             throws IOException, InterruptedException {
         try {
-            runCommand(createSbatchCommand(job, elementCount, remainingTime, requestsTimeLimit), remainingTime);
+            runCommand(createSbatchCommand(job, elementCount, elementTime, requestsTimeLimit), remainingTime);
         } catch (IOException e) {
             if (!requestsTimeLimit || !String.valueOf(e.getMessage()).contains(TIME_LIMIT_REJECTION)) {
                 throw e;
             }
-            runCommand(createSbatchCommand(job, elementCount, remainingTime, false), remainingTime);
+            runCommand(createSbatchCommand(job, elementCount, elementTime, false), remainingTime);
             requestsTimeLimit = false;
         }
         hasSubmitted = true;
     }
 
-    /** Returns whether an array asks for its job's time limit. A site's own --time option takes precedence. */
+    /** Returns whether an array asks for a time limit. A site's own --time option takes precedence. */
     boolean requestsTimeLimit() {
         return requestsTimeLimit;
     }
@@ -104,6 +106,11 @@ final class SlurmClient {
     /** Leaves the time limit of later arrays to Slurm, whose default is always permitted. */
     void omitTimeLimit() {
         requestsTimeLimit = false;
+    }
+
+    /** Submits later arrays to the comma-separated {@code usablePartitions}. */
+    void restrictPartitions(String usablePartitions) {
+        partitions = usablePartitions;
     }
 
     /** The last use of an option wins, so a site's options can replace only the defaults before them. */
@@ -114,6 +121,9 @@ final class SlurmClient {
             command.add("--time=" + (timeLimit.toMinutes() + 1));
         }
         command.addAll(config.sbatchOptions());
+        if (!partitions.isEmpty()) {
+            command.add("--partition=" + partitions);
+        }
         command.addAll(List.of(
                 "--array=0-" + (elementCount - 1),
                 "--job-name=" + job.getJobName(),

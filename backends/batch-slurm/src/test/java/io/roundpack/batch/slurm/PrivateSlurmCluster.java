@@ -49,6 +49,8 @@ public final class PrivateSlurmCluster implements AutoCloseable {
             NodeName=compute NodeAddr=127.0.0.1 CPUs=8
             PartitionName=batch Nodes=compute Default=YES
             PartitionName=short Nodes=compute MaxTime=1
+            PartitionName=physics Nodes=compute AllowAccounts=physics
+            PartitionName=biology Nodes=compute AllowAccounts=biology
             """;
 
     private final Path directory;

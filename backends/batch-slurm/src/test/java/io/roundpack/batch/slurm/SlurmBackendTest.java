@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlurmBackendTest {
@@ -84,8 +85,28 @@ class SlurmBackendTest {
         return new Job("run", epoch, EchoElement.VERSION, tasks, List.of(SHARED_INPUT), ByteString.EMPTY, timeLimit);
     }
 
+    private static Job createJob(Duration taskDuration, int minWorkerCount, List<String> inputs) {
+        List<Task> tasks = inputs.stream()
+                .map(input -> new Task(ByteString.copyFromUtf8(input), taskDuration))
+                .toList();
+        return new Job(
+                "run",
+                1,
+                EchoElement.VERSION,
+                tasks,
+                List.of(),
+                ByteString.EMPTY,
+                Duration.ofMinutes(20),
+                Duration.ZERO,
+                minWorkerCount);
+    }
+
     private static Future<JobResult> startJob(SlurmBackend backend, String... inputs) {
-        FutureTask<JobResult> result = new FutureTask<>(() -> backend.runJob(createJob(1, LONG_LIMIT, inputs)));
+        return startJob(backend, createJob(1, LONG_LIMIT, inputs));
+    }
+
+    private static Future<JobResult> startJob(SlurmBackend backend, Job job) {
+        FutureTask<JobResult> result = new FutureTask<>(() -> backend.runJob(job));
         new Thread(result).start();
         return result;
     }
@@ -177,6 +198,61 @@ class SlurmBackendTest {
             assertThatIOException()
                     .isThrownBy(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a")))
                     .withMessageContainingAll("PartitionTimeLimit", "partition short");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "--partition=physics | physics allows physics",
+                "--partition=physics,biology | use this partition",
+                "--nodes=2 --ntasks=2 | PartitionNodeLimit",
+                "--cpus-per-task=9 | PartitionConfig"
+            })
+    void optionsThatSlurmAcceptsButNeverStartsFailTheJobWithTheReason(String options, String expectedReason) {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, options.split(" "))) {
+            assertThatIOException()
+                    .isThrownBy(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a")))
+                    .withMessageContainingAll("will never start", expectedReason);
+        }
+    }
+
+    @Test
+    void jobRunsInTheOnePartitionThatPermitsItsAccount() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=physics,batch,biology")) {
+            assertThat(backend.runJob(createJob(1, LONG_LIMIT, "echo:a")).status())
+                    .isEqualTo(Status.COMPLETE);
+        }
+    }
+
+    @Test
+    void elementsRequestTheTimeOfTheirTasksAndNotThatOfTheJob() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            Job job = createJob(Duration.ofSeconds(30), 0, List.of("block:" + signalDirectory));
+            Future<JobResult> result = startJob(backend, job);
+            waitForBlockedAttempt(1);
+            String timeLimit = cluster.runCommand("squeue", "--noheader", "--states=RUNNING", "--format=%l");
+            Files.createFile(signalDirectory.resolve(EchoElement.RELEASE_FILE));
+
+            assertThat(result.get().status()).isEqualTo(Status.COMPLETE);
+            assertThat(timeLimit).isEqualTo("3:00");
+        }
+    }
+
+    /** Each element takes 5 of the node's 8 CPUs, so Slurm runs one at a time. */
+    @ParameterizedTest
+    @CsvSource({"1, COMPLETE", "2, INCOMPLETE"})
+    void unstartedTasksAreWithdrawnOnlyBelowTheMinWorkerCount(int minWorkerCount, Status expectedStatus)
+            throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--cpus-per-task=5")) {
+            List<String> inputs = List.of("block:" + signalDirectory, "echo:a", "echo:b", "echo:c");
+            Future<JobResult> result = startJob(backend, createJob(Duration.ofMillis(100), minWorkerCount, inputs));
+            waitUntil(() -> backend.getWorkerCount() == 1);
+            Files.createFile(signalDirectory.resolve(EchoElement.RELEASE_FILE));
+
+            assertThat(result.get().status()).isEqualTo(expectedStatus);
+            assertThat(result.get().results().get(0)).contains(ByteString.copyFromUtf8("released"));
         }
     }
 

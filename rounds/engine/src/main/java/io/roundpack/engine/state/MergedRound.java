@@ -1,5 +1,6 @@
 package io.roundpack.engine.state;
 
+import io.roundpack.engine.proto.PlanFeedback;
 import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.TaskKindRecord;
@@ -27,6 +28,12 @@ public record MergedRound(
     public MergedRound(
             RoundState state, RoundLedger ledger, List<TaskKindRecord> taskKinds, Optional<Estimates> estimates) {
         this(state, ledger, taskKinds, estimates, Optional.empty());
+    }
+
+    public MergedRound withFeedback(PlanFeedback feedback) {
+        RoundState next =
+                new RoundState(state.round(), state.search(), state.proof(), state.rootCertificate(), feedback);
+        return new MergedRound(next, ledger, taskKinds, estimates, refinement);
     }
 
     /** Returns the number of planned tasks. */
