@@ -38,4 +38,10 @@ final class LimitOptions {
         return options.setElapsedTime(
                 Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
     }
+
+    /** Returns the options that continue a run of an earlier start of this command, whose deadline stands. */
+    SolveOptions createRestartOptions() {
+        deadline = null;
+        return applyTo(new SolveOptions());
+    }
 }

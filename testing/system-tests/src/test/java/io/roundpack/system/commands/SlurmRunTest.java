@@ -108,6 +108,50 @@ class SlurmRunTest {
         cluster.waitUntilQueueIsEmpty();
     }
 
+    @Test
+    void requeuedDriverContinuesItsRun() throws Exception {
+        RunOutput localOutput = new RunOutput(harness.resolvePath("local"));
+        harness.runCommand("solve", input, "--output", localOutput, PLANNING_OPTIONS);
+        Path script = Files.writeString(harness.resolvePath("driver.sh"), "#!/bin/sh\nexec \"$@\"\n");
+        List<String> command = new ArrayList<>(List.of(
+                "sbatch",
+                "--parsable",
+                "--requeue",
+                "--output=" + harness.resolvePath("driver.log"),
+                script.toString()));
+        command.addAll(JavaCommand.createCommand(Main.class, List.of()));
+        command.addAll(List.of("solve", input.toString(), "--output=" + output.directory(), "--backend=slurm"));
+        command.addAll(PLANNING_OPTIONS);
+
+        String jobId = cluster.runCommand(command.toArray(String[]::new));
+        output.waitForRound(1);
+        assertThat(cluster.runCommand("scontrol", "requeue", jobId)).isEmpty();
+        cluster.waitUntilQueueIsEmpty();
+
+        assertThat(cluster.runCommand("scontrol", "show", "job", jobId)).contains("JobState=COMPLETED", "Restarts=1");
+        assertThat(output.readStateDigests()).isEqualTo(localOutput.readStateDigests());
+        INSTANCE.checkResult(output);
+    }
+
+    @Test
+    void onlyARestartOfTheSameJobWithTheSameInputContinuesARun() throws IOException {
+        startInJob("7", List.of()).expectExit(0);
+
+        assertThat(startInJob("7", List.of()).expectExit(2).readStderr()).contains("already holds a run");
+        List<String> restart = List.of("SLURM_RESTART_COUNT=1");
+        assertThat(startInJob("8", restart).expectExit(2).readStderr()).contains("already holds a run");
+        startInJob("7", restart).expectExit(0);
+        Files.writeString(input, "1\n10\n1\n5 1\n");
+        assertThat(startInJob("7", restart).expectExit(2).readStderr()).contains("its input has changed");
+    }
+
+    private RoundpackProcess startInJob(String jobId, List<String> variables) {
+        List<String> launcher = new ArrayList<>(List.of("env", "SLURM_JOB_ID=" + jobId));
+        launcher.addAll(variables);
+        launcher.addAll(JavaCommand.createCommand(Main.class, List.of()));
+        return harness.startProcess(launcher, "solve", input, "--output", output, "--max-rounds=0");
+    }
+
     /** Real multi-cluster operation needs an accounting database, so wrappers record the option and remove it. */
     @Test
     void everySlurmCommandAddressesTheClusterOfSbatch() throws IOException {
