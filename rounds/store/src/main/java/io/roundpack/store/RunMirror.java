@@ -31,8 +31,7 @@ public final class RunMirror {
     public void copyCommit(Commit commit, BlobReader source) throws IOException {
         List<BlobId> newBlobIds = new ArrayList<>(commit.blobIds());
         newBlobIds.removeAll(previousBlobIds);
-        target.putBlobs(epoch, source.readBlobs(newBlobIds));
-        target.commitRound(epoch, commit);
+        target.commitRound(epoch, commit, source.readBlobs(newBlobIds));
         previousBlobIds = Set.copyOf(commit.blobIds());
     }
 }

@@ -31,4 +31,10 @@ public interface RunStore extends RunReader {
      *     commit
      */
     void commitRound(long epoch, Commit commit) throws IOException;
+
+    /** Puts {@code blobs} and appends {@code commit}. An implementation may need fewer writes than for the two calls. */
+    default void commitRound(long epoch, Commit commit, Collection<Blob> blobs) throws IOException {
+        putBlobs(epoch, blobs);
+        commitRound(epoch, commit);
+    }
 }

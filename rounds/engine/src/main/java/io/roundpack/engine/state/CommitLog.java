@@ -183,10 +183,7 @@ public final class CommitLog {
         lastManifest = manifest;
         lastManifestId = manifestBlob.id();
         lastBlobs = blobs;
-        return () -> {
-            store.putBlobs(epoch, newBlobs);
-            store.commitRound(epoch, commit);
-        };
+        return () -> store.commitRound(epoch, commit, newBlobs);
     }
 
     private Manifest.Builder buildManifest(RoundState state, RoundLedger ledger, int taskCount, Set<Blob> blobs) {
