@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  * A filter for "which types fit this residual capacity", 64 types per query. It has false positives but no false
  * negatives. Quantities of the five fullest dimensions are rounded down to 11 bits and packed into one {@code long}.
  */
-final class FitIndex {
+public final class FitIndex {
     private static final int LANE_COUNT = 5;
     private static final int LANE_BITS = 12;
     private static final int MAX_LANE_VALUE = (1 << (LANE_BITS - 1)) - 1;
@@ -26,7 +26,7 @@ final class FitIndex {
     private final int rowLength;
 
     /** Indexes {@code types}; the position of a type in that array is its rank. */
-    FitIndex(PackingNode node, int[] types) {
+    public FitIndex(PackingNode node, int[] types) {
         double[] totals = new double[node.getDimensionCount()];
         for (int type : types) {
             for (int dimension = 0; dimension < totals.length; dimension++) {
@@ -63,7 +63,7 @@ final class FitIndex {
         }
     }
 
-    long packResidual(long[] residual) {
+    public long packResidual(long[] residual) {
         long packed = 0;
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             // The offset keeps rounding errors from excluding an exact fit.
@@ -73,17 +73,17 @@ final class FitIndex {
     }
 
     /** Returns the packed residual after adding the type at {@code rank}. */
-    long subtractDemand(long packedResidual, int rank) {
+    public long subtractDemand(long packedResidual, int rank) {
         return (packedResidual | GUARD_BITS) - packedDemands[rank];
     }
 
     /** Returns whether no lane of a result of {@link #subtractDemand} is negative. */
-    static boolean isValid(long difference) {
+    public static boolean isValid(long difference) {
         return (difference & GUARD_BITS) == GUARD_BITS;
     }
 
     /** Returns which of the 64 ranks from {@code firstRank}, a multiple of 64, may fit {@code packedResidual}. */
-    long findCandidates(long packedResidual, int firstRank) {
+    public long findCandidates(long packedResidual, int firstRank) {
         int word = firstRank >> 6;
         return rows[findRow(packedResidual, 0) + word]
                 & rows[findRow(packedResidual, 1) + word]
