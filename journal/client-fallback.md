@@ -22,3 +22,21 @@ A new run is planned for the cluster's workers and launch delay. If the cluster 
 when a leader answers. Otherwise an outage of a minute would have planned a whole night for the client's cores.
 
 A mistyped address cannot be told from an outage. It now gives a warning after 4 s, not an error after 20 s. `--detach` still fails.
+
+## Short deadlines and many clusters
+
+With an unreachable cluster, `--deadline 2s` took 22 s, and so did 12 clusters at 20 s. There were three causes.
+
+- The monitor gave 20 s more to any search whose cutoff had passed when it started. That rule was meant for a `resume` after the
+  deadline, and now applies only there.
+- Each cluster waited 4 s for a leader, one after another, which used up the deadline and triggered the first cause. All clusters are now
+  set up at once.
+- The command's own thread retried the connection, and one attempt against a listener that never answers took a second. The retries
+  moved to the search thread, which the monitor can abandon. Round 0 freezes the provisional plan under the same lock.
+
+## Deleted runs
+
+`resume` submitted any run with at most one round, because a local round 0 does not show whether the submission arrived. So it recreated
+a deleted run. An empty file `submitted` now records the arrival. A flag in `run.pb` would rewrite the whole input once more for each
+run, and tombstones on the masters would never expire. One window remains: a command that is killed between the cluster's answer and
+that file, whose run is then deleted.

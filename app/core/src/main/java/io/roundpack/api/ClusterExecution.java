@@ -2,13 +2,13 @@ package io.roundpack.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Deadline;
 import io.roundpack.engine.DryRun;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
-import io.roundpack.output.proto.RunFile;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
@@ -17,9 +17,8 @@ import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.store.RunStore;
 import java.io.IOException;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,22 +33,21 @@ final class ClusterExecution implements Execution {
     private static final long RESPONSE_TIMEOUT_SECONDS = 2;
     /** Covers a failover. */
     private static final long PROBE_TIMEOUT_SECONDS = 4;
+    /** Round 0 of an ordinary input takes this in a cold JVM on a busy machine. */
+    private static final long MIN_FALLBACK_MILLIS = 500;
     /** Round 0 of the largest input takes a fraction of this. */
     private static final long MAX_FALLBACK_MILLIS = 60_000;
 
     private final ClusterClient client;
     private final RunStore store;
-    private final RunFile runFile;
-    private final Deadline searchDeadline;
-    private final Deadline fallbackTime;
+    private final String runId;
+    private final ClusterSubmission submission;
+    private final RunDeadlines deadlines;
     private final StartMode mode;
     private final ClusterWarnings warnings;
-    private final ScheduledExecutorService fallbackTimer =
-            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-                    .setNameFormat("initial-round")
-                    .setDaemon(true)
-                    .build());
+    private final CountDownLatch roundRequested = new CountDownLatch(1);
     private volatile boolean cancelRequested;
+    private volatile boolean closed;
     private volatile Deadline responseDeadline = Deadline.after(0, TimeUnit.SECONDS);
     private volatile boolean submitted;
 
@@ -59,20 +57,19 @@ final class ClusterExecution implements Execution {
         RESUME_WITH_NEW_DEADLINE
     }
 
-    /** @param fallbackTime when to compute round 0 if the store is still empty */
     ClusterExecution(
             ClusterClient client,
             RunStore store,
-            RunFile runFile,
-            Deadline searchDeadline,
-            Deadline fallbackTime,
+            String runId,
+            ClusterSubmission submission,
+            RunDeadlines deadlines,
             StartMode mode,
             ClusterWarnings warnings) {
         this.client = client;
         this.store = store;
-        this.runFile = runFile;
-        this.searchDeadline = searchDeadline;
-        this.fallbackTime = fallbackTime;
+        this.runId = runId;
+        this.submission = submission;
+        this.deadlines = deadlines;
         this.mode = mode;
         this.warnings = warnings;
     }
@@ -82,56 +79,68 @@ final class ClusterExecution implements Execution {
         return Deadline.after(PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Leaves half of the remaining time, or a minute if that is less, for computing round 0. */
+    /** Leaves half of the remaining time, within fixed limits, for computing round 0. */
     static Deadline selectFallbackTime(Deadline cutoff) {
-        long reservedMillis = Math.min(cutoff.timeRemaining(MILLISECONDS) / 2, MAX_FALLBACK_MILLIS);
+        long reservedMillis = Longs.constrainToRange(
+                cutoff.timeRemaining(MILLISECONDS) / 2, MIN_FALLBACK_MILLIS, MAX_FALLBACK_MILLIS);
         return cutoff.offset(-reservedMillis, MILLISECONDS);
     }
 
     @Override
     public Stop runSearch(Runnable commitListener) throws IOException {
-        RunFollower follower = new RunFollower(client, runFile.getDefinition().getRunId(), store, commitListener);
-        Future<?> fallback = fallbackTimer.schedule(
-                () -> commitInitialRound(follower), fallbackTime.timeRemaining(MILLISECONDS), MILLISECONDS);
+        RunFollower follower = new RunFollower(client, runId, store, commitListener);
+        Deadline fallbackTime = selectFallbackTime(deadlines.cutoff());
+        Thread fallback = new Thread(
+                () -> {
+                    var unused = Uninterruptibles.awaitUninterruptibly(
+                            roundRequested, RunDeadlines.getRemainingTime(fallbackTime));
+                    commitInitialRound(follower);
+                },
+                "initial-round");
+        fallback.setDaemon(true);
+        fallback.start();
         try {
             return followRun(follower);
         } finally {
-            fallback.cancel(false);
             commitInitialRound(follower);
         }
     }
 
     private Stop followRun(RunFollower follower) throws IOException {
-        boolean startedLate = searchDeadline.isExpired();
         while (true) {
             try {
                 submitOnce();
                 if (cancelRequested) {
-                    client.cancelRun(runFile.getDefinition().getRunId());
+                    client.cancelRun(runId);
                 }
                 RunStatus status = follower.copyNewCommits();
                 if (status.hasStop()) {
-                    return Stop.fromStatus(status);
+                    Stop stop = Stop.fromStatus(status);
+                    return cancelRequested && stop.isRemoteCancellation() ? new Stop(StopReason.CANCELLED) : stop;
                 }
                 responseDeadline = Deadline.after(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
                 warnings.reportStatus(status);
             } catch (ClusterUnreachableException e) {
-                if (startedLate) {
+                if (deadlines.search().isExpired()) {
                     return new Stop(StopReason.CLUSTER_UNREACHABLE, String.valueOf(e.getMessage()));
                 }
                 warnings.reportOutage(String.valueOf(e.getMessage()));
-                commitInitialRound(follower);
+                // A provisional run waits as long as it can, since round 0 would fix a plan for this machine's cores.
+                if (!submission.isProvisional()) {
+                    commitInitialRound(follower);
+                }
             }
         }
     }
 
     /** Does nothing if the store holds a round, or if another build would compute a different one. */
     private synchronized void commitInitialRound(RunFollower follower) {
-        RunSpec spec = runFile.getDefinition().getSpec();
         try {
-            if (!fallbackTimer.isShutdown()
-                    && store.countCommits() == 0
-                    && spec.getCodeVersion().equals(TaskCode.getVersion())) {
+            if (closed || store.countCommits() > 0) {
+                return;
+            }
+            RunSpec spec = submission.freezeRunFile().getDefinition().getSpec();
+            if (spec.getCodeVersion().equals(TaskCode.getVersion())) {
                 LOGGER.warn("The cluster has delivered no round. Computing the initial placement here.");
                 follower.copyInitialRound(DryRun.computeInitialRound(TaskCode.createTaskFunction(), spec));
             }
@@ -147,19 +156,26 @@ final class ClusterExecution implements Execution {
         }
         if (mode != StartMode.CREATE) {
             // Detects an outage sooner than the calls below.
-            var unused = client.getLeaderStatus(createProbeDeadline());
+            Deadline probeDeadline = createProbeDeadline();
+            var unused = client.getLeaderStatus(
+                    mode == StartMode.RESUME ? probeDeadline : probeDeadline.minimum(deadlines.cutoff()));
         }
-        // Round 0 may have been computed here, so it does not show that an earlier command's submission arrived.
-        if (store.countCommits() <= 1) {
-            client.submitRun(runFile.getDefinition(), searchDeadline, RunFiles.getLimits(runFile));
-        }
+        submission.submitRun(deadlines.search());
         if (mode != StartMode.CREATE) {
-            client.resumeRun(
-                    runFile.getDefinition().getRunId(),
-                    mode == StartMode.RESUME_WITH_NEW_DEADLINE ? searchDeadline : null,
-                    RunFiles.getLimits(runFile));
+            resumeRun();
         }
         submitted = true;
+    }
+
+    private void resumeRun() throws IOException {
+        try {
+            client.resumeRun(
+                    runId,
+                    mode == StartMode.RESUME_WITH_NEW_DEADLINE ? deadlines.search() : null,
+                    RunFiles.getLimits(submission.freezeRunFile()));
+        } catch (IOException e) {
+            throw RunDeletedException.isRunMissing(e) ? new RunDeletedException(runId, e) : e;
+        }
     }
 
     @Override
@@ -168,9 +184,14 @@ final class ClusterExecution implements Execution {
     }
 
     @Override
+    public void requestInitialRound() {
+        roundRequested.countDown();
+    }
+
+    @Override
     public Stop explainTimeout(StopReason expectedReason) {
         if (expectedReason == StopReason.DETACHED ? !submitted : responseDeadline.isExpired()) {
-            return new Stop(StopReason.CLUSTER_UNREACHABLE, warnings.getOutage());
+            return new Stop(StopReason.CLUSTER_UNREACHABLE, warnings.describeOutage());
         }
         String diskProblem = warnings.getDiskProblem();
         return expectedReason == StopReason.DEADLINE && !diskProblem.isEmpty()
@@ -180,7 +201,8 @@ final class ClusterExecution implements Execution {
 
     @Override
     public Future<?> shutDown() {
-        fallbackTimer.shutdown();
+        closed = true;
+        roundRequested.countDown();
         client.close();
         return Futures.immediateVoidFuture();
     }

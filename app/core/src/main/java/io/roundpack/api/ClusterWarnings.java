@@ -28,9 +28,9 @@ final class ClusterWarnings {
         diskProblem = problem;
     }
 
-    /** Returns the last error since the cluster last responded, or an empty string. */
-    String getOutage() {
-        return outage;
+    /** Returns the last error since the cluster last responded. A call that is still waiting has none. */
+    String describeOutage() {
+        return outage.isEmpty() ? "The cluster did not respond in time." : outage;
     }
 
     /** Returns why the cluster last said that it can store nothing, or an empty string. */

@@ -13,6 +13,9 @@ interface Execution {
     /** Makes {@link #runSearch} return soon. Does not block. */
     void cancelSearch();
 
+    /** Asks for round 0 at once, if there is no round yet. Does not block. */
+    default void requestInitialRound() {}
+
     /** Returns why the search ended if {@link #runSearch} did not return in time for {@code expectedReason}. */
     Stop explainTimeout(StopReason expectedReason);
 

@@ -16,12 +16,13 @@ import org.slf4j.LoggerFactory;
 final class ExecutionMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExecutionMonitor.class);
     private static final long CANCEL_TIMEOUT_SECONDS = 5;
-    /** How long to wait beyond a cutoff that cannot be met. A late result is better than none. */
-    private static final long LATE_RESULT_TIMEOUT_SECONDS = 20;
+    /** How long to wait beyond a deadline that cannot be met. A late result is better than none. */
+    static final long LATE_RESULT_TIMEOUT_SECONDS = 20;
 
     // Guarded by this.
     private @Nullable Stop stop;
     private @Nullable Execution runningExecution;
+    private @Nullable RunDeletedException refusal;
     private boolean cancelRequested;
     private boolean detachRequested;
     private boolean committed;
@@ -40,7 +41,7 @@ final class ExecutionMonitor {
         notifyAll();
     }
 
-    synchronized boolean isStopRequested() {
+    private boolean isStopRequested() {
         return cancelRequested || detachRequested;
     }
 
@@ -50,22 +51,23 @@ final class ExecutionMonitor {
      * @param hasRound whether the store already holds a round that can serve as the result
      */
     synchronized Stop runExecution(Execution execution, Deadline cutoff, boolean hasRound, Runnable commitListener)
-            throws InterruptedException {
+            throws RunDeletedException, InterruptedException {
         committed = hasRound;
         runningExecution = execution;
         Thread thread = new Thread(() -> runSearch(execution, commitListener), "roundpack-search");
         thread.setDaemon(true);
         thread.start();
 
-        // A command that starts after the deadline still collects the rounds that a cluster committed without it.
-        waitUntil(
-                this::isStopRequested,
-                cutoff.isExpired() ? Deadline.after(LATE_RESULT_TIMEOUT_SECONDS, SECONDS) : cutoff);
+        waitUntil(this::isStopRequested, cutoff);
         if (cancelRequested) {
             execution.cancelSearch();
             waitUntil(() -> false, cutoff.minimum(Deadline.after(CANCEL_TIMEOUT_SECONDS, SECONDS)));
         }
+        execution.requestInitialRound();
         waitUntil(() -> committed, Deadline.after(LATE_RESULT_TIMEOUT_SECONDS, SECONDS));
+        if (refusal != null) {
+            throw refusal;
+        }
         if (stop == null) {
             StopReason uncancelledReason = detachRequested ? StopReason.DETACHED : StopReason.DEADLINE;
             stop = execution.explainTimeout(cancelRequested ? StopReason.CANCELLED : uncancelledReason);
@@ -108,6 +110,7 @@ final class ExecutionMonitor {
         returned = true;
         if (stop == null) {
             stop = newStop;
+            refusal = failure instanceof RunDeletedException deletion ? deletion : null;
             if (failure != null) {
                 LOGGER.error("The search failed", failure);
             }

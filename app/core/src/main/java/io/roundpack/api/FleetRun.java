@@ -5,28 +5,28 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
-import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
-import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
-import io.roundpack.store.AtomicFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** One {@link Run} for each cluster of an input, solved side by side under one deadline. See docs/fleets.md. */
 public final class FleetRun implements Closeable {
@@ -35,32 +35,38 @@ public final class FleetRun implements Closeable {
     private static final Duration RESERVE_PER_CLUSTER = Duration.ofMillis(30);
     private static final int MAX_RESERVE_DIVISOR = 4;
 
-    private final Path directory;
-    private final FleetIndex index;
-    private final List<Run> runs = new ArrayList<>();
+    private final FleetDirectory directory;
+    /** In the order of the index once the setup is complete. */
+    private final SortedMap<Integer, Run> runs = new ConcurrentSkipListMap<>();
+
     private final LocalWorkers localWorkers;
 
     private interface RunFactory {
         Run createRun(int cluster, Path runDirectory, SolveOptions options) throws IOException;
     }
 
-    private FleetRun(Path directory, FleetIndex index, SolveOptions options, RunFactory factory) throws IOException {
+    private interface ClusterTask<T> {
+        T runTask(int cluster) throws IOException, InterruptedException;
+    }
+
+    private FleetRun(FleetDirectory directory) {
         this.directory = directory;
-        this.index = index;
-        localWorkers = new LocalWorkers(directory);
-        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
-        SolveOptions runOptions = deriveRunOptions(options, index.clusterNames().size());
-        try {
-            for (Path runDirectory : index.listRunDirectories(directory)) {
-                runOptions.setElapsedTime(Duration.ofNanos(System.nanoTime() - startNanos));
-                Run run = factory.createRun(runs.size(), runDirectory, runOptions.copyOptions());
-                run.shareWorkers(localWorkers);
-                runs.add(run);
-            }
-        } catch (IOException | RuntimeException e) {
-            close();
-            throw e;
-        }
+        localWorkers = new LocalWorkers(directory.getPath());
+    }
+
+    /** Each run may wait for an unreachable cluster, so they all do at once. */
+    private void setUpRuns(SolveOptions options, long startNanos, RunFactory factory) throws IOException {
+        List<Path> runDirectories = directory.listRunDirectories();
+        SolveOptions runOptions = deriveRunOptions(options, runDirectories.size());
+        runForEachCluster(directory, cluster -> {
+            Run run = factory.createRun(
+                    cluster,
+                    runDirectories.get(cluster),
+                    runOptions.copyOptions().setElapsedTime(Duration.ofNanos(System.nanoTime() - startNanos)));
+            runs.put(cluster, run);
+            run.shareWorkers(localWorkers);
+            return run;
+        });
     }
 
     /**
@@ -71,6 +77,7 @@ public final class FleetRun implements Closeable {
      */
     public static FleetRun create(List<Workload> workloads, Path outputDirectory, SolveOptions options)
             throws IOException {
+        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         if (workloads.size() < 2) {
             throw new IllegalArgumentException(
                     "workloads.size() (" + workloads.size() + ") must be at least 2. Use Run.");
@@ -80,58 +87,59 @@ public final class FleetRun implements Closeable {
                     + " applies to one cluster, but the input has " + workloads.size()
                     + ". Select one with --include cluster=NAME.");
         }
-        OutputDirectory.checkAvailable(outputDirectory);
         FleetIndex index = new FleetIndex(workloads.stream()
                 .map(workload -> requireNonNull(workload.getSource().cluster()))
                 .toList());
-        checkNoUnindexedRuns(outputDirectory, index);
-        FleetRun fleet = new FleetRun(
-                outputDirectory,
-                index,
-                options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE)),
-                (cluster, runDirectory, runOptions) -> Run.create(workloads.get(cluster), runDirectory, runOptions));
+        FleetRun fleet = new FleetRun(FleetDirectory.createFleet(outputDirectory, index));
         try {
-            // Last, so that a directory with an index holds all its runs.
-            AtomicFiles.createDirectories(OutputDirectory.getLogDirectory(outputDirectory));
-            AtomicFiles.writeFile(outputDirectory.resolve(FleetIndex.FILE_NAME), index.formatIndex());
-        } catch (IOException e) {
+            fleet.setUpRuns(
+                    options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE)),
+                    startNanos,
+                    (cluster, runDirectory, runOptions) ->
+                            Run.create(workloads.get(cluster), runDirectory, runOptions));
+            fleet.directory.publishIndex();
+        } catch (IOException | RuntimeException e) {
+            try (FleetDirectory directory = fleet.directory) {
+                fleet.closeRuns();
+                directory.discardSetup();
+            }
+            throw e;
+        }
+        return fleet;
+    }
+
+    /** Opens each run as {@link Run#open} does. */
+    public static FleetRun open(Path outputDirectory, SolveOptions options) throws IOException {
+        long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
+        FleetRun fleet = new FleetRun(FleetDirectory.openFleet(outputDirectory));
+        try {
+            fleet.setUpRuns(
+                    options, startNanos, (cluster, runDirectory, runOptions) -> Run.open(runDirectory, runOptions));
+        } catch (IOException | RuntimeException e) {
             fleet.close();
             throw e;
         }
         return fleet;
     }
 
-    /** A process that ended between the first run and the index leaves runs that cannot be resumed as a fleet. */
-    private static void checkNoUnindexedRuns(Path outputDirectory, FleetIndex index) throws IOException {
-        for (Path runDirectory : index.listRunDirectories(outputDirectory)) {
-            if (OutputDirectory.holdsRun(runDirectory) && !DirectoryLock.isLocked(runDirectory)) {
-                throw new BadInputException(runDirectory + " holds a run, but " + FleetIndex.FILE_NAME
-                        + " is missing, as after a solve that ended before its search. Delete "
-                        + outputDirectory.resolve(FleetIndex.RUNS_DIRECTORY_NAME) + ", or choose another directory.");
-            }
-        }
-    }
-
-    /** Opens each run as {@link Run#open} does. */
-    public static FleetRun open(Path outputDirectory, SolveOptions options) throws IOException {
-        return new FleetRun(
-                outputDirectory,
-                FleetIndex.readIndex(outputDirectory),
-                options,
-                (cluster, runDirectory, runOptions) -> Run.open(runDirectory, runOptions));
-    }
-
     /** Updates each run in {@code outputDirectory} as {@link Run#fetch} does, and then the totals. */
     public static FleetResult fetch(Backend.Cluster cluster, Path outputDirectory) throws IOException {
-        FleetIndex index = FleetIndex.readIndex(outputDirectory);
-        List<RunResult> results = new ArrayList<>();
-        for (Path runDirectory : index.listRunDirectories(outputDirectory)) {
-            String runId =
-                    OutputDirectory.readRunFile(runDirectory).getDefinition().getRunId();
-            results.add(Run.fetch(cluster, runId, runDirectory));
+        return fetch(cluster, outputDirectory, new SolveOptions());
+    }
+
+    /** As {@link #fetch(Backend.Cluster, Path)}. Of {@code options}, only the limit on the gap is used. */
+    public static FleetResult fetch(Backend.Cluster cluster, Path outputDirectory, SolveOptions options)
+            throws IOException {
+        try (FleetDirectory directory = FleetDirectory.openFleet(outputDirectory)) {
+            List<Path> runDirectories = directory.listRunDirectories();
+            return collectResults(directory, index -> {
+                Path runDirectory = runDirectories.get(index);
+                String runId = OutputDirectory.readRunFile(runDirectory)
+                        .getDefinition()
+                        .getRunId();
+                return Run.fetch(cluster, runId, runDirectory, options);
+            });
         }
-        writeTotals(outputDirectory, index);
-        return new FleetResult(results);
     }
 
     private static SolveOptions deriveRunOptions(SolveOptions options, int clusterCount) {
@@ -148,14 +156,16 @@ public final class FleetRun implements Closeable {
 
     /** Returns the id of each cluster's run. */
     public List<String> listRunIds() {
-        return runs.stream().map(Run::getId).toList();
+        return runs.values().stream().map(Run::getId).toList();
     }
 
     /** Starts all runs on their cluster, as {@link Run#submit} does. */
     public void submit() throws IOException {
-        for (Run run : runs) {
-            run.submit();
-        }
+        List<Run> orderedRuns = List.copyOf(runs.values());
+        runForEachCluster(directory, cluster -> {
+            orderedRuns.get(cluster).submit();
+            return cluster;
+        });
     }
 
     /**
@@ -165,56 +175,74 @@ public final class FleetRun implements Closeable {
      * @throws IOException if a run has no result. The others have theirs by then.
      */
     public FleetResult solve(Function<String, ProgressListener> listeners) throws IOException, InterruptedException {
-        List<Callable<RunResult>> tasks = new ArrayList<>();
-        for (Run run : runs) {
-            ProgressListener listener = listeners.apply(index.clusterNames().get(tasks.size()));
-            tasks.add(() -> run.solve(listener));
-        }
-        ExecutorService executor = Executors.newCachedThreadPool();
-        List<RunResult> results = new ArrayList<>();
+        List<Run> orderedRuns = List.copyOf(runs.values());
+        List<ProgressListener> clusterListeners =
+                directory.getIndex().clusterNames().stream().map(listeners).toList();
         try {
-            for (Future<RunResult> result : executor.invokeAll(tasks)) {
+            return collectResults(directory, cluster -> orderedRuns.get(cluster).solve(clusterListeners.get(cluster)));
+        } catch (InterruptedIOException e) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException(e.getMessage());
+            }
+            throw e;
+        }
+    }
+
+    /** Writes the totals after a failure too, because the other runs may have new results. */
+    private static FleetResult collectResults(FleetDirectory directory, ClusterTask<RunResult> task)
+            throws IOException {
+        try (Closeable unused = directory::writeTotals) {
+            return new FleetResult(runForEachCluster(directory, task));
+        }
+    }
+
+    /** Runs {@code task} for all clusters at once. Throws the first failure, but only after all tasks have ended. */
+    @CanIgnoreReturnValue
+    private static <T> List<T> runForEachCluster(FleetDirectory directory, ClusterTask<T> task) throws IOException {
+        List<String> names = directory.getIndex().clusterNames();
+        List<Callable<T>> tasks = IntStream.range(0, names.size())
+                .<Callable<T>>mapToObj(cluster -> () -> task.runTask(cluster))
+                .toList();
+        ExecutorService executor = Executors.newCachedThreadPool();
+        List<T> results = new ArrayList<>();
+        try {
+            for (Future<T> result : executor.invokeAll(tasks)) {
                 results.add(result.get());
             }
+            return results;
         } catch (ExecutionException e) {
             Throwable cause = requireNonNull(e.getCause());
             Throwables.throwIfUnchecked(cause);
-            throw new IOException(
-                    "Cluster " + quoteText(index.clusterNames().get(results.size())) + ": " + cause.getMessage(),
-                    cause);
+            throw new IOException("Cluster " + quoteText(names.get(results.size())) + ": " + cause.getMessage(), cause);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("The thread that waits for the clusters' runs was interrupted.");
         } finally {
             executor.shutdown();
-        }
-        writeTotals(directory, index);
-        return new FleetResult(results);
-    }
-
-    /** While result.json exists, all files describe the same results. */
-    private static void writeTotals(Path directory, FleetIndex index) throws IOException {
-        Map<String, byte[]> contents = FleetFiles.deriveFiles(directory, index);
-        if (Files.deleteIfExists(directory.resolve(FleetFiles.RESULT_FILE_NAME))) {
-            AtomicFiles.syncPath(directory);
-        }
-        for (Map.Entry<String, byte[]> file : contents.entrySet()) {
-            AtomicFiles.writeFile(directory.resolve(file.getKey()), file.getValue());
         }
     }
 
     /** Calls {@link Run#cancel} on every run. */
     public void cancel() {
-        runs.forEach(Run::cancel);
+        runs.values().forEach(Run::cancel);
     }
 
     /** Calls {@link Run#detach} on every run. */
     public void detach() {
-        runs.forEach(Run::detach);
+        runs.values().forEach(Run::detach);
     }
 
     @Override
     public void close() throws IOException {
+        try (directory) {
+            closeRuns();
+        }
+    }
+
+    private void closeRuns() throws IOException {
         try (localWorkers;
                 Closer closer = Closer.create()) {
-            runs.forEach(closer::register);
+            runs.values().forEach(closer::register);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.roundpack.api;
 
 import com.google.common.util.concurrent.Futures;
+import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +49,7 @@ public final class Run implements Closeable {
         this.setup = setup;
         this.directory = setup.directory();
         this.deadlines = setup.createDeadlines();
-        this.launcher = new RunLauncher(setup, deadlines, monitor);
+        this.launcher = new RunLauncher(setup, deadlines);
         this.resultWriter = new ResultWriter(setup, deadlines);
     }
 
@@ -76,7 +78,13 @@ public final class Run implements Closeable {
      * @param outputDirectory a new directory, or one that holds an earlier state of the same run
      */
     public static RunResult fetch(Backend.Cluster cluster, String runId, Path outputDirectory) throws IOException {
-        return RunFetcher.fetchRun(cluster, runId, outputDirectory);
+        return fetch(cluster, runId, outputDirectory, new SolveOptions());
+    }
+
+    /** As {@link #fetch(Backend.Cluster, String, Path)}. Of {@code options}, only the limit on the gap is used. */
+    public static RunResult fetch(Backend.Cluster cluster, String runId, Path outputDirectory, SolveOptions options)
+            throws IOException {
+        return RunFetcher.fetchRun(cluster, runId, outputDirectory, options.maxGap);
     }
 
     /** Returns whether {@code text} has the form of a run id. */
@@ -103,6 +111,7 @@ public final class Run implements Closeable {
      * Call it once. If the search fails, the result is that of the last committed round, with {@link
      * StopReason#FAILED}. If a cluster delivers no round, it is the initial placement.
      *
+     * @throws RunDeletedException if the run was opened, and has been deleted from its cluster
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
@@ -110,14 +119,18 @@ public final class Run implements Closeable {
                 .readResult(setup.workload())
                 .filter(this::isFinal);
         if (storedResult.isPresent()) {
-            return storedResult.get();
+            RunResult result = storedResult.get();
+            // The outcome in result.json must follow a new limit on the gap.
+            return result.isOptimal() || result.maxGap().equals(directory.getMaxGap())
+                    ? result
+                    : resultWriter.writeResult(launcher.getDefinition(), result.stop());
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
         boolean hasRound = directory.getStore().countCommits() > 0;
         Execution execution = launcher.startExecution(listener);
         Stop stop;
         try {
-            stop = monitor.runExecution(execution, deadlines.cutoff(), hasRound, () -> reportRounds(listener));
+            stop = monitor.runExecution(execution, selectCutoff(), hasRound, () -> reportRounds(listener));
         } finally {
             executionShutdown = execution.shutDown();
         }
@@ -153,6 +166,13 @@ public final class Run implements Closeable {
         } catch (IOException e) {
             LOGGER.warn("Run {} did not release its workers", getId(), e);
         }
+    }
+
+    /** A run that is opened after its deadline still collects the rounds that its cluster committed meanwhile. */
+    private Deadline selectCutoff() {
+        return setup.mode() != StartMode.CREATE && deadlines.result().isExpired()
+                ? Deadline.after(ExecutionMonitor.LATE_RESULT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                : deadlines.cutoff();
     }
 
     private boolean isFinal(RunResult result) {

@@ -12,31 +12,39 @@ import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Copies a run from a cluster into an output directory. */
 final class RunFetcher {
     private RunFetcher() {}
 
     /** Implements {@link Run#fetch}. */
-    static RunResult fetchRun(Backend.Cluster cluster, String runId, Path outputDirectory) throws IOException {
+    static RunResult fetchRun(Backend.Cluster cluster, String runId, Path outputDirectory, OptionalInt newMaxGap)
+            throws IOException {
         JavaCommand.checkVectorModule();
-        boolean exists = OutputDirectory.holdsRun(outputDirectory);
-        if (exists) {
-            RunFile stored = OutputDirectory.readRunFile(outputDirectory);
-            exists = stored.hasCluster() && stored.getDefinition().getRunId().equals(runId);
-        }
+        Optional<RunFile> stored = OutputDirectory.holdsRun(outputDirectory)
+                ? Optional.of(OutputDirectory.readRunFile(outputDirectory))
+                        .filter(file -> file.hasCluster()
+                                && file.getDefinition().getRunId().equals(runId))
+                : Optional.empty();
         try (ClusterClient client = cluster.openClient()) {
             RunDefinition definition = client.getRunDefinition(runId);
             RunStatus status = client.getRunStatus(runId);
-            RunFile runFile = RunFiles.createRunFile(
+            RunFile.Builder builder = RunFiles.createRunFile(
                     definition,
                     cluster,
                     System.currentTimeMillis() + status.getRemainingMillis(),
                     status.getMaxRound(),
-                    status.getMaxWorkerSeconds());
-            try (OutputDirectory directory = exists
+                    status.getMaxWorkerSeconds())
+                    .toBuilder();
+            stored.filter(RunFile::hasMaxGap).ifPresent(file -> builder.setMaxGap(file.getMaxGap()));
+            newMaxGap.ifPresent(builder::setMaxGap);
+            RunFile runFile = builder.build();
+            try (OutputDirectory directory = stored.isPresent()
                     ? OutputDirectory.openRun(outputDirectory, runFile)
                     : OutputDirectory.createRun(outputDirectory, runFile)) {
+                ClusterSubmission.recordSubmission(directory);
                 RunSetup setup = new RunSetup(
                         RunSetup.parseWorkload(definition),
                         runFile,

@@ -38,7 +38,9 @@ final class RunFiles {
             planning = planning.withObjectiveTarget(
                     OptionalInt.of(options.maxHosts.getAsInt() - workload.getSpareHostCount()));
         }
-        return RunDefinition.newBuilder()
+        RunDefinition.Builder definition = RunDefinition.newBuilder();
+        options.maxGap.ifPresent(definition::setMaxGap);
+        return definition
                 .setRunId(runId)
                 .setSpec(new RunOptions(problem, options.seed, workerCount, planning).toSpec(TaskCode.getVersion()))
                 .setAttachment(ByteString.copyFrom(InstanceJson.formatWorkload(workload)))
@@ -47,7 +49,11 @@ final class RunFiles {
 
     static RunFile createRunFile(
             RunDefinition definition, Backend backend, long deadlineUnixMillis, int maxRound, int maxWorkerSeconds) {
-        return backend.writeSettings(RunFile.newBuilder())
+        RunFile.Builder runFile = RunFile.newBuilder();
+        if (definition.hasMaxGap()) {
+            runFile.setMaxGap(definition.getMaxGap());
+        }
+        return backend.writeSettings(runFile)
                 .setFormatVersion(OutputDirectory.FORMAT_VERSION)
                 .setDefinition(definition)
                 .setDeadlineUnixMillis(deadlineUnixMillis)

@@ -59,7 +59,9 @@ record RunSetup(
                         ? search
                         : ClusterExecution.selectFallbackTime(search).minimum(ClusterExecution.createProbeDeadline());
                 try {
-                    runFile = newRun.configureForCluster((Backend.Cluster) backend, client, timeout);
+                    if (options.clusterRequired || !timeout.isExpired()) {
+                        runFile = newRun.configureForCluster((Backend.Cluster) backend, client, timeout);
+                    }
                 } catch (ClusterUnreachableException e) {
                     if (options.clusterRequired) {
                         throw e;
@@ -97,6 +99,7 @@ record RunSetup(
         }
         options.maxRounds.ifPresent(builder::setMaxRound);
         options.maxWorkerSeconds.ifPresent(builder::setMaxWorkerSeconds);
+        options.maxGap.ifPresent(builder::setMaxGap);
         RunFile runFile = builder.build();
         StartMode mode = deadlineMillis.isPresent() ? StartMode.RESUME_WITH_NEW_DEADLINE : StartMode.RESUME;
         return createWithClient(

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 
-/** The options of {@link Run#create}. {@link Run#open} uses only the deadline, the limits on rounds and worker-seconds, and the backend. */
+/** The options of {@link Run#create}. {@link Run#open} uses only the deadline, the limits on rounds, worker-seconds and the gap, and the backend. */
 public final class SolveOptions implements Cloneable {
     public static final Duration DEFAULT_DEADLINE = Duration.ofMinutes(30);
     public static final int MAX_WORKER_COUNT = 10_000;
@@ -22,6 +22,7 @@ public final class SolveOptions implements Cloneable {
     OptionalInt maxRounds = OptionalInt.empty();
     OptionalInt maxWorkerSeconds = OptionalInt.empty();
     OptionalInt maxHosts = OptionalInt.empty();
+    OptionalInt maxGap = OptionalInt.empty();
     Optional<Backend> backend = Optional.empty();
     OptionalInt workerCount = OptionalInt.empty();
     MoveLimits moveLimits = MoveLimits.DEFAULT;
@@ -88,6 +89,16 @@ public final class SolveOptions implements Cloneable {
     @CanIgnoreReturnValue
     public SolveOptions setMaxHosts(int hostCount) {
         this.maxHosts = requirePositive("max-hosts", hostCount);
+        return this;
+    }
+
+    /** Gives a result whose gap exceeds {@code maxGap} the outcome {@code MAX_GAP_EXCEEDED}. It stops no search. */
+    @CanIgnoreReturnValue
+    public SolveOptions setMaxGap(int maxGap) {
+        if (maxGap < 0) {
+            throw new BadInputException("max-gap (" + maxGap + ") must not be negative.");
+        }
+        this.maxGap = OptionalInt.of(maxGap);
         return this;
     }
 

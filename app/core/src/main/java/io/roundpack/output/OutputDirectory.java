@@ -1,5 +1,6 @@
 package io.roundpack.output;
 
+import com.google.common.io.MoreFiles;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.InstanceJson;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** A locked output directory. It holds a run as soon as run.pb exists; every other file derives from it or the store. */
@@ -20,14 +22,17 @@ public final class OutputDirectory implements Closeable {
     public static final int FORMAT_VERSION = 1;
     public static final String STORE_NAME = "store";
     private static final String RUN_FILE_NAME = "run.pb";
+    private static final String SUBMISSION_MARKER_NAME = "submitted";
 
     private final Path path;
     private final DirectoryLock lock;
     private final RunStore store;
     private final RoundLog roundLog;
+    private volatile RunFile runFile;
 
     private OutputDirectory(Path path, RunFile runFile, boolean isNew) throws IOException {
         this.path = path;
+        this.runFile = runFile;
         this.lock = DirectoryLock.acquireLock(path);
         try {
             if (isNew) {
@@ -76,6 +81,33 @@ public final class OutputDirectory implements Closeable {
         return Files.exists(path.resolve(RUN_FILE_NAME));
     }
 
+    /** Returns the empty file that exists once a cluster has stored the run in {@code path}. */
+    public static Path getSubmissionMarker(Path path) {
+        return path.resolve(SUBMISSION_MARKER_NAME);
+    }
+
+    public static boolean wasSubmitted(Path path) {
+        return Files.exists(getSubmissionMarker(path));
+    }
+
+    /** Deletes a run that has no round and that no cluster has had. Does nothing to any other directory. */
+    public static void deleteIfUnstarted(Path path) throws IOException {
+        if (!holdsRun(path)
+                || wasSubmitted(path)
+                || DirectoryLock.isLocked(path)
+                || StoredRounds.readLastRound(path).isPresent()) {
+            return;
+        }
+        // The reverse order of their creation, so that this method can be repeated after a crash.
+        Files.deleteIfExists(path.resolve(RoundLog.FILE_NAME));
+        for (Path file : MoreFiles.listFiles(path)) {
+            if (!file.endsWith(RUN_FILE_NAME)) {
+                MoreFiles.deleteRecursively(file);
+            }
+        }
+        MoreFiles.deleteRecursively(path);
+    }
+
     public static RunFile readRunFile(Path path) throws IOException {
         Path file = path.resolve(RUN_FILE_NAME);
         if (FleetIndex.holdsFleet(path)) {
@@ -105,6 +137,16 @@ public final class OutputDirectory implements Closeable {
     /** Replaces run.pb. The attachment must not change, nor the spec once a round is committed. */
     public void writeRunFile(RunFile runFile) throws IOException {
         AtomicFiles.writeFile(path.resolve(RUN_FILE_NAME), ChecksummedFiles.encodeMessage(runFile));
+        this.runFile = runFile;
+    }
+
+    public RunFile getRunFile() {
+        return runFile;
+    }
+
+    /** Returns the run's limit on the gap. */
+    public OptionalInt getMaxGap() {
+        return runFile.hasMaxGap() ? OptionalInt.of(runFile.getMaxGap()) : OptionalInt.empty();
     }
 
     public Path getPath() {
@@ -130,7 +172,7 @@ public final class OutputDirectory implements Closeable {
                     + " already holds a run, which is never overwritten. Resume it, or choose another directory.");
         }
         Stream.concat(
-                        Stream.of(STORE_NAME, InstanceJson.FILE_NAME, RoundLog.FILE_NAME),
+                        Stream.of(STORE_NAME, SUBMISSION_MARKER_NAME, InstanceJson.FILE_NAME, RoundLog.FILE_NAME),
                         ResultFiles.FILE_NAMES.stream())
                 .filter(name -> Files.exists(path.resolve(name), LinkOption.NOFOLLOW_LINKS))
                 .findFirst()

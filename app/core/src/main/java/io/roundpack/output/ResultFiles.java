@@ -108,7 +108,9 @@ public final class ResultFiles {
                     workload, run.readIncumbent(round.round()), plans, spareTime.toNanos() / SLOWDOWN_ALLOWANCE);
         }
         DeliveredPlan delivered = DeliveredPlan.fromContent(workload, problem, plans);
-        ResultRecord record = ResultRecord.newBuilder()
+        ResultRecord.Builder builder = ResultRecord.newBuilder();
+        directory.getMaxGap().ifPresent(builder::setMaxGap);
+        ResultRecord record = builder.setSearchMissing(RunOutcomes.isSearchMissing(directory))
                 .setRound(round.round())
                 .setHostCount(delivered.plan().getHostCount())
                 .setStop(RunStop.newBuilder().setReason(selectStopReason(stop.reason(), round, delivered, problem)))
@@ -211,6 +213,8 @@ public final class ResultFiles {
                 StoredResult.getStop(record),
                 Duration.ofNanos(record.getWallNanos()),
                 maxHosts,
+                record.hasMaxGap() ? OptionalInt.of(record.getMaxGap()) : OptionalInt.empty(),
+                record.getSearchMissing(),
                 delivered.moves());
     }
 
@@ -241,10 +245,12 @@ public final class ResultFiles {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("format_version", OutputDirectory.FORMAT_VERSION);
         fields.put("run_id", definition.getRunId());
+        fields.put("outcome", result.getOutcome().formatName());
         fields.put("status", result.isOptimal() ? "optimal" : "feasible");
         fields.put("hosts", result.getHostCount());
         fields.put("lower_bound", result.getLowerBound());
         fields.put("gap", result.getGap());
+        result.maxGap().ifPresent(maxGap -> fields.put("max_gap", maxGap));
         RoundLog.putEstimates(round.estimates(), fields);
         result.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));
         result.getAnswer().ifPresent(answer -> fields.put("max_hosts_answer", Ascii.toLowerCase(answer.name())));

@@ -2,6 +2,7 @@ package io.roundpack.output;
 
 import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import java.time.Duration;
 import java.util.Optional;
@@ -12,6 +13,8 @@ import java.util.OptionalInt;
  *
  * @param wallTime the time of all commands that worked on the run
  * @param maxHosts the hosts, spare ones included, of which the run asks whether they suffice
+ * @param maxGap the largest gap that the user accepts
+ * @param searchMissing whether the limit on rounds allowed a search, and none of its tasks completed
  * @param moves present if the plan has ordered migrations
  */
 public record RunResult(
@@ -20,6 +23,8 @@ public record RunResult(
         Stop stop,
         Duration wallTime,
         OptionalInt maxHosts,
+        OptionalInt maxGap,
+        boolean searchMissing,
         Optional<MoveSummary> moves) {
     /** Whether a number of hosts suffices. Both {@code YES} and {@code NO} are proven. */
     public enum Answer {
@@ -38,6 +43,11 @@ public record RunResult(
             return Optional.of(Answer.YES);
         }
         return Optional.of(getLowerBound() > usableCount ? Answer.NO : Answer.UNKNOWN);
+    }
+
+    /** Returns whether the plan may be executed, and otherwise why not. */
+    public Outcome getOutcome() {
+        return RunOutcomes.selectOutcome(this);
     }
 
     public int getHostCount() {

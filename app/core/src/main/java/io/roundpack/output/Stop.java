@@ -10,14 +10,24 @@ import io.roundpack.service.proto.RunStatus;
  * @param cause the error behind the reason, or empty
  */
 public record Stop(StopReason reason, String cause) {
+    private static final Stop REMOTE_CANCELLATION =
+            new Stop(StopReason.CANCELLED, "The run was cancelled on its cluster.");
+
     public static Stop fromStatus(RunStatus status) {
-        return status.hasStop()
-                ? new Stop(status.getStop().getReason(), status.getCause())
-                : new Stop(StopReason.DETACHED);
+        if (!status.hasStop()) {
+            return new Stop(StopReason.DETACHED);
+        }
+        StopReason reason = status.getStop().getReason();
+        return reason == StopReason.CANCELLED ? REMOTE_CANCELLATION : new Stop(reason, status.getCause());
     }
 
     public Stop(StopReason reason) {
         this(reason, "");
+    }
+
+    /** Returns whether the run was cancelled, but not by the command that reports it. */
+    public boolean isRemoteCancellation() {
+        return equals(REMOTE_CANCELLATION);
     }
 
     /** Returns the value of stop_reason in result.json. */

@@ -18,16 +18,24 @@ class ExecutionMonitorTest {
     private final ExecutionMonitor monitor = new ExecutionMonitor();
     private final SettableFuture<Stop> outcome = SettableFuture.create();
 
-    /** Commits one round and then blocks on {@link #outcome}, whether or not it is cancelled. */
+    private final SettableFuture<Boolean> roundRequest = SettableFuture.create();
+
+    /** Commits one round when it is requested, and then blocks on {@link #outcome}, whether or not it is cancelled. */
     private final Execution execution = new Execution() {
         @Override
         public Stop runSearch(Runnable commitListener) throws IOException {
+            Futures.getUnchecked(roundRequest);
             commitListener.run();
             return Futures.getChecked(outcome, IOException.class);
         }
 
         @Override
         public void cancelSearch() {}
+
+        @Override
+        public void requestInitialRound() {
+            roundRequest.set(true);
+        }
 
         @Override
         public Stop explainTimeout(StopReason expectedReason) {
@@ -46,7 +54,8 @@ class ExecutionMonitorTest {
     }
 
     @Test
-    void aHungExecutionEndsAtTheCutoff() throws InterruptedException {
+    void aHungExecutionEndsAtTheCutoff() throws IOException, InterruptedException {
+        roundRequest.set(true);
         Stop stop = monitor.runExecution(execution, Deadline.after(200, MILLISECONDS), false, () -> {});
 
         assertThat(stop.reason()).isEqualTo(StopReason.DEADLINE);
@@ -54,7 +63,8 @@ class ExecutionMonitorTest {
     }
 
     @Test
-    void aHungListenerEndsAtTheCutoff() throws InterruptedException {
+    void aHungListenerEndsAtTheCutoff() throws IOException, InterruptedException {
+        roundRequest.set(true);
         Stop stop = monitor.runExecution(
                 execution, Deadline.after(200, MILLISECONDS), false, () -> Futures.getUnchecked(outcome));
 
@@ -62,7 +72,16 @@ class ExecutionMonitorTest {
     }
 
     @Test
-    void aFailureIsReportedWithItsCause() throws InterruptedException {
+    void aHungExecutionWithoutARoundIsAskedForOneAtAnExpiredCutoff() throws IOException, InterruptedException {
+        Stop stop = monitor.runExecution(execution, Deadline.after(-1, DAYS), false, () -> {});
+
+        assertThat(stop.reason()).isEqualTo(StopReason.DEADLINE);
+        assertThat(roundRequest).isDone();
+    }
+
+    @Test
+    void aFailureIsReportedWithItsCause() throws IOException, InterruptedException {
+        roundRequest.set(true);
         outcome.setException(new IOException("The disk is full"));
 
         Stop stop = monitor.runExecution(execution, Deadline.after(1, DAYS), false, () -> {});

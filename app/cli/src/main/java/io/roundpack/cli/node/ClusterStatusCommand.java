@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
+import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.output.Json;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Show the masters and workers of a cluster. Exits with status 1 if it can commit nothing.",
+        description = "Show the masters and workers of a cluster. Exits with status 1 if it cannot solve a run.",
         footer = "  roundpack cluster status --cluster m1:7400,m2:7400,m3:7400")
 final class ClusterStatusCommand implements Callable<Integer> {
     @Mixin
@@ -40,7 +41,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
         try (ClusterClient client = cluster.openClient()) {
             snapshot = client.getSnapshot();
         }
-        String health = Ascii.toLowerCase(snapshot.getHealth().name());
+        boolean canCommit = switch (snapshot.getHealth()) {
+            case HEALTHY, DEGRADED -> true;
+            case FULL, UNAVAILABLE -> false;
+        };
+        boolean lacksWorkers = canCommit && !hasUsableWorker(snapshot);
+        String health = lacksWorkers
+                ? "no_workers"
+                : Ascii.toLowerCase(snapshot.getHealth().name());
         List<Map<String, Object>> masters = new ArrayList<>();
         snapshot.masters().forEach((address, status) -> masters.add(describeMaster(address, status)));
         List<Map<String, Object>> workers =
@@ -49,7 +57,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
             Console.printText(
                     Json.formatDocument(ImmutableMap.of("health", health, "masters", masters, "workers", workers)));
         } else {
-            Console.printLine("The cluster at " + cluster.formatMasters() + " is " + health + ".\n");
+            Console.printLine("The cluster at " + cluster.formatMasters()
+                    + (lacksWorkers ? " has no worker that can take a task" : " is " + health) + ".\n");
             Console.printTable(
                     List.of(
                             "address",
@@ -66,10 +75,17 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 Console.printTable(List.copyOf(workers.get(0).keySet()), workers);
             }
         }
-        return switch (snapshot.getHealth()) {
-            case HEALTHY, DEGRADED -> ExitCode.OK;
-            case FULL, UNAVAILABLE -> ExitCode.SOFTWARE;
-        };
+        return canCommit && !lacksWorkers ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    /** A worker of a follower's code version counts, because a rolling upgrade restarts the leader last. */
+    private static boolean hasUsableWorker(ClusterSnapshot snapshot) {
+        List<String> codeVersions = snapshot.masters().values().stream()
+                .map(MasterStatus::getCodeVersion)
+                .toList();
+        return snapshot.getWorkerGroups().stream()
+                .anyMatch(group -> codeVersions.contains(group.getCodeVersion())
+                        && Ascii.equalsIgnoreCase(group.getHealth(), WorkerHealth.AVAILABLE.name()));
     }
 
     private static Map<String, Object> describeMaster(HostAndPort address, MasterStatus status) {

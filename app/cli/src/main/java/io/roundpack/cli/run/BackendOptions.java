@@ -56,11 +56,14 @@ final class BackendOptions {
         if (kind != null && clusterOptions.hasMasters()) {
             throw new BadInputException("--backend and --cluster are mutually exclusive.");
         } else if (kind == Kind.SLURM) {
-            return new Backend.Slurm(sbatchOptions);
+            // A resumed run keeps its account and partition unless new options are given.
+            return sbatchOptions.isEmpty() && defaultBackend instanceof Backend.Slurm
+                    ? defaultBackend
+                    : new Backend.Slurm(sbatchOptions);
         } else if (!sbatchOptions.isEmpty()) {
             throw new BadInputException("--sbatch-option requires --backend slurm.");
         } else if (kind == Kind.LOCAL) {
-            return Backend.createDefault();
+            return defaultBackend instanceof Backend.Local ? defaultBackend : Backend.createDefault();
         } else if (defaultBackend instanceof Backend.Cluster cluster) {
             return clusterOptions.applyTo(cluster);
         }

@@ -1,5 +1,6 @@
 package io.roundpack.cli.run;
 
+import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.Console;
 import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
@@ -19,12 +20,20 @@ public final class CancelCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        int exitStatus = ExitCode.OK;
         for (RunArgument run : target.listRuns()) {
             try (ClusterClient client = run.getCluster().openClient()) {
                 Stop stop = Stop.fromStatus(client.cancelRun(run.getRunId()));
                 Console.printLine("Run " + run.getRunId() + " has stopped: " + stop.formatReason());
+            } catch (IOException e) {
+                // A command that was killed may have submitted the runs of some clusters only.
+                if (!RunDeletedException.isRunMissing(e)) {
+                    throw e;
+                }
+                Console.printError(String.valueOf(e.getMessage()));
+                exitStatus = ExitCode.SOFTWARE;
             }
         }
-        return ExitCode.OK;
+        return exitStatus;
     }
 }

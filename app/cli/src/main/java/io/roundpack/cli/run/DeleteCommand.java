@@ -1,15 +1,18 @@
 package io.roundpack.cli.run;
 
 import io.roundpack.api.Backend;
+import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.files.FleetIndex;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,8 +71,13 @@ public final class DeleteCommand implements Callable<Integer> {
     /** Fails before anything is deleted if a name is mistyped or its run is still running. */
     private Map<Backend.Cluster, Set<String>> findNamedRuns() throws IOException {
         Map<Backend.Cluster, Set<String>> runIdsByCluster = new LinkedHashMap<>();
+        // A command that was killed may have submitted or deleted only some runs of a fleet.
+        Set<String> fleetRunIds = new HashSet<>();
         for (Path name : names) {
             for (RunArgument run : new RunArgument(name, clusterOptions).listRuns()) {
+                if (FleetIndex.holdsFleet(name)) {
+                    fleetRunIds.add(run.getRunId());
+                }
                 runIdsByCluster
                         .computeIfAbsent(run.getCluster(), cluster -> new LinkedHashSet<>())
                         .add(run.getRunId());
@@ -78,13 +86,23 @@ public final class DeleteCommand implements Callable<Integer> {
         for (Map.Entry<Backend.Cluster, Set<String>> entry : runIdsByCluster.entrySet()) {
             try (ClusterClient client = entry.getKey().openClient()) {
                 for (String runId : entry.getValue()) {
-                    if (!client.getRunStatus(runId).hasStop()) {
-                        throw new IOException("Run " + runId + " is still running. Cancel it first.");
-                    }
+                    checkStopped(client, runId, fleetRunIds.contains(runId));
                 }
             }
         }
         return runIdsByCluster;
+    }
+
+    private static void checkStopped(ClusterClient client, String runId, boolean mayBeMissing) throws IOException {
+        try {
+            if (!client.getRunStatus(runId).hasStop()) {
+                throw new IOException("Run " + runId + " is still running. Cancel it first.");
+            }
+        } catch (IOException e) {
+            if (!mayBeMissing || !RunDeletedException.isRunMissing(e)) {
+                throw e;
+            }
+        }
     }
 
     private Map<Backend.Cluster, Set<String>> findOldRuns(Duration age) throws IOException {

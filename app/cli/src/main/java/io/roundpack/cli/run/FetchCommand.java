@@ -2,6 +2,7 @@ package io.roundpack.cli.run;
 
 import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
 import io.roundpack.model.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,8 +33,12 @@ public final class FetchCommand implements Callable<Integer> {
     @Mixin
     private RunPresenter presenter;
 
+    @Mixin
+    private MaxGapOption maxGap;
+
     @Override
     public Integer call() throws IOException {
+        SolveOptions options = maxGap.applyTo(new SolveOptions());
         if (run.findFleetDirectory().isPresent()) {
             if (outputDirectory != null) {
                 throw new BadInputException(
@@ -41,11 +46,11 @@ public final class FetchCommand implements Callable<Integer> {
             }
             Path directory = run.findFleetDirectory().orElseThrow();
             return new FleetPresenter(presenter, directory)
-                    .presentResult(FleetRun.fetch(run.listRuns().get(0).getCluster(), directory));
+                    .presentResult(FleetRun.fetch(run.listRuns().get(0).getCluster(), directory, options));
         }
         Path directory = Optional.ofNullable(outputDirectory)
                 .or(run::findDirectory)
                 .orElseThrow(() -> new BadInputException("--output is required with a run id."));
-        return presenter.presentResult(Run.fetch(run.getCluster(), run.getRunId(), directory), directory);
+        return presenter.presentResult(Run.fetch(run.getCluster(), run.getRunId(), directory, options), directory);
     }
 }

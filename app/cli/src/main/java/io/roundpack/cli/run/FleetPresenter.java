@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
-import picocli.CommandLine.ExitCode;
 
 /** Presents the runs of an input with several clusters, under the output options of {@code presenter}. */
 record FleetPresenter(RunPresenter presenter, Path directory) {
@@ -67,11 +66,11 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                 .orElse(StopReason.OPTIMAL);
         presenter.printLine((StopText.isFinal(reason) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(reason, /* deadlinePassed= */ false, directory));
-        boolean hasFailure = false;
         for (RunResult result : results) {
-            hasFailure |= presenter.reportProblems(result, directory, "Cluster " + quoteCluster(result.plan()) + ": ");
+            presenter.reportProblems(result, directory, "Cluster " + quoteCluster(result.plan()) + ": ");
         }
-        return hasFailure || presenter.reportExcessGap(fleet.getGap(), directory) ? ExitCode.SOFTWARE : ExitCode.OK;
+        presenter.reportExcessGap(fleet.getGap(), fleet.getMaxGap(), directory);
+        return presenter.reportOutcome(fleet.getOutcome());
     }
 
     private static List<String> formatTable(List<RunResult> results, boolean hasCurrentHosts) {
@@ -80,14 +79,15 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
             columns.addAll(CHANGE_COLUMNS);
         }
         List<List<String>> rows = new ArrayList<>();
-        rows.add(createRow("Cluster", columns.stream().map(Column::header).toList(), "Stopped"));
+        rows.add(createRow("Cluster", columns.stream().map(Column::header).toList(), "Stopped", "Outcome"));
         for (RunResult result : results) {
             rows.add(createRow(
                     quoteCluster(result.plan()),
                     sumColumns(columns, List.of(result)),
-                    result.stop().formatReason()));
+                    result.stop().formatReason(),
+                    result.getOutcome().formatName()));
         }
-        rows.add(createRow("Total", sumColumns(columns, results), ""));
+        rows.add(createRow("Total", sumColumns(columns, results), "", ""));
         return PlanSummary.alignColumns(rows);
     }
 
@@ -98,10 +98,10 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                 .toList();
     }
 
-    private static List<String> createRow(String first, List<String> middle, String last) {
+    private static List<String> createRow(String first, List<String> middle, String... last) {
         List<String> row = new ArrayList<>(middle);
         row.add(0, first);
-        row.add(last);
+        row.addAll(List.of(last));
         return row;
     }
 

@@ -4,9 +4,10 @@ import io.roundpack.api.SolveOptions;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that end a search. */
+/** The limits of a run, which a resume may change. */
 final class LimitOptions {
     @Option(
             names = "--deadline",
@@ -24,6 +25,9 @@ final class LimitOptions {
             description = "Stop once the run's tasks have used about N seconds of worker time in all.")
     private @Nullable Integer maxWorkerSeconds;
 
+    @Mixin
+    private MaxGapOption maxGap;
+
     /** Call it last: it records the time that the command has already used. */
     SolveOptions applyTo(SolveOptions options) {
         if (deadline != null) {
@@ -35,8 +39,9 @@ final class LimitOptions {
         if (maxWorkerSeconds != null) {
             options.setMaxWorkerSeconds(maxWorkerSeconds);
         }
-        return options.setElapsedTime(
-                Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
+        return maxGap.applyTo(options)
+                .setElapsedTime(
+                        Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
     }
 
     /** Returns the options that continue a run of an earlier start of this command, whose deadline stands. */

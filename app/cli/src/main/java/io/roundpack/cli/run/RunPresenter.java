@@ -7,6 +7,7 @@ import io.roundpack.cli.Console;
 import io.roundpack.cli.Signals;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
@@ -23,38 +24,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Optional;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Model.CommandSpec;
+import java.util.OptionalInt;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 /** The progress lines, the summary and the exit status of the commands that write a result. */
 final class RunPresenter {
-    private static final int EXIT_HOSTS_DO_NOT_SUFFICE = 3;
-    private static final int EXIT_ANSWER_UNKNOWN = 4;
-
     @Option(
             names = {"-q", "--quiet"},
             description = "Print only warnings and errors.")
     private boolean quiet;
-
-    @Spec(Spec.Target.MIXEE)
-    private CommandSpec command;
-
-    private int maxGap = Integer.MAX_VALUE;
-
-    @Option(
-            names = "--max-gap",
-            paramLabel = "N",
-            description = "Exit with status 1 if the hosts exceed the lower bound by more than N.")
-    void setMaxGap(int newMaxGap) {
-        if (newMaxGap < 0) {
-            throw new ParameterException(command.commandLine(), "--max-gap (" + newMaxGap + ") must not be negative.");
-        }
-        maxGap = newMaxGap;
-    }
 
     void printLine(String line) {
         if (!quiet) {
@@ -72,6 +50,7 @@ final class RunPresenter {
     /** Sends this process's log to {@code directory}, and its signals to the given actions. */
     void attachProcess(Path directory, Runnable cancelAction, Runnable detachAction) throws IOException {
         Path logFile = OutputDirectory.getLogFile(directory);
+        AtomicFiles.createDirectories(OutputDirectory.getLogDirectory(directory));
         AtomicFiles.createFile(logFile, ByteString.EMPTY);
         Logging.redirectLog(new FileOutputStream(logFile.toFile(), /* append= */ true));
         // Only Ctrl-C stops a cluster's run. A shutdown of this machine or a closed terminal must not.
@@ -130,44 +109,52 @@ final class RunPresenter {
         printLine((StopText.isFinal(result.stop().reason()) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
         PlanSummary.describePlan(result.plan(), result.moves()).forEach(this::printLine);
-        if (reportProblems(result, directory, "") || reportExcessGap(result.getGap(), directory)) {
-            return ExitCode.SOFTWARE;
-        }
-        return switch (result.getAnswer().orElse(RunResult.Answer.YES)) {
-            case YES -> ExitCode.OK;
-            case NO -> EXIT_HOSTS_DO_NOT_SUFFICE;
-            case UNKNOWN -> EXIT_ANSWER_UNKNOWN;
-        };
+        reportProblems(result, directory, "");
+        reportExcessGap(result.getGap(), result.maxGap(), directory);
+        return reportOutcome(result.getOutcome());
     }
 
-    /** Prints the warnings and errors of {@code result} after {@code prefix}, and returns whether it is a failure. */
-    boolean reportProblems(RunResult result, Path directory, String prefix) {
+    /** Prints the warnings and errors of {@code result} after {@code prefix}. */
+    void reportProblems(RunResult result, Path directory, String prefix) {
         PlanSummary.listWarnings(result.plan(), result.moves())
                 .forEach(warning -> Console.printWarning(prefix + warning));
         String explanation = prefix + StopText.explainStop(result.stop());
         if (result.stop().reason() == StopReason.FAILED) {
             Console.printError(explanation + " See " + OutputDirectory.getLogFile(directory) + ".");
-            return true;
+            return;
         }
-        if (StopText.isAbnormal(result.stop().reason())) {
+        if (StopText.isAbnormal(result.stop())) {
             Console.printWarning(explanation);
         } else if (!result.stop().cause().isEmpty()) {
             Console.printWarning(
-                    prefix + "A task failed on every attempt: " + result.stop().cause());
+                    prefix + "The run had an error: " + result.stop().cause());
         }
-        Optional<String> moveError =
-                result.moves().flatMap(moves -> MoveText.explainExceededLimit(result.plan(), moves));
-        moveError.ifPresent(message -> Console.printError(prefix + message));
-        return moveError.isPresent();
+        result.moves()
+                .flatMap(moves -> MoveText.explainExceededLimit(result.plan(), moves))
+                .ifPresent(message -> Console.printError(prefix + message));
     }
 
-    /** Prints an error and returns true if {@code gap} exceeds --max-gap. */
-    boolean reportExcessGap(int gap, Path directory) {
-        if (gap > maxGap) {
-            Console.printError("The gap (" + gap + ") exceeds --max-gap (" + maxGap + "). The placement in " + directory
-                    + " is feasible.");
+    void reportExcessGap(int gap, OptionalInt maxGap, Path directory) {
+        if (gap > maxGap.orElse(Integer.MAX_VALUE)) {
+            Console.printError("The gap (" + gap + ") exceeds --max-gap (" + maxGap.getAsInt() + "). The placement in "
+                    + directory + " is feasible.");
         }
-        return gap > maxGap;
+    }
+
+    /** Returns the exit status, after an error line if no earlier line accounts for it. */
+    int reportOutcome(Outcome outcome) {
+        String explanation = switch (outcome) {
+            case CANCELLED -> "The run was cancelled, so its plan is not to be executed.";
+            case NOT_SEARCHED -> "No search ran, so the plan is only the initial placement.";
+            case HOSTS_MISSING -> "The plan cannot be executed: it needs hosts that --hosts does not list.";
+            case CLUSTERS_REFUSED -> "Some clusters have no plan. The plans of the others may be executed.";
+            case FAILED, MAX_MOVES_EXCEEDED, MAX_GAP_EXCEEDED, MAX_HOSTS_INSUFFICIENT, MAX_HOSTS_UNKNOWN, EXECUTABLE ->
+                "";
+        };
+        if (!explanation.isEmpty()) {
+            Console.printError(explanation);
+        }
+        return outcome.getExitStatus();
     }
 
     private static String explainAnswer(RunResult.Answer answer, int maxHosts) {

@@ -21,7 +21,9 @@ final class StopText {
             case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
             case TARGET_DECIDED -> "It is known whether --max-hosts hosts suffice.";
             case MAX_MOVES -> "The fewest hosts are proven, but no plan for them was found within --max-moves.";
-            case CANCELLED -> "The run was cancelled. This is the best result so far.";
+            case CANCELLED ->
+                (stop.isRemoteCancellation() ? stop.cause() : "The run was cancelled.")
+                        + " This is the best result so far.";
             case TASKS_FAILED -> "Every task failed in several consecutive rounds: " + stop.cause();
             case FAILED -> "The search failed: " + stop.cause();
             case CLUSTER_UNREACHABLE ->
@@ -30,12 +32,12 @@ final class StopText {
         };
     }
 
-    /** Returns whether {@code reason} needs an operator's attention. */
-    static boolean isAbnormal(StopReason reason) {
-        return switch (reason) {
+    /** Returns whether {@code stop} needs an operator's attention. */
+    static boolean isAbnormal(Stop stop) {
+        return switch (stop.reason()) {
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
-            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES, CANCELLED, DETACHED ->
-                false;
+            case CANCELLED -> stop.isRemoteCancellation();
+            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES, DETACHED -> false;
         };
     }
 

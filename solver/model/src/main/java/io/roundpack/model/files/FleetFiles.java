@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.hash.Hashing;
+import io.roundpack.model.Outcome;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.BinaryOperator;
 
 /**
@@ -40,8 +42,8 @@ public final class FleetFiles {
             "nodes",
             "worker_seconds");
     private static final List<String> MAXIMIZED_FIELDS = List.of("migration_steps", "rounds", "wall_seconds");
-    private static final List<String> CLUSTER_FIELDS =
-            List.of("run_id", "status", "hosts", "lower_bound", "gap", "migrations", "hosts_to_add", "stop_reason");
+    private static final List<String> CLUSTER_FIELDS = List.of(
+            "run_id", "outcome", "status", "hosts", "lower_bound", "gap", "migrations", "hosts_to_add", "stop_reason");
     private static final JSON CODEC =
             JSON.std.with(JSON.Feature.USE_BIG_DECIMAL_FOR_FLOATS, JSON.Feature.PRETTY_PRINT_OUTPUT);
 
@@ -119,9 +121,28 @@ public final class FleetFiles {
                 .orElseThrow();
         total.put("stop_reason", worstStop.getText("stop_reason"));
         total.put("cause", worstStop.getText("cause"));
+        putOutcome(results, total);
         total.put("clusters", clusters);
         total.put("input_sha256", results.get(0).getText("input_sha256"));
         return total;
+    }
+
+    /** A result of a release before 0.3.0 has no outcome. One without a gap keeps an earlier max_gap. */
+    private static void putOutcome(List<JsonFields> results, Map<String, Object> total) {
+        if (results.stream().allMatch(result -> result.hasField("outcome"))) {
+            OptionalInt maxGap = results.stream()
+                    .filter(result -> result.getNumber("gap").signum() > 0 && result.hasField("max_gap"))
+                    .mapToInt(result -> result.getNumber("max_gap").intValueExact())
+                    .min();
+            Outcome outcome = Outcome.combineClusters(
+                    results.stream()
+                            .map(result -> Outcome.parseName(result.getText("outcome")))
+                            .toList(),
+                    new JsonFields(total).getNumber("gap").intValueExact(),
+                    maxGap,
+                    false);
+            total.put("outcome", outcome.formatName());
+        }
     }
 
     private static void combineField(

@@ -41,7 +41,7 @@ class ClusterOutageTest extends CommandTestBase {
         Instant deadline = Instant.now().plusSeconds(12);
         RoundpackProcess solve = startSolve(output, cluster.getClusterOption(), "--deadline=12s");
 
-        assertThat(solve.expectExit(0).readStderr()).contains("warning: The cluster is unreachable");
+        assertThat(solve.expectExit(5).readStderr()).contains("warning: The cluster is unreachable");
         assertResultWrittenBy(deadline);
         assertThat(HARD_INSTANCE.checkResult(output).get("stop_reason").textValue())
                 .isEqualTo("cluster_unreachable");
@@ -86,7 +86,8 @@ class ClusterOutageTest extends CommandTestBase {
                 () -> cluster.getClient().getRunStatus(runId).hasStop());
         cluster.getMaster(0).kill();
 
-        RoundpackProcess resume = harness.runCommand("resume", output, "--deadline=1ms");
+        RoundpackProcess resume =
+                harness.startCommand("resume", output, "--deadline=1ms").expectExit(5);
 
         assertThat(resume.readStderr()).contains("the cluster may hold a better one");
         assertThat(HARD_INSTANCE.checkResult(output).get("cause").textValue()).contains("Connection refused");

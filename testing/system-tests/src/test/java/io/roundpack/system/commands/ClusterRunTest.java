@@ -149,7 +149,9 @@ class ClusterRunTest extends CommandTestBase {
 
         cluster.getMaster(0).sendSignal("STOP");
 
-        assertThat(solve.expectExit(0).readStderr()).contains("warning: The cluster is unreachable");
+        waitUntil("the end of the command", () -> !solve.getHandle().isAlive());
+        boolean searched = output.readResult().get("complete_tasks").intValue() > 0;
+        assertThat(solve.expectExit(searched ? 0 : 5).readStderr()).contains("warning: The cluster is unreachable");
         assertThat(HARD_INSTANCE.checkResult(output).get("stop_reason").textValue())
                 .isEqualTo("cluster_unreachable");
         assertResultWrittenBy(deadline);

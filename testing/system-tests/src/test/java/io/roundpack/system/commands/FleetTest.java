@@ -4,6 +4,10 @@ import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.api.FleetRun;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -13,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Pins, host states and several clusters, through the commands. */
@@ -129,18 +135,53 @@ class FleetTest extends CommandTestBase {
     }
 
     @Test
-    void solveNamesTheRemedyForRunsThatAnInterruptedSolveLeftWithoutAnIndex() throws IOException {
+    void solveRepeatsASetupThatWasKilledBeforeItsIndex() throws IOException {
+        Path input = writeTwinClusters();
+        InputOptions options = InputOptions.forHost(Map.of("a", "999", "b", "999", "c", "999", "d", "999", "e", "999"));
+        FleetRun.create(WorkloadReader.readWorkloads(input, options), output.directory(), new SolveOptions())
+                .close();
+        Files.delete(output.directory().resolve("clusters.json"));
+        // This run was killed before its store was complete, and the other one after it.
+        Files.delete(output.directory().resolve("clusters/1-east/rounds.jsonl"));
+        Files.delete(output.directory().resolve("clusters/1-east/store/format"));
+
+        harness.runCommand("solve", input, TestInstance.HOST_OPTION, "-o", output, "--max-rounds=0");
+
+        harness.runCommand("verify", output, "--input", input);
+    }
+
+    @Test
+    void solveKeepsARunWithRoundsInADirectoryWithoutAnIndex() throws IOException {
         Path input = writeTwinClusters();
         Path firstRun = output.directory().resolve("clusters/1-east");
         harness.runCommand(
                 "solve", input, TestInstance.HOST_OPTION, "--include=cluster=east", "-o", firstRun, "--max-rounds=0");
+        Map<Path, String> hashes = hashFiles(firstRun);
 
         RoundpackProcess solve = harness.startCommand("solve", input, TestInstance.HOST_OPTION, "-o", output);
 
-        assertThat(solve.expectExit(2).readStderr())
-                .contains(
-                        "clusters.json is missing",
-                        "Delete " + output.directory().resolve("clusters"));
+        assertThat(solve.expectExit(2).readStderr()).contains("already holds a run");
+        assertThat(hashFiles(firstRun)).isEqualTo(hashes);
+        assertThat(output.directory().resolve("clusters/2-_west")).doesNotExist();
+    }
+
+    @Test
+    void maxGapAppliesToTheTotalAndIsKeptUntilItIsReplaced() throws IOException {
+        List<String> rows = new ArrayList<>(List.of("name,cpu,cluster"));
+        for (String cluster : List.of("east", "west")) {
+            Stream.of(5, 4, 4, 3, 2, 2).forEach(demand -> rows.add("vm" + rows.size() + "," + demand + "," + cluster));
+        }
+        Path input = Files.write(harness.resolvePath("vms.csv"), rows);
+
+        harness.startCommand("solve", input, "--host=cpu=10", "-o", output, "--max-rounds=0", "--max-gap=1")
+                .expectExit(1);
+        harness.startCommand("resume", output, "--max-rounds=0").expectExit(1);
+
+        assertThat(output.readResult().findValuesAsText("outcome"))
+                .containsExactly("max_gap_exceeded", "executable", "executable");
+        harness.runCommand("resume", output, "--max-rounds=0", "--max-gap=2");
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("executable");
+        harness.runCommand("verify", output);
     }
 
     @Test
@@ -189,9 +230,27 @@ class FleetTest extends CommandTestBase {
             assertThat(readStatus(output).get("clusters"))
                     .extracting(run -> run.get("state").textValue())
                     .containsExactly("cancelled", "cancelled");
+            harness.startCommand("fetch", output).expectExit(6);
             cluster.startWorker(2);
             harness.runCommand("resume", output, "--max-gap=0");
             harness.runCommand("verify", output);
+        }
+    }
+
+    @Test
+    void cancelAndDeleteContinuePastARunThatTheClusterLacks() throws IOException {
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            cluster.startMasters();
+            cluster.waitUntilHealthy(0);
+            List<String> runIds = submitTwinClusters(cluster);
+            assertThat(cluster.getClient().cancelRun(runIds.get(0)).hasStop()).isTrue();
+            cluster.getClient().deleteRun(runIds.get(0));
+
+            assertThat(harness.startCommand("cancel", output).expectExit(1).readStdout())
+                    .contains(runIds.get(1) + " has stopped: cancelled");
+            harness.runCommand("delete", output);
+
+            assertThat(cluster.getClient().listRuns()).isEmpty();
         }
     }
 

@@ -71,7 +71,7 @@ class LocalFaultTest extends CommandTestBase {
         }
 
         assertThat(workers).isNotEmpty();
-        assertThat(solve.expectExit(0).readStdout()).contains("no search ran");
+        assertThat(solve.expectExit(5).readStdout()).contains("no search ran");
         assertThat(solve.readStderr()).containsPattern("warning: .*no search ran");
         assertThat(HARD_INSTANCE.checkResult(output).get("stop_reason").textValue())
                 .isEqualTo("deadline_without_search");

@@ -67,7 +67,8 @@ class RollingUpgradeTest extends CommandTestBase {
         RunOutput newOutput = new RunOutput(harness.resolvePath("new"));
         harness.startOtherVersion("solve", "hard.vbp", "-o", newOutput, cluster.getClusterOption(), "--max-rounds=1")
                 .expectExit(0);
-        fetch.expectExit(0);
+        // The run was cancelled.
+        fetch.expectExit(6);
 
         assertThat(fetchedOutput.readStateDigests()).isEqualTo(output.readStateDigests());
         harness.startOtherVersion("verify", fetchedOutput).expectExit(0);

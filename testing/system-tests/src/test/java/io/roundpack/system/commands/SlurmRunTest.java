@@ -181,7 +181,7 @@ class SlurmRunTest {
         PrivateSlurmCluster.waitUntil(
                 () -> Files.exists(log) && Files.readString(log).contains("squeue"));
         solve.sendSignal("TERM");
-        solve.expectExit(0);
+        solve.expectExit(5);
 
         assertThat(Files.readAllLines(log))
                 .containsOnly("scontrol remote", "sbatch remote", "squeue remote", "scancel remote");

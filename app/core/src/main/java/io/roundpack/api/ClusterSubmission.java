@@ -1,0 +1,88 @@
+package io.roundpack.api;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.roundpack.api.ClusterExecution.StartMode;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.ClusterUnreachableException;
+import io.roundpack.store.AtomicFiles;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a run to its cluster. No later command repeats that, so a deleted run stays deleted. Thread-safe. */
+final class ClusterSubmission {
+    /** Short, because the cluster has already been unreachable once and the user has not been warned yet. */
+    private static final long CONFIGURATION_TIMEOUT_SECONDS = 2;
+
+    private final Backend.Cluster cluster;
+    private final ClusterClient client;
+    private final OutputDirectory directory;
+    private final boolean isResumed;
+
+    /** Present while run.pb is provisional. Guarded by this, which is never held across a call to the cluster. */
+    private @Nullable NewRun unconfiguredRun;
+
+    /** {@code setup} must be that of a run with a cluster backend. */
+    ClusterSubmission(RunSetup setup, ClusterClient client) {
+        this.cluster = (Backend.Cluster) setup.backend();
+        this.client = client;
+        this.directory = setup.directory();
+        this.isResumed = setup.mode() != StartMode.CREATE;
+        this.unconfiguredRun = setup.unconfiguredRun();
+    }
+
+    /** Records that the cluster has stored the run in {@code directory}. */
+    static void recordSubmission(OutputDirectory directory) throws IOException {
+        AtomicFiles.createFile(OutputDirectory.getSubmissionMarker(directory.getPath()), ByteString.EMPTY);
+    }
+
+    /** Returns whether run.pb still waits for the cluster's worker count and launch delay. */
+    synchronized boolean isProvisional() {
+        return unconfiguredRun != null;
+    }
+
+    /** Returns the run file, whose definition no longer changes. Round 0 depends on it. */
+    synchronized RunFile freezeRunFile() {
+        unconfiguredRun = null;
+        return directory.getRunFile();
+    }
+
+    /**
+     * Submits the run unless an earlier command has.
+     *
+     * @throws ClusterUnreachableException if the call must be repeated
+     */
+    void submitRun(Deadline searchDeadline) throws IOException {
+        configureRun();
+        // A client computes no round after round 0, and releases before 0.3.0 wrote no marker.
+        if (isResumed
+                && (OutputDirectory.wasSubmitted(directory.getPath())
+                        || directory.getStore().countCommits() > 1)) {
+            return;
+        }
+        RunFile runFile = freezeRunFile();
+        client.submitRun(runFile.getDefinition(), searchDeadline, RunFiles.getLimits(runFile));
+        recordSubmission(directory);
+    }
+
+    private void configureRun() throws IOException {
+        NewRun newRun;
+        synchronized (this) {
+            newRun = unconfiguredRun;
+        }
+        if (newRun == null) {
+            return;
+        }
+        RunFile runFile = newRun.configureForCluster(
+                cluster, client, Deadline.after(CONFIGURATION_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+        synchronized (this) {
+            if (unconfiguredRun != null) {
+                directory.writeRunFile(runFile);
+                unconfiguredRun = null;
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.roundpack.api;
+
+import com.google.common.io.MoreFiles;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.files.FleetFiles;
+import io.roundpack.model.files.FleetIndex;
+import io.roundpack.output.DirectoryLock;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
+import io.roundpack.store.AtomicFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
+ * before that. So a directory without an index can be set up again, and one with an index can be resumed.
+ */
+final class FleetDirectory implements Closeable {
+    private final Path path;
+    private final FleetIndex index;
+    /** Whether the directory did not exist before this command. */
+    private final boolean isCreated;
+
+    private final DirectoryLock lock;
+
+    private FleetDirectory(Path path, FleetIndex index, boolean isCreated) throws IOException {
+        this.isCreated = isCreated;
+        this.path = path;
+        this.index = index;
+        this.lock = DirectoryLock.acquireLock(path);
+    }
+
+    /** Prepares {@code path} for the runs of {@code index}. {@link #publishIndex} completes the setup. */
+    static FleetDirectory createFleet(Path path, FleetIndex index) throws IOException {
+        OutputDirectory.checkAvailable(path);
+        boolean isCreated = Files.notExists(path);
+        AtomicFiles.createDirectories(path);
+        FleetDirectory directory = new FleetDirectory(path, index, isCreated);
+        try {
+            if (FleetIndex.holdsFleet(path)) {
+                throw new BadInputException("Another command has just created a run in " + path + ".");
+            }
+            directory.deleteUnstartedRuns();
+        } catch (IOException | RuntimeException e) {
+            directory.close();
+            throw e;
+        }
+        return directory;
+    }
+
+    static FleetDirectory openFleet(Path path) throws IOException {
+        return new FleetDirectory(path, FleetIndex.readIndex(path), /* isCreated= */ false);
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    FleetIndex getIndex() {
+        return index;
+    }
+
+    List<Path> listRunDirectories() {
+        return index.listRunDirectories(path);
+    }
+
+    /** Call it once every run exists. */
+    void publishIndex() throws IOException {
+        AtomicFiles.createDirectories(OutputDirectory.getLogDirectory(path));
+        AtomicFiles.writeFile(path.resolve(FleetIndex.FILE_NAME), index.formatIndex());
+    }
+
+    /** Deletes what a setup has left that did not publish its index. */
+    private void deleteUnstartedRuns() throws IOException {
+        Path parent = path.resolve(FleetIndex.RUNS_DIRECTORY_NAME);
+        if (Files.isDirectory(parent)) {
+            for (Path runDirectory : MoreFiles.listFiles(parent)) {
+                OutputDirectory.deleteIfUnstarted(runDirectory);
+            }
+        }
+    }
+
+    /** While result.json exists, all files describe the same results. There are none unless every run has one. */
+    void writeTotals() throws IOException {
+        boolean isComplete =
+                listRunDirectories().stream().allMatch(run -> Files.exists(run.resolve(ResultFiles.RESULT_FILE_NAME)));
+        Map<String, byte[]> contents = isComplete ? FleetFiles.deriveFiles(path, index) : Map.of();
+        if (Files.deleteIfExists(path.resolve(FleetFiles.RESULT_FILE_NAME))) {
+            AtomicFiles.syncPath(path);
+        }
+        for (Map.Entry<String, byte[]> file : contents.entrySet()) {
+            AtomicFiles.writeFile(path.resolve(file.getKey()), file.getValue());
+        }
+    }
+
+    /** Removes what a failed setup has written. Call it after closing the runs. */
+    void discardSetup() throws IOException {
+        deleteUnstartedRuns();
+        Path parent = path.resolve(FleetIndex.RUNS_DIRECTORY_NAME);
+        if (Files.isDirectory(parent) && MoreFiles.listFiles(parent).isEmpty()) {
+            Files.delete(parent);
+        }
+        // The one file is the lock.
+        if (isCreated && MoreFiles.listFiles(path).size() == 1) {
+            MoreFiles.deleteRecursively(path);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

@@ -1,0 +1,33 @@
+# Exit statuses that a script can act on
+
+## Problem
+
+`solve && execute` was unsafe. Status 0 meant only that a placement was on disk: also when no worker had ever run, when an operator had
+cancelled the run, and when the plan moved a VM to a host that the inventory lacks. The command computed its status while printing, so
+neither `result.json` nor the Java API had it, and `--max-gap` lived only in the process that parsed it.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Where the status is computed | In the presenter; from the stored result | From the result, as one enum in order of precedence. The command, `result.json`, the total of several clusters and the API cannot disagree |
+| Precedence | Keep every released non-zero status and only split 0; causes before consequences | Causes first. A run without a search nearly always has a gap, so a script with `--max-gap` would never have seen status 5 |
+| `--max-gap` and `--max-moves` | New statuses; keep 1 | Keep 1, which released scripts test for. `outcome` tells them apart |
+| Ctrl-C, SIGTERM and `Run.cancel` | Status 6; status 0 | 0 if a search ran. The caller asked for the best plan so far, and the API's documented way to stop at a small gap is `cancel`. Only a cancellation that the caller did not make is news to it |
+| A run that is still active, or whose cluster was lost after some rounds | A status of its own; 0 | 0. The plan is feasible, ordered and searched, and `stop_reason` says that a better one may follow |
+| New hosts without `--hosts` | Status 7; a warning | A warning. The file names only hosts that run a VM, so the others are unknown |
+| Refused clusters | Highest or lowest precedence | Lowest, so that 8 promises that every plan that was written may be executed |
+
+"No search ran" is read from the rounds, not from the stop reason: an unreachable cluster, failed tasks, a signal and a `fetch` of a
+queued run all give it. Tasks of the migration phase do not count as a search.
+
+## A killed setup of several clusters
+
+The index `clusters.json` is written after the runs, and nothing is searched or submitted before it. Writing it first would have needed
+the input again to complete the setup. So a repeated `solve` deletes the runs that have no round and were never submitted, under a lock
+on the whole directory, and refuses any other.
+
+## Wrong first guess
+
+`cluster status` first required a worker of the leader's code version. The documented rolling upgrade restarts the workers first and then
+waits for `healthy`, so it would have waited forever. A worker of any master's version now counts.

@@ -1,0 +1,64 @@
+package io.roundpack.model;
+
+import com.google.common.base.Ascii;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/**
+ * Whether a written plan may be executed, and otherwise why not. See docs/commands.md.
+ *
+ * <p>The constants are in order of precedence: a cause comes before the conditions that it brings about.
+ */
+public enum Outcome {
+    /** The search or a check failed. */
+    FAILED(1),
+    /** Another client cancelled the run on its cluster. */
+    CANCELLED(6),
+    /** The initial placement needed a search, and no task of it completed. */
+    NOT_SEARCHED(5),
+    MAX_MOVES_EXCEEDED(1),
+    MAX_GAP_EXCEEDED(1),
+    /** It is proven that the hosts of --max-hosts do not suffice. */
+    MAX_HOSTS_INSUFFICIENT(3),
+    /** It is unknown whether the hosts of --max-hosts suffice. */
+    MAX_HOSTS_UNKNOWN(4),
+    /** The plan needs hosts that a complete inventory lacks. */
+    HOSTS_MISSING(7),
+    /** Some clusters of the input have no plan. The plans of all others may be executed. */
+    CLUSTERS_REFUSED(8),
+    EXECUTABLE(0);
+
+    private final int exitStatus;
+
+    Outcome(int exitStatus) {
+        this.exitStatus = exitStatus;
+    }
+
+    /** Returns the outcome of an input with several clusters, to whose {@code totalGap} {@code maxGap} applies. */
+    public static Outcome combineClusters(
+            Collection<Outcome> clusterOutcomes, int totalGap, OptionalInt maxGap, boolean hasRefusedClusters) {
+        Set<Outcome> outcomes = EnumSet.of(hasRefusedClusters ? CLUSTERS_REFUSED : EXECUTABLE);
+        outcomes.addAll(clusterOutcomes);
+        if (totalGap > maxGap.orElse(Integer.MAX_VALUE)) {
+            outcomes.add(MAX_GAP_EXCEEDED);
+        }
+        return Collections.min(outcomes);
+    }
+
+    /** The inverse of {@link #formatName}. */
+    public static Outcome parseName(String name) {
+        return valueOf(Ascii.toUpperCase(name));
+    }
+
+    /** Returns the value of outcome in result.json. */
+    public String formatName() {
+        return Ascii.toLowerCase(name());
+    }
+
+    public int getExitStatus() {
+        return exitStatus;
+    }
+}

@@ -1,0 +1,188 @@
+package io.roundpack.system.commands;
+
+import static io.roundpack.system.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.system.harness.RoundpackProcess;
+import io.roundpack.system.harness.RunOutput;
+import io.roundpack.system.harness.TestCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a script that runs unattended learns from the exit status and from outcome in result.json. */
+class ExitStatusTest extends CommandTestBase {
+    /** On hosts of 10, round 0 has 3 hosts and a bound of 2. */
+    private static final List<Integer> OPEN_DEMANDS = List.of(5, 4, 4, 3, 2, 2);
+
+    private Path writeClusters(int clusterCount) throws IOException {
+        StringBuilder text = new StringBuilder("name,cpu,cluster\n");
+        for (int cluster = 0; cluster < clusterCount; cluster++) {
+            for (int vmIndex = 0; vmIndex < OPEN_DEMANDS.size(); vmIndex++) {
+                text.append("vm" + vmIndex + "," + OPEN_DEMANDS.get(vmIndex) + ",c" + cluster + "\n");
+            }
+        }
+        return Files.writeString(harness.resolvePath("vms.csv"), text);
+    }
+
+    private RoundpackProcess startSmallSolve(Path input, Object... options) {
+        return harness.startCommand("solve", input, "-o", output, "--workers=1", "--quiet", List.of(options));
+    }
+
+    private void assertOutcome(RoundpackProcess command, int expectedStatus, String expectedOutcome)
+            throws IOException {
+        command.expectExit(expectedStatus);
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo(expectedOutcome);
+    }
+
+    private static TestCluster startWithoutWorkers(TestCluster cluster) {
+        cluster.startMasters();
+        cluster.waitUntilHealthy(0);
+        return cluster;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"maintenance, 0, 7, hosts_missing", "on, 1, 7, hosts_missing", "on, 0, 0, executable"})
+    void aPlanMayUseOnlyTheHostsOfACompleteInventory(
+            String state, int spareHostCount, int expectedStatus, String expectedOutcome) throws IOException {
+        Path input = Files.writeString(harness.resolvePath("vms.csv"), "name,cpu,current_host\na,6,h1\nb,7,h2\n");
+        Path hosts = Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2," + state + "\n");
+
+        assertOutcome(
+                startSmallSolve(input, "--host=cpu=10", "--hosts", hosts, "--spare-hosts", spareHostCount),
+                expectedStatus,
+                expectedOutcome);
+        assertOutcome(harness.startCommand("resume", output), expectedStatus, expectedOutcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "10, --max-gap=0, 5, not_searched",
+        "10, --max-hosts=2, 5, not_searched",
+        "10, --max-hosts=3, 0, executable",
+        "10, --max-rounds=0, 0, executable",
+        "20, --max-gap=0, 0, executable"
+    })
+    void anUnreachableClusterMattersOnlyIfASearchIsNeeded(
+            int capacity, String option, int expectedStatus, String expectedOutcome) throws IOException {
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            assertOutcome(
+                    startSmallSolve(
+                            writeClusters(1),
+                            "--host=cpu=" + capacity,
+                            cluster.getClusterOption(),
+                            "--deadline=1s",
+                            option),
+                    expectedStatus,
+                    expectedOutcome);
+        }
+    }
+
+    @Test
+    void everyClusterOfAnInputGetsRound0FromBehindAListenerThatNeverResponds() throws IOException {
+        try (TestCluster unused = new TestCluster(harness, 1);
+                ServerSocket listener = new ServerSocket(0, 1000, InetAddress.getByName("127.0.0.1"))) {
+            String clusterOption = "--cluster=127.0.0.1:" + listener.getLocalPort();
+
+            startSmallSolve(writeClusters(12), "--host=cpu=10", clusterOption, "--deadline=2s")
+                    .expectExit(5);
+
+            assertThat(output.readResult().findValuesAsText("outcome"))
+                    .hasSize(13)
+                    .containsOnly("not_searched");
+            assertThat(output.readResult().findValuesAsText("stop_reason")).containsOnly("cluster_unreachable");
+            harness.runCommand("verify", output);
+        }
+    }
+
+    @Test
+    void aClusterWithoutAQuorumIsUnreachable() throws IOException {
+        try (TestCluster cluster = new TestCluster(harness, 3)) {
+            cluster.startMaster(0);
+            waitUntil(
+                    "a response",
+                    () -> cluster.getClient().getSnapshot().masters().values().stream()
+                            .anyMatch(master -> !master.getCodeVersion().isEmpty()));
+
+            assertOutcome(
+                    startSmallSolve(writeClusters(1), "--host=cpu=10", cluster.getClusterOption(), "--deadline=2s"),
+                    5,
+                    "not_searched");
+        }
+    }
+
+    @Test
+    void aDetachedFleetThatFindsNoClusterLeavesNothingBehind() throws IOException {
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            startSmallSolve(writeClusters(2), "--host=cpu=10", cluster.getClusterOption(), "--deadline=1s", "--detach")
+                    .expectExit(1);
+
+            assertThat(output.directory()).doesNotExist();
+        }
+    }
+
+    @Test
+    void aRunThatIsCancelledAndDeletedElsewhereIsReportedAndStaysDeleted() throws IOException {
+        try (TestCluster cluster = startWithoutWorkers(new TestCluster(harness, 1))) {
+            RoundpackProcess solve = startSmallSolve(writeClusters(1), "--host=cpu=10", cluster.getClusterOption());
+            output.waitForRound(0);
+
+            harness.runCommand("cancel", output);
+
+            assertOutcome(solve, 6, "cancelled");
+            assertThat(output.readResult().get("stop_reason").textValue()).isEqualTo("cancelled");
+            harness.runCommand("delete", output);
+            String result = Files.readString(output.directory().resolve("result.json"));
+            assertThat(harness.startCommand("resume", output).expectExit(1).readStderr())
+                    .contains("has been deleted");
+            assertThat(cluster.getClient().listRuns()).isEmpty();
+            assertThat(output.directory().resolve("result.json")).hasContent(result);
+            assertOutcome(harness.startCommand("resume", output, "--backend=local"), 0, "executable");
+        }
+    }
+
+    @Test
+    void aDetachedRunKeepsItsMaxGapForEveryClient() throws IOException {
+        try (TestCluster cluster = startWithoutWorkers(new TestCluster(harness, 1))) {
+            String runId = startSmallSolve(
+                            writeClusters(1),
+                            "--host=cpu=10",
+                            cluster.getClusterOption(),
+                            "--max-rounds=0",
+                            "--max-gap=0",
+                            "--detach")
+                    .expectExit(0)
+                    .readStdout()
+                    .strip();
+
+            assertOutcome(harness.startCommand("resume", output), 1, "max_gap_exceeded");
+            assertOutcome(harness.startCommand("fetch", output, "--max-gap=1"), 0, "executable");
+            assertOutcome(harness.startCommand("fetch", output), 0, "executable");
+            harness.startCommand("fetch", runId, "-o", "copy", cluster.getClusterOption())
+                    .expectExit(1);
+        }
+    }
+
+    @Test
+    void aClusterWithoutWorkersIsNotHealthyAndSearchesNothing() throws IOException {
+        try (TestCluster cluster = startWithoutWorkers(new TestCluster(harness, 1))) {
+            JsonNode status =
+                    RunOutput.parseJson(harness.startCommand("cluster", "status", "--json", cluster.getClusterOption())
+                            .expectExit(1)
+                            .readStdout());
+            assertThat(status.get("health").textValue()).isEqualTo("no_workers");
+
+            startSmallSolve(writeClusters(1), "--host=cpu=10", cluster.getClusterOption(), "--detach")
+                    .expectExit(0);
+
+            assertOutcome(harness.startCommand("fetch", output), 5, "not_searched");
+        }
+    }
+}
