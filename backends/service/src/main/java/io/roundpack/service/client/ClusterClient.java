@@ -1,9 +1,14 @@
 package io.roundpack.service.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
@@ -18,7 +23,6 @@ import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunRequest;
-import io.roundpack.service.proto.RunServiceGrpc.RunServiceBlockingStub;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.service.proto.SubmitRunRequest;
@@ -29,10 +33,8 @@ import io.roundpack.store.BlobReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClient implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+    /** Includes the connection set-up of a cold JVM. */
+    private static final long SNAPSHOT_TIMEOUT_MILLIS = 5000;
 
     private static final int MAX_JOB_SUBMISSIONS = 4;
 
@@ -54,24 +59,26 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Returns the given masters or, once one of them has responded, all masters of the cluster. */
     public List<HostAndPort> getMasters() {
-        return connection.getMasters();
+        return connection.monitor.getMasters();
     }
 
     /** Asks every master once, concurrently. */
     public ClusterSnapshot getSnapshot() {
-        Map<HostAndPort, MasterStatus> masters = new LinkedHashMap<>();
-        connection
-                .requestEachStatus()
-                .forEach((address, response) -> masters.put(
-                        address,
-                        response.exceptionally(ClusterClient::describeFailure).join()));
+        Map<HostAndPort, ListenableFuture<MasterStatus>> responses = Maps.toMap(
+                getMasters(),
+                master -> Futures.catching(
+                        connection.monitor.requestStatus(master, SNAPSHOT_TIMEOUT_MILLIS),
+                        Throwable.class,
+                        ClusterClient::describeFailure,
+                        Runnable::run));
+        Map<HostAndPort, MasterStatus> masters = ImmutableMap.copyOf(
+                Maps.transformValues(responses, response -> requireNonNull(Futures.getUnchecked(response))));
         return masters.keySet().containsAll(getMasters()) ? new ClusterSnapshot(masters) : getSnapshot();
     }
 
     /** Gives up at {@code deadline} if that is before the usual timeout. */
     public LeaderStatus getLeaderStatus(Deadline deadline) throws IOException {
-        return connection.callLeader(
-                deadline.minimum(createDeadline()), stub -> stub.getLeaderStatus(Empty.getDefaultInstance()));
+        return callLeader(deadline.minimum(createDeadline()), stub -> stub.getLeaderStatus(Empty.getDefaultInstance()));
     }
 
     public void submitRun(RunDefinition definition, Deadline runDeadline, RunMetadata limits) throws IOException {
@@ -118,38 +125,41 @@ public final class ClusterClient implements AutoCloseable {
         return callLeader(stub -> stub.getRunDefinition(createRequest(runId)));
     }
 
-    /** Waits briefly for {@code firstRound}, and returns the run's status with the next commits, if any. */
-    public RunUpdate watchRun(String runId, int firstRound) throws IOException {
-        return callLeader(stub -> stub.watchRun(WatchRunRequest.newBuilder()
+    /** Returns the run's status with its next commits, once it has {@code firstRound} or after {@code watchTimeout}. */
+    ListenableFuture<RunUpdate> startWatch(String runId, int firstRound, Duration watchTimeout) {
+        WatchRunRequest request = WatchRunRequest.newBuilder()
                 .setRunId(runId)
                 .setFirstRound(firstRound)
-                .build()));
+                .setTimeoutMillis((int) watchTimeout.toMillis())
+                .build();
+        return connection.startCall(
+                createDeadline().offset(watchTimeout.toMillis(), MILLISECONDS), stub -> stub.watchRun(request));
+    }
+
+    LeaderConnection getConnection() {
+        return connection;
     }
 
     /** Runs a batch job, from its start again after each failover, and returns the result of each task. */
     public List<ByteString> runJob(JobRequest job) throws IOException {
-        for (int submissionCount = 1; ; submissionCount++) {
-            LeaderStatus leader = getLeaderStatus(createDeadline());
-            if (!leader.getCodeVersion().equals(job.getCodeVersion()) || leader.getWorkerCount() == 0) {
-                throw new IOException("The job needs workers of code version " + job.getCodeVersion()
-                        + ", but the cluster has " + leader.getWorkerCount() + " workers of code version "
-                        + leader.getCodeVersion() + ".");
-            }
-            try {
-                JobResponse response =
-                        callLeader(stub -> stub.withDeadlineAfter(timeout.plusMillis(job.getTimeLimitMillis()))
-                                .runJob(job));
-                if (!response.getError().isEmpty()) {
-                    throw new IOException("The batch job failed: " + response.getError());
-                }
-                return response.getTaskResultsList();
-            } catch (ClusterUnreachableException e) {
-                // The job outlasted the timeout for finding a leader. The next status call has a fresh one.
-                if (submissionCount == MAX_JOB_SUBMISSIONS) {
-                    throw e;
-                }
-            }
+        LeaderStatus leader = getLeaderStatus(createDeadline());
+        if (!leader.getCodeVersion().equals(job.getCodeVersion()) || leader.getWorkerCount() == 0) {
+            throw new IOException("The job needs workers of code version " + job.getCodeVersion()
+                    + ", but the cluster has " + leader.getWorkerCount() + " workers of code version "
+                    + leader.getCodeVersion() + ".");
         }
+        ListenableFuture<JobResponse> pending = connection.startCall(
+                createDeadline().offset(MAX_JOB_SUBMISSIONS * job.getTimeLimitMillis(), MILLISECONDS),
+                stub -> stub.runJob(job));
+        while (!connection.awaitCompletion(pending, timeout)) {
+            // Fails if the cluster has no leader any more.
+            var unused = getLeaderStatus(createDeadline());
+        }
+        JobResponse response = connection.awaitResponse(pending);
+        if (!response.getError().isEmpty()) {
+            throw new IOException("The batch job failed: " + response.getError());
+        }
+        return response.getTaskResultsList();
     }
 
     public BlobReader createBlobReader(String runId) {
@@ -187,8 +197,12 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     @CanIgnoreReturnValue
-    private <T> T callLeader(Function<RunServiceBlockingStub, T> call) throws IOException {
-        return connection.callLeader(createDeadline(), call);
+    private <T> T callLeader(LeaderConnection.Call<T> call) throws IOException {
+        return callLeader(createDeadline(), call);
+    }
+
+    private <T> T callLeader(Deadline deadline, LeaderConnection.Call<T> call) throws IOException {
+        return connection.awaitResponse(connection.startCall(deadline, call));
     }
 
     private Deadline createDeadline() {

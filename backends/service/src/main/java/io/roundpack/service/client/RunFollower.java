@@ -1,21 +1,38 @@
 package io.roundpack.service.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
+import io.roundpack.store.Blob;
+import io.roundpack.store.BlobId;
 import io.roundpack.store.Commit;
 import io.roundpack.store.RunMirror;
 import io.roundpack.store.RunReader;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.proto.CommitRecord;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Mirrors a run from a cluster into a local store. */
 public final class RunFollower {
+    /** Lets the caller see in time that the leader lives, and act on a cancellation. */
+    private static final Duration RETURN_INTERVAL = Duration.ofMillis(500);
+    /** Long, because the leader may have thousands of watches. */
+    private static final Duration WATCH_TIMEOUT = Duration.ofSeconds(10);
+
     private final ClusterClient client;
     private final String runId;
     private final RunStore target;
     private final RunMirror mirror;
     private final Runnable commitListener;
+    private @Nullable Future<RunUpdate> watch;
+    private @Nullable RunStatus lastStatus;
 
     /** Becomes the only writer of {@code target}. {@code commitListener} runs after each copied commit. */
     public RunFollower(ClusterClient client, String runId, RunStore target, Runnable commitListener)
@@ -44,18 +61,45 @@ public final class RunFollower {
         return status;
     }
 
-    /** Waits briefly for new commits and copies them. Returns a status whose last round the target holds. */
+    /**
+     * Waits briefly for new commits and copies them. Returns a status whose last round the target holds: the previous
+     * one, if a live leader has reported no change.
+     */
     public RunStatus copyNewCommits() throws IOException {
+        LeaderConnection connection = client.getConnection();
         while (true) {
-            RunUpdate update = client.watchRun(runId, target.countCommits());
-            for (CommitRecord commit : update.getCommitsList()) {
-                mirror.copyCommit(Commit.fromRecord(commit), client.createBlobReader(runId));
-                notifyListener();
+            if (watch == null) {
+                watch = client.startWatch(
+                        runId, target.countCommits(), lastStatus == null ? RETURN_INTERVAL : WATCH_TIMEOUT);
             }
-            RunStatus status = update.getStatus();
-            if (status.getCommitCount() <= target.countCommits()) {
-                return status;
+            Future<RunUpdate> response = watch;
+            if (connection.awaitCompletion(response, RETURN_INTERVAL)) {
+                watch = null;
+                lastStatus = null;
+                RunUpdate update = connection.awaitResponse(response);
+                copyCommits(update);
+                if (update.getStatus().getCommitCount() <= target.countCommits()) {
+                    lastStatus = update.getStatus();
+                    return lastStatus;
+                }
+            } else if (lastStatus != null && connection.monitor.isLeaderResponsive()) {
+                return lastStatus;
             }
+        }
+    }
+
+    private void copyCommits(RunUpdate update) throws IOException {
+        Map<BlobId, Blob> blobs = new HashMap<>();
+        update.getBlobContentsList().stream().map(Blob::of).forEach(blob -> blobs.put(blob.id(), blob));
+        for (CommitRecord record : update.getCommitsList()) {
+            Commit commit = Commit.fromRecord(record);
+            List<BlobId> missingIds = commit.blobIds().stream()
+                    .filter(id -> !blobs.containsKey(id))
+                    .toList();
+            client.createBlobReader(runId).readBlobs(missingIds).forEach(blob -> blobs.put(blob.id(), blob));
+            mirror.copyCommit(commit, id -> requireNonNull(blobs.get(id)).content());
+            missingIds.forEach(blobs::remove);
+            notifyListener();
         }
     }
 

@@ -4,23 +4,24 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.roundpack.batch.Attempt;
-import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.Task;
+import io.roundpack.batch.cluster.master.BatchMaster;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.store.Blob;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the batch jobs that clients submit outside any run. Nothing about them is stored. */
-record ClientJobs(BatchBackend backend) {
+record ClientJobs(BatchMaster batchMaster) {
     private static final Duration EXPECTED_TASK_DURATION = Duration.ofSeconds(10);
 
-    /** Runs a job with the fair share of one run. The job is cancelled if {@code call} is. */
-    JobResponse runJob(JobRequest request, Context call) throws IOException, InterruptedException {
+    /** Starts a job with the fair share of one run. The job is cancelled if {@code call} is. */
+    CompletableFuture<JobResponse> startJob(JobRequest request, Context call) throws IOException {
         Job job = new Job(
                 "job-" + UUID.randomUUID(),
                 /* epoch= */ 1,
@@ -29,8 +30,12 @@ record ClientJobs(BatchBackend backend) {
                 Lists.transform(request.getSharedInputsList(), Blob::of),
                 ByteString.EMPTY,
                 Duration.ofMillis(request.getTimeLimitMillis()));
-        call.addListener(cancelled -> backend.cancelJobs(job.owner()), Runnable::run);
-        JobResult result = backend.runJob(job);
+        CompletableFuture<JobResult> result = batchMaster.submitJob(job);
+        call.addListener(cancelled -> result.cancel(false), Runnable::run);
+        return result.thenApply(ClientJobs::describeResult);
+    }
+
+    private static JobResponse describeResult(JobResult result) {
         JobResponse.Builder response = JobResponse.newBuilder();
         if (result.status() == JobResult.Status.COMPLETE) {
             result.results().forEach(taskResult -> response.addTaskResults(taskResult.orElseThrow()));

@@ -14,13 +14,14 @@ import java.util.Set;
 
 /**
  * Decides which run is exhausting the master's heap, since any thread may get the {@link OutOfMemoryError}. It is the
- * run whose driver has allocated the most in its current or previous round. See journal/driver-memory.md.
+ * run whose driver has allocated the most in its current or previous step. See journal/driver-memory.md.
  */
 final class HeapAccounts implements Closeable {
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final long POLL_MILLIS = 20;
     /** Above the half that a trial allows one run, and below where collections follow each other without a gap. */
     private static final double MAX_LIVE_FRACTION = 0.65;
-    /** A driver causes a full collection only by allocating this fraction of the heap within one round. */
+    /** A driver causes a full collection only by allocating this fraction of the heap within one step. */
     private static final int CHECKS_PER_HEAP = 4;
     /** The errors that follow within this time have the same cause. */
     private static final long INCIDENT_SECONDS = 5;
@@ -37,18 +38,38 @@ final class HeapAccounts implements Closeable {
         watchdog.start();
     }
 
-    /** The allocations of one driver thread. */
+    /** The allocations of one step of a driver, on the thread that created this. */
+    static final class Usage implements AutoCloseable {
+        @SuppressWarnings("deprecation") // Its replacement needs Java 19.
+        private final long threadId = Thread.currentThread().getId();
+
+        private final long startBytes = readAllocatedBytes();
+        private volatile long finalBytes = -1;
+        // Guarded by the HeapAccounts.
+        private long checkedBytes;
+
+        @Override
+        public void close() {
+            finalBytes = getBytes();
+        }
+
+        private long getBytes() {
+            return finalBytes >= 0 ? finalBytes : readAllocatedBytes() - startBytes;
+        }
+
+        private long readAllocatedBytes() {
+            return THREADS.getThreadAllocatedBytes(threadId);
+        }
+    }
+
+    /** The allocations of one driver. */
     final class Account implements AutoCloseable {
         private final String runId;
         private final Runnable failureHandler;
 
-        @SuppressWarnings("deprecation") // Its replacement needs Java 19.
-        private final long threadId = Thread.currentThread().getId();
-
-        private volatile long roundStartBytes;
-        private volatile long previousRoundBytes;
+        private volatile Usage usage = new Usage();
+        private volatile long previousStepBytes;
         // Guarded by HeapAccounts.this.
-        private long checkedBytes;
         private boolean blamed;
 
         private Account(String runId, Runnable failureHandler) {
@@ -56,10 +77,11 @@ final class HeapAccounts implements Closeable {
             this.failureHandler = failureHandler;
         }
 
-        void startRound() {
-            long allocatedBytes = readAllocatedBytes();
-            previousRoundBytes = allocatedBytes - roundStartBytes;
-            roundStartBytes = allocatedBytes;
+        /** Charges the allocations of the calling thread to this account until the result is closed. */
+        Usage startStep() {
+            previousStepBytes = usage.getBytes();
+            usage = new Usage();
+            return usage;
         }
 
         @Override
@@ -70,15 +92,11 @@ final class HeapAccounts implements Closeable {
         }
 
         private long getRecentBytes() {
-            return Math.max(previousRoundBytes, readAllocatedBytes() - roundStartBytes);
-        }
-
-        private long readAllocatedBytes() {
-            return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getThreadAllocatedBytes(threadId);
+            return Math.max(previousStepBytes, usage.getBytes());
         }
     }
 
-    /** Opens the account of the calling thread. {@code failureHandler} closes its run, on any thread. */
+    /** Opens the account of a driver. {@code failureHandler} closes its run, on any thread. */
     synchronized Account openAccount(String runId, Runnable failureHandler) {
         Account account = new Account(runId, failureHandler);
         accounts.add(account);
@@ -141,13 +159,13 @@ final class HeapAccounts implements Closeable {
         return runtime.totalMemory() - runtime.freeMemory() > MAX_LIVE_FRACTION * (double) runtime.maxMemory();
     }
 
-    /** Returns whether a driver has allocated {@code minBytes} in its current round and since it was last checked. */
+    /** Returns whether a driver has allocated {@code minBytes} in its current step and since it was last checked. */
     private synchronized boolean takeUncheckedAllocation(long minBytes) {
         for (Account account : accounts) {
-            long allocatedBytes = account.readAllocatedBytes();
-            if (!account.blamed
-                    && allocatedBytes - Math.max(account.roundStartBytes, account.checkedBytes) >= minBytes) {
-                account.checkedBytes = allocatedBytes;
+            Usage usage = account.usage;
+            long allocatedBytes = usage.getBytes();
+            if (!account.blamed && allocatedBytes - usage.checkedBytes >= minBytes) {
+                usage.checkedBytes = allocatedBytes;
                 return true;
             }
         }

@@ -1,59 +1,92 @@
 package io.roundpack.service.master;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import io.roundpack.batch.JobResult;
+import io.roundpack.engine.DriverEnvironment;
+import io.roundpack.engine.DriverStep;
+import io.roundpack.engine.RoundLoop;
 import io.roundpack.engine.RoundReport;
-import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
-import io.roundpack.engine.RunOutcome;
-import io.roundpack.engine.StopReason;
 import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.rpc.Backoff;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.store.RunStore;
+import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 
 /**
- * The thread that drives one open run on the leader and closes it at its end. It restarts the driver after a storage
- * failure, such as a lost quorum or a full disk, until the run's deadline. A run that exhausts the heap is closed.
+ * Drives one open run, and closes it at its end. It is a chain of steps on shared threads: each merges a job, starts
+ * the next and writes a commit. After a storage failure, such as a lost quorum or a full disk, the run is queued again
+ * until its deadline. A run that exhausts the heap is closed.
  */
 final class HostedDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedDriver.class);
-    private static final Duration RESTART_DELAY = Duration.ofMillis(250);
+    /** The decoded problem, the verifier's copy of it and a round's state. See journal/admission.md. */
+    private static final int HEAP_BYTES_PER_SPEC_BYTE = 200;
+
     private static final String MEMORY_ADVICE =
             "Give the masters more memory and resume it, or solve it without a cluster.";
     private static final CloseReason HEAP_EXHAUSTED =
             CloseReason.forFailure("The run exhausted the leader's heap. " + MEMORY_ADVICE);
 
     private final DriverContext context;
-    private final String runId;
-    private final boolean inherited;
-    private final Thread thread;
-    private volatile @Nullable RunDriver driver;
+    private final DriverPool pool;
+    private final RunInfo run;
+    private final long deadlineNanos;
+    private final boolean suspected;
+
+    private volatile int commitCount;
     private volatile boolean stopped;
+    private volatile @Nullable Future<?> pendingResult;
     private volatile @Nullable IOException lastError;
+    private volatile HeapAccounts.@Nullable Account account;
+
+    // Only steps use these, and each step starts the next as its last action.
+    private long byteCount;
+    private int failureCount;
     private boolean passedTrial;
 
-    /** @param inherited whether the run was open before this master became the leader */
-    HostedDriver(DriverContext context, String runId, boolean inherited) {
-        this.inherited = inherited;
-        this.context = context;
-        this.runId = runId;
-        thread = new Thread(this::superviseDriver, "driver-" + runId);
-        thread.setDaemon(true);
-        thread.start();
+    private interface Step {
+        void run() throws IOException, InterruptedException, ExecutionException;
     }
 
-    boolean isActive() {
-        return !stopped;
+    /** @param suspected whether the run gets a trial process even if it is small */
+    HostedDriver(DriverContext context, DriverPool pool, RunInfo run, boolean suspected) {
+        this.context = context;
+        this.pool = pool;
+        this.run = run;
+        this.suspected = suspected;
+        deadlineNanos =
+                LongMath.saturatedAdd(context.ticker().read(), TimeUnit.NANOSECONDS.convert(run.remainingTime()));
+        commitCount = run.commitCount();
+    }
+
+    String getRunId() {
+        return run.runId();
+    }
+
+    int getCommitCount() {
+        return commitCount;
+    }
+
+    long getDeadlineNanos() {
+        return deadlineNanos;
     }
 
     /** Returns why the run is making no progress. */
@@ -61,138 +94,207 @@ final class HostedDriver {
         return Optional.ofNullable(lastError);
     }
 
-    /** Ends the thread soon and leaves the run open. The next driver's epoch fences a commit that is under way. */
-    void requestStop() {
-        stopped = true;
-        cancelDriver();
+    void startDriver() {
+        startStep(() -> loadRun(/* searches= */ true));
     }
 
-    /** Like {@link #requestStop}, and returns only once this thread can no longer close the run. */
+    /** Commits round 0 if it is missing, and closes the run. That takes one step, so it needs no admission. */
+    void startWithoutSearch() {
+        startStep(() -> loadRun(/* searches= */ false));
+    }
+
+    /** Starts no further step and leaves the run open. The next driver's epoch fences a commit that is under way. */
+    void requestStop() {
+        stopped = true;
+        cancelPendingResult();
+        pool.removeDriver(this);
+    }
+
+    /** Like {@link #requestStop}, and returns only once this driver can no longer close the run. */
     synchronized void stopDriver() {
         requestStop();
     }
 
-    private void cancelDriver() {
-        RunDriver currentDriver = driver;
-        if (currentDriver != null) {
-            currentDriver.cancelRun();
-        }
+    private void startStep(Step step) {
+        context.executor().accept(Duration.ZERO, () -> runStep(step));
     }
 
-    /** Closes the run from any thread, because its own may be allocating until the master fails. */
-    private void failForMemory() {
-        cancelDriver();
-        try {
-            closeRun(HEAP_EXHAUSTED);
-        } catch (IOException e) {
-            recordError(e);
+    private void runStep(Step step) {
+        MDC.put("run_id", run.runId());
+        if (account == null) {
+            account = context.heapAccounts().openAccount(run.runId(), () -> closeOrRetry(HEAP_EXHAUSTED));
         }
-    }
-
-    private void superviseDriver() {
-        MDC.put("run_id", runId);
-        try (HeapAccounts.Account account = context.heapAccounts().openAccount(runId, this::failForMemory)) {
-            while (!stopped) {
-                try {
-                    Optional<RunInfo> run = context.catalog().findRun(runId).filter(RunInfo::isOpen);
-                    if (run.isEmpty()) {
-                        return;
-                    }
-                    closeRun(driveRun(run.get(), account));
-                } catch (IOException e) {
-                    recordError(e);
-                    Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
-                } catch (OutOfMemoryError e) {
-                    context.heapAccounts().handleOutOfMemory();
-                    LOGGER.error("The driver ran out of memory", e);
-                    Uninterruptibles.sleepUninterruptibly(RESTART_DELAY);
-                }
+        try (HeapAccounts.Usage unused = requireNonNull(account).startStep()) {
+            if (context.heapAccounts().hasExhaustedHeap(run.runId())) {
+                closeRun(HEAP_EXHAUSTED);
             }
-        } finally {
-            stopped = true;
-        }
-    }
-
-    private CloseReason driveRun(RunInfo run, HeapAccounts.Account account) throws IOException {
-        if (context.heapAccounts().hasExhaustedHeap(runId)) {
-            return HEAP_EXHAUSTED;
-        }
-        try {
-            CloseReason reason = runDriver(run, account);
-            return context.heapAccounts().hasExhaustedHeap(runId) ? driveRun(run, account) : reason;
-        } catch (IOException e) {
-            if (!run.remainingTime().isNegative() || lastError == null) {
-                throw e;
+            if (stopped) {
+                unloadRun();
+            } else {
+                step.run();
             }
-            // A restart failed too, and it began after the deadline.
-            return CloseReason.forFailure(String.valueOf(e.getMessage()));
+        } catch (IOException | ExecutionException e) {
+            handleFailure(e instanceof IOException failure ? failure : new IOException(e.getCause()));
         } catch (RuntimeException | InterruptedException | StackOverflowError e) {
             LOGGER.error("The driver failed", e);
-            return CloseReason.forFailure(e.toString());
+            finishRun(CloseReason.forFailure(e.toString()));
+        } catch (OutOfMemoryError e) {
+            context.heapAccounts().handleOutOfMemory();
+            LOGGER.error("The driver ran out of memory", e);
+            requeueAfterFailure();
+        } finally {
+            MDC.remove("run_id");
         }
     }
 
-    private CloseReason runDriver(RunInfo run, HeapAccounts.Account account) throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        // No round is searched that could not be committed.
-        context.catalog().checkSpace();
+    private void loadRun(boolean searches) throws IOException {
+        RunStore store = context.host().openStore(run.runId());
         if (lastError instanceof DiskFullException) {
-            lastError = null;
+            setLastError(null);
         }
-        RunStore store = context.catalog().openStore(runId, context.crashPoints());
-        RunSpec spec = RunQueries.readDefinition(run, store).getSpec();
-        // A run that an earlier leader left without round 0 may be what stopped that leader.
-        boolean suspected = inherited && run.commitCount() == 0;
-        if (!passedTrial && context.trial().exhaustsHeap(spec, suspected, () -> stopped)) {
-            return CloseReason.forFailure("The run needs more than %d MiB, which is half of the leader's heap. %s"
-                    .formatted(context.trial().getHeapBytes() >> 20, MEMORY_ADVICE));
+        RunSpec spec = context.host().readSpec(run, store);
+        byteCount = (long) HEAP_BYTES_PER_SPEC_BYTE * spec.getSerializedSize();
+        if (!passedTrial && context.trial().isRequired(spec, suspected)) {
+            // A run that waits for its trial must not keep others from loading.
+            var unused = pool.recordStep(this, spec.getSerializedSize());
+            CompletableFuture<Boolean> exhaustsHeap = context.trial().startTrial(spec);
+            continueAfter(exhaustsHeap, () -> finishTrial(exhaustsHeap.get(), searches));
+            return;
         }
-        if (stopped) {
-            return new CloseReason(StopReason.CANCELLED, "");
-        }
-        passedTrial = true;
-        RunDriver newDriver = new RunDriver(runId, store, context.backend(), context.function());
-        driver = newDriver;
-        if (stopped) {
-            newDriver.cancelRun();
-        }
-        LOGGER.atInfo().addKeyValue("committed_rounds", run.commitCount()).log("Starting the driver");
-        context.metrics().recordDriverStart();
+        LOGGER.atInfo().addKeyValue("committed_rounds", commitCount).log("Starting the driver");
+        context.host().recordDriverStart();
         RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
-        RunLimits limits = new RunLimits(
-                        run.remainingTime().minusNanos(System.nanoTime() - startNanos), metadata.getMaxRound())
-                .withMaxWorkerSeconds(metadata.getMaxWorkerSeconds());
-        RunOutcome outcome = newDriver.startRun(RunOptions.fromSpec(spec), limits, round -> {
-            account.startRound();
-            recordCommit(round);
-        });
-        return new CloseReason(outcome.stopReason(), outcome.lastTaskError());
+        Duration timeLimit =
+                Duration.ofNanos(searches ? deadlineNanos - context.ticker().read() : 0);
+        RoundLoop loop = new RoundLoop(
+                // The step writes each commit itself, once it has started the next job.
+                new DriverEnvironment(
+                        run.runId(),
+                        store,
+                        context.host()::getWorkerCount,
+                        context.function(),
+                        context.ticker(),
+                        write -> {}),
+                RunOptions.fromSpec(spec),
+                new RunLimits(timeLimit, metadata.getMaxRound()).withMaxWorkerSeconds(metadata.getMaxWorkerSeconds()),
+                this::recordCommit);
+        startRound(loop);
+    }
+
+    private void finishTrial(boolean exhaustsHeap, boolean searches) throws IOException {
+        passedTrial = !exhaustsHeap;
+        if (exhaustsHeap) {
+            finishRun(CloseReason.forFailure("The run needs more than %d MiB, which is half of the leader's heap. %s"
+                    .formatted(context.trial().getHeapBytes() >> 20, MEMORY_ADVICE)));
+        } else {
+            loadRun(searches);
+        }
+    }
+
+    private void startRound(RoundLoop loop) throws IOException {
+        DriverStep step;
+        CompletableFuture<JobResult> result;
+        // Closing writes the last commit, after the job has started and even if planning fails.
+        try (loop) {
+            step = loop.planStep();
+            result = step instanceof DriverStep.RunJob next && !pool.recordStep(this, byteCount)
+                    ? context.host().submitJob(next.job())
+                    : null;
+            pendingResult = result;
+        }
+        if (result != null) {
+            continueAfter(result, () -> {
+                loop.finishRound(result.get());
+                startRound(loop);
+            });
+        } else if (step instanceof DriverStep.Stop stop) {
+            finishRun(
+                    new CloseReason(stop.outcome().stopReason(), stop.outcome().lastTaskError()));
+        } else {
+            unloadRun();
+            pool.requeueDriver(this, Duration.ZERO);
+        }
+    }
+
+    private void continueAfter(CompletableFuture<?> result, Step step) {
+        pendingResult = result;
+        if (stopped) {
+            cancelPendingResult();
+        }
+        var unused = result.whenComplete((value, failure) -> startStep(step));
+    }
+
+    private void cancelPendingResult() {
+        Future<?> result = pendingResult;
+        if (result != null) {
+            result.cancel(false);
+        }
+    }
+
+    private void handleFailure(IOException error) {
+        if (error instanceof WriteRejectedException rejection
+                && rejection.getReason() == WriteRejectedException.Reason.RUN_NOT_OPEN) {
+            requestStop();
+            unloadRun();
+        } else if (lastError != null && context.ticker().read() > deadlineNanos) {
+            finishRun(CloseReason.forFailure(String.valueOf(error.getMessage())));
+        } else {
+            setLastError(error);
+            requeueAfterFailure();
+        }
+    }
+
+    private void requeueAfterFailure() {
+        unloadRun();
+        pool.requeueDriver(this, Backoff.computeDelay(failureCount++, context.random()));
+    }
+
+    private void finishRun(CloseReason reason) {
+        unloadRun();
+        closeOrRetry(context.heapAccounts().hasExhaustedHeap(run.runId()) ? HEAP_EXHAUSTED : reason);
+    }
+
+    /** Callable from any thread, because a step may be allocating until the master fails. */
+    private void closeOrRetry(CloseReason reason) {
+        try {
+            closeRun(reason);
+        } catch (IOException e) {
+            setLastError(e);
+            context.executor()
+                    .accept(Backoff.computeDelay(Integer.MAX_VALUE, context.random()), () -> closeOrRetry(reason));
+        }
     }
 
     private synchronized void closeRun(CloseReason reason) throws IOException {
         if (!stopped) {
-            context.closeRun(runId, reason);
-            stopped = true;
+            context.host().closeRun(run.runId(), reason);
+            context.heapAccounts().clearRun(run.runId());
+            requestStop();
         }
+    }
+
+    private void unloadRun() {
+        cancelPendingResult();
+        pendingResult = null;
+        Optional.ofNullable(account).ifPresent(HeapAccounts.Account::close);
+        account = null;
     }
 
     private void recordCommit(RoundReport round) {
-        lastError = null;
-        context.changes().signalChange(runId);
-        context.metrics().recordRound(round);
-        LOGGER.atInfo()
-                .addKeyValue("round", round.round())
-                .addKeyValue("objective", round.incumbentObjective())
-                .addKeyValue("lower_bound", round.lowerBound())
-                .addKeyValue("cut_short", round.cutShort())
-                .log("Committed a round");
+        commitCount = round.round() + 1;
+        failureCount = 0;
+        setLastError(null);
+        context.host().recordCommit(run.runId(), round);
     }
 
-    private void recordError(IOException error) {
-        IOException previous = lastError;
-        if (!stopped && (previous == null || !Objects.equals(error.getMessage(), previous.getMessage()))) {
-            LOGGER.warn("The driver stopped and will be restarted: {}", error.getMessage());
-        }
+    private void setLastError(@Nullable IOException error) {
+        String previousMessage = findLastError().map(IOException::getMessage).orElse(null);
         lastError = error;
+        if (!stopped && !Objects.equals(previousMessage, error == null ? null : error.getMessage())) {
+            if (error != null) {
+                LOGGER.warn("The driver stopped and will be restarted: {}", error.getMessage());
+            }
+            context.host().recordErrorChange(run.runId());
+        }
     }
 }

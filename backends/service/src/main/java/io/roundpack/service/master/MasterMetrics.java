@@ -67,9 +67,12 @@ final class MasterMetrics {
                 .register(registry);
     }
 
-    void bindActiveRuns(Supplier<Number> activeRunCount) {
+    void bindRunCounts(Supplier<Number> activeRunCount, Supplier<Number> queuedRunCount) {
         Gauge.builder("roundpack.runs.active", activeRunCount)
-                .description("Runs that this master is driving")
+                .description("Open runs of this leader, including the queued ones")
+                .register(registry);
+        Gauge.builder("roundpack.runs.queued", queuedRunCount)
+                .description("Open runs that wait for a driver")
                 .register(registry);
     }
 

@@ -1,5 +1,6 @@
 package io.roundpack.service.master;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
@@ -10,17 +11,25 @@ import io.roundpack.batch.cluster.master.BatchMetrics;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.CrashPoints;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
+import io.roundpack.store.replicated.RunCatalog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** One master. A single port serves clients, workers and the other masters. */
 public final class MasterNode implements Closeable {
+    /** Most of them wait for commits, which the store writes in groups. */
+    private static final int DRIVER_THREAD_COUNT = 64;
+
     private final Closer resources;
 
     /** The configuration of a master. */
@@ -53,26 +62,37 @@ public final class MasterNode implements Closeable {
             resources.register(batchMaster::close);
             new BatchMetrics(batchMaster).bindTo(registry);
             MasterMetrics metrics = new MasterMetrics(registry, replica);
+            RunCatalog catalog = replica.getCatalog();
+            RunWatches watches = new RunWatches();
+            ScheduledExecutorService driverThreads = DaemonThreads.createPool("driver", DRIVER_THREAD_COUNT);
+            resources.register(driverThreads::shutdown);
             DriverContext context = new DriverContext(
-                    replica.getCatalog(),
-                    batchMaster,
+                    new LeaderHost(catalog, batchMaster, metrics, watches, crashPoints),
                     function,
-                    metrics,
-                    new ChangeSignal.Registry(),
                     new TrialProcess(
                             options.runs().trialCommand(), options.runs().getRunHeapBytes()),
                     resources.register(new HeapAccounts()),
-                    crashPoints);
-            RunSupervisor supervisor = new RunSupervisor(context, options.runs());
-            metrics.bindActiveRuns(supervisor::countActiveRuns);
+                    Ticker.systemTicker(),
+                    (delay, action) -> {
+                        var unused = driverThreads.schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
+                    },
+                    new Random());
+            RunSupervisor supervisor = new RunSupervisor(context, catalog, watches, options.runs());
+            metrics.bindRunCounts(supervisor::countActiveRuns, supervisor::countQueuedRuns);
 
             List<BindableService> services = new ArrayList<>(batchMaster.getServices());
             services.add(replica.getService());
             services.add(new RunService(
                     supervisor,
-                    new RunQueries(context, supervisor),
-                    new StatusReporter(replica, batchMaster, supervisor, function.getCodeVersion(), options),
-                    new ClientJobs(batchMaster)));
+                    new RunQueries(catalog, function, supervisor, watches),
+                    new StatusReporter(
+                            replica,
+                            StatusReporter.cacheWorkerGroups(batchMaster),
+                            supervisor,
+                            function.getCodeVersion(),
+                            options),
+                    new ClientJobs(batchMaster),
+                    options.runs().getMaxPendingBytes()));
             Server server = Rpc.startServer(options.bindAddress(), credentials, services);
             resources.register(server::shutdownNow);
             resources.register(supervisor);

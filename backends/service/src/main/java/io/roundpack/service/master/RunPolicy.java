@@ -1,7 +1,6 @@
 package io.roundpack.service.master;
 
 import io.roundpack.store.replicated.RunCatalog;
-import io.roundpack.store.replicated.RunInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -21,15 +20,18 @@ public record RunPolicy(Optional<Duration> retention, long heapBytes, List<Strin
     /** A submission is copied about six times on its way from the socket to the disks. */
     private static final int HEAP_BYTES_PER_DEFINITION_BYTE = 16;
 
-    boolean isExpired(RunInfo run) {
-        return !run.isOpen()
-                && retention
-                        .filter(time -> run.timeSinceClose().compareTo(time) >= 0)
-                        .isPresent();
-    }
-
     long getMaxDefinitionBytes() {
         return Math.min(RunCatalog.MAX_BLOB_BYTES, heapBytes / HEAP_BYTES_PER_DEFINITION_BYTE);
+    }
+
+    /** The submissions that wait for their turn to be stored. One of the largest size always fits. */
+    long getMaxPendingBytes() {
+        return heapBytes / HEAP_BYTES_PER_DEFINITION_BYTE;
+    }
+
+    /** The memory of all admitted drivers, apart from the last one admitted. */
+    long getDriverHeapBytes() {
+        return heapBytes / 4;
     }
 
     /** Leaves the other half to the replica, the scheduler and the other runs. */

@@ -1,9 +1,10 @@
 package io.roundpack.service.master;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.grpc.Deadline;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunStop;
+import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.service.proto.BlobList;
 import io.roundpack.service.proto.ReadBlobsRequest;
@@ -15,25 +16,33 @@ import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobUnavailableException;
+import io.roundpack.store.Commit;
 import io.roundpack.store.RunReader;
 import io.roundpack.store.replicated.DiskFullException;
+import io.roundpack.store.replicated.RunCatalog;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The linearizable reads of runs. */
 final class RunQueries {
-    /** Well below the timeout by which a client detects a paused leader. */
-    private static final long WATCH_TIMEOUT_MILLIS = 500;
-
     private static final int MAX_COMMITS_PER_RESPONSE = 32;
     private static final int TARGET_RESPONSE_BYTES = 4 << 20;
 
-    private final DriverContext context;
-    private final RunSupervisor supervisor;
+    /** Covers an ordinary run. A client reads the blobs beyond it in further calls. */
+    private static final int MAX_INLINE_BLOB_BYTES = 1 << 20;
 
-    RunQueries(DriverContext context, RunSupervisor supervisor) {
-        this.context = context;
+    private final RunCatalog catalog;
+    private final SearchTaskFunction function;
+    private final RunSupervisor supervisor;
+    private final RunWatches watches;
+
+    RunQueries(RunCatalog catalog, SearchTaskFunction function, RunSupervisor supervisor, RunWatches watches) {
+        this.watches = watches;
+        this.catalog = catalog;
+        this.function = function;
         this.supervisor = supervisor;
     }
 
@@ -42,57 +51,68 @@ final class RunQueries {
     }
 
     RunDefinition getDefinition(String runId) throws IOException {
-        return readDefinition(context.getRun(runId), context.catalog().openStore(runId));
+        return readDefinition(supervisor.getRun(runId), catalog.openStore(runId));
     }
 
     RunStatus getStatus(String runId) throws IOException {
-        return describeRun(context.getRun(runId), context.catalog().openStore(runId));
+        return describeRun(supervisor.getRun(runId), catalog.openStore(runId));
     }
 
     RunList listRuns() throws IOException {
         RunList.Builder list = RunList.newBuilder();
-        for (RunInfo run : context.catalog().listRuns()) {
-            list.addRuns(describeRun(run, context.catalog().openStore(run.runId())));
+        for (RunInfo run : catalog.listRuns()) {
+            list.addRuns(describeRun(run, catalog.openStore(run.runId())));
         }
         return list.build();
     }
 
-    /** Waits briefly until the run has committed {@code round} or has stopped. */
-    RunInfo awaitRound(String runId, int round) throws IOException, InterruptedException {
-        Deadline deadline = Deadline.after(WATCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-        ChangeSignal signal = context.changes().getSignal(runId);
-        while (true) {
-            long version = signal.getVersion();
-            RunInfo run = context.getRun(runId);
-            if (run.commitCount() > round || !run.isOpen() || deadline.isExpired()) {
-                return run;
-            }
-            signal.awaitChange(version, deadline);
+    /** Returns a future that completes when the run has committed {@code round} or has stopped, or after the timeout. */
+    CompletableFuture<?> watchRound(String runId, int round, long timeoutMillis, long lingerMillis) throws IOException {
+        RunWatches.Watch watch = watches.addWatch(runId, timeoutMillis, lingerMillis);
+        RunInfo run = supervisor.getRun(runId);
+        if (!run.isOpen() || run.commitCount() > round + 1) {
+            watch.signalStatusChange();
+        } else if (run.commitCount() > round) {
+            watch.signalCommit();
         }
+        return watch.end();
     }
 
-    RunUpdate watchRun(WatchRunRequest request) throws IOException, InterruptedException {
-        RunInfo run = awaitRound(request.getRunId(), request.getFirstRound());
-        RunReader store = context.catalog().openStore(run.runId());
+    RunUpdate readUpdate(WatchRunRequest request) throws IOException {
+        RunInfo run = supervisor.getRun(request.getRunId());
+        RunReader store = catalog.openStore(run.runId());
         RunUpdate.Builder update = RunUpdate.newBuilder().setStatus(describeRun(run, store));
         int endRound = Math.min(run.commitCount(), request.getFirstRound() + MAX_COMMITS_PER_RESPONSE);
+        List<BlobId> blobIds = new ArrayList<>();
         for (int round = request.getFirstRound(); round < endRound; round++) {
-            update.addCommits(store.readCommit(round).toRecord());
+            Commit commit = store.readCommit(round);
+            update.addCommits(commit.toRecord());
+            blobIds.addAll(commit.blobIds());
         }
-        return update.build();
+        return update.addAllBlobContents(readFirstBlobs(store, blobIds, MAX_INLINE_BLOB_BYTES))
+                .build();
     }
 
     BlobList readBlobs(ReadBlobsRequest request) throws IOException {
         RunReader store =
-                context.catalog().openStore(context.getRun(request.getRunId()).runId());
-        BlobList.Builder blobs = BlobList.newBuilder();
+                catalog.openStore(supervisor.getRun(request.getRunId()).runId());
+        return BlobList.newBuilder()
+                .addAllContents(readFirstBlobs(
+                        store, Lists.transform(request.getBlobIdsList(), BlobId::new), TARGET_RESPONSE_BYTES))
+                .build();
+    }
+
+    /** Ends with the blob that reaches {@code targetBytes}. */
+    private static List<ByteString> readFirstBlobs(RunReader store, List<BlobId> ids, int targetBytes)
+            throws IOException {
+        List<ByteString> contents = new ArrayList<>();
         long byteCount = 0;
-        for (int index = 0; index < request.getBlobIdsCount() && byteCount < TARGET_RESPONSE_BYTES; index++) {
-            ByteString content = store.readBlob(new BlobId(request.getBlobIds(index)));
-            blobs.addContents(content);
+        for (int index = 0; index < ids.size() && byteCount < targetBytes; index++) {
+            ByteString content = store.readBlob(ids.get(index));
+            contents.add(content);
             byteCount += content.size();
         }
-        return blobs.build();
+        return contents;
     }
 
     private RunStatus describeRun(RunInfo run, RunReader store) throws IOException {
@@ -105,21 +125,22 @@ final class RunQueries {
                 .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())
                 .setCommitCount(run.commitCount());
         if (run.isOpen()) {
-            supervisor
-                    .findLastError(run.runId())
+            DriverPool drivers = supervisor.getDrivers();
+            if (drivers.isQueued(run.runId())) {
+                status.setQueuedRunCount(Math.max(1, drivers.countQueuedRuns()));
+            }
+            drivers.findLastError(run.runId())
                     .ifPresent(error -> status.setCause(String.valueOf(error.getMessage()))
                             .setDiskFull(error instanceof DiskFullException));
         }
         run.closeReason()
                 .map(CloseReason::parseText)
                 .ifPresent(stop -> status.setStop(RunStop.newBuilder().setReason(stop.reason()))
-                        .setStopReasonName(stop.reason().name())
                         .setCause(stop.cause()));
         try {
             if (run.commitCount() > 0) {
                 Manifest manifest = new CommittedRun(store).readManifest(run.commitCount() - 1);
-                context.function()
-                        .findRootDefect(manifest, store)
+                function.findRootDefect(manifest, store)
                         .ifPresentOrElse(
                                 defect ->
                                         status.setCause("The verifier rejects the stored lower bound: " + defect + "."),

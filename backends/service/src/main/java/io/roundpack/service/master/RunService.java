@@ -4,8 +4,11 @@ import com.google.protobuf.Empty;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.roundpack.engine.CodeVersionException;
+import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.rpc.Rpc;
 import io.roundpack.service.proto.BlobList;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
@@ -24,116 +27,182 @@ import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The gRPC endpoint of run_service.proto. */
-final class RunService extends RunServiceGrpc.RunServiceImplBase {
+/**
+ * The gRPC endpoint of run_service.proto. Status calls, reads and writes each have their own bounded threads, so a flood
+ * of submissions delays neither the results of earlier runs nor the probes by which clients know that the leader lives.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Each nested future is unwrapped by thenCompose.
+final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.NonBlockingService {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunService.class);
+    private static final long DEFAULT_WATCH_TIMEOUT_MILLIS = 500;
+    /** Lets the commits and the stop of a short run share one response. */
+    private static final long WATCH_LINGER_MILLIS = 100;
+    /** The limit on the bytes of pending submissions also bounds their number, and so their wait. */
+    private static final long MAX_PENDING_SUBMISSION_COUNT = 1024;
 
     private final RunSupervisor supervisor;
     private final RunQueries queries;
     private final StatusReporter statusReporter;
     private final ClientJobs clientJobs;
+    private final long maxPendingBytes;
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private final Executor statusThreads = DaemonThreads.createPool("status-call", 2);
+    private final Executor readThreads = DaemonThreads.createPool("read-call", 16);
+    private final Executor writeThreads = DaemonThreads.createPool("write-call", 32);
 
-    RunService(RunSupervisor supervisor, RunQueries queries, StatusReporter statusReporter, ClientJobs clientJobs) {
+    RunService(
+            RunSupervisor supervisor,
+            RunQueries queries,
+            StatusReporter statusReporter,
+            ClientJobs clientJobs,
+            long maxPendingBytes) {
         this.supervisor = supervisor;
         this.queries = queries;
         this.statusReporter = statusReporter;
         this.clientJobs = clientJobs;
+        this.maxPendingBytes = maxPendingBytes;
+    }
+
+    private interface Action {
+        void run() throws IOException;
     }
 
     @Override
     public void getMasterStatus(Empty request, StreamObserver<MasterStatus> response) {
-        response.onNext(statusReporter.getMasterStatus());
-        response.onCompleted();
+        respond(response, CompletableFuture.supplyAsync(statusReporter::getMasterStatus, statusThreads));
     }
 
     @Override
     public void getLeaderStatus(Empty request, StreamObserver<LeaderStatus> response) {
-        respondAsLeader(response, statusReporter::getLeaderStatus);
+        respond(response, callAsLeader(statusThreads, statusReporter::getLeaderStatus));
     }
 
     @Override
     public void submitRun(SubmitRunRequest request, StreamObserver<Empty> response) {
-        respondAsLeader(response, () -> {
-            supervisor.submitRun(request);
-            return Empty.getDefaultInstance();
-        });
+        long byteCount = Math.max(request.getSerializedSize(), maxPendingBytes / MAX_PENDING_SUBMISSION_COUNT);
+        long receivedNanos = System.nanoTime();
+        CompletableFuture<Empty> result = pendingBytes.getAndAdd(byteCount) >= maxPendingBytes
+                ? CompletableFuture.failedFuture(new IOException("The leader is busy with other submissions."))
+                : writeAsLeader(
+                        () -> supervisor.submitRun(request, Duration.ofNanos(System.nanoTime() - receivedNanos)));
+        respond(response, result.whenComplete((value, failure) -> pendingBytes.addAndGet(-byteCount)));
     }
 
     @Override
     public void resumeRun(ResumeRunRequest request, StreamObserver<Empty> response) {
-        respondAsLeader(response, () -> {
-            supervisor.resumeRun(request);
-            return Empty.getDefaultInstance();
-        });
+        respond(response, writeAsLeader(() -> supervisor.resumeRun(request)));
     }
 
     @Override
     public void cancelRun(RunRequest request, StreamObserver<RunStatus> response) {
-        respondAsLeader(response, () -> {
-            // Round 0 gives even a run that is cancelled at once a result.
-            supervisor.cancelRun(queries.awaitRound(request.getRunId(), 0).runId());
-            return queries.getStatus(request.getRunId());
-        });
+        String runId = request.getRunId();
+        // Round 0 gives even a run that is cancelled at once a result.
+        respond(
+                response,
+                watchRound(runId, 0, DEFAULT_WATCH_TIMEOUT_MILLIS, 0)
+                        .thenCompose(unused -> callAsLeader(writeThreads, () -> {
+                            supervisor.cancelRun(runId);
+                            return queries.getStatus(runId);
+                        })));
     }
 
     @Override
     public void deleteRun(RunRequest request, StreamObserver<Empty> response) {
-        respondAsLeader(response, () -> {
-            supervisor.deleteRun(request.getRunId());
-            return Empty.getDefaultInstance();
-        });
+        respond(response, writeAsLeader(() -> supervisor.deleteRun(request.getRunId())));
     }
 
     @Override
     public void listRuns(Empty request, StreamObserver<RunList> response) {
-        respondAsLeader(response, queries::listRuns);
+        respond(response, callAsLeader(readThreads, queries::listRuns));
     }
 
     @Override
     public void getRunStatus(RunRequest request, StreamObserver<RunStatus> response) {
-        respondAsLeader(response, () -> queries.getStatus(request.getRunId()));
+        respond(response, callAsLeader(readThreads, () -> queries.getStatus(request.getRunId())));
     }
 
     @Override
     public void getRunDefinition(RunRequest request, StreamObserver<RunDefinition> response) {
-        respondAsLeader(response, () -> queries.getDefinition(request.getRunId()));
+        respond(response, callAsLeader(readThreads, () -> queries.getDefinition(request.getRunId())));
     }
 
     @Override
     public void watchRun(WatchRunRequest request, StreamObserver<RunUpdate> response) {
-        respondAsLeader(response, () -> queries.watchRun(request));
+        long timeoutMillis = Math.max(request.getTimeoutMillis(), DEFAULT_WATCH_TIMEOUT_MILLIS);
+        respond(
+                response,
+                watchRound(request.getRunId(), request.getFirstRound(), timeoutMillis, WATCH_LINGER_MILLIS)
+                        .thenCompose(unused -> callAsLeader(readThreads, () -> queries.readUpdate(request))));
     }
 
     @Override
     public void readBlobs(ReadBlobsRequest request, StreamObserver<BlobList> response) {
-        respondAsLeader(response, () -> queries.readBlobs(request));
+        respond(response, callAsLeader(readThreads, () -> queries.readBlobs(request)));
     }
 
     @Override
     public void runJob(JobRequest request, StreamObserver<JobResponse> response) {
         Context call = Context.current();
-        respondAsLeader(response, () -> clientJobs.runJob(request, call));
+        respond(
+                response,
+                callAsLeader(readThreads, () -> clientJobs.startJob(request, call))
+                        .thenCompose(job -> job));
     }
 
-    private <T> void respondAsLeader(StreamObserver<T> response, Callable<T> handler) {
-        try {
-            if (!supervisor.isLeader()) {
-                throw new IOException("This master is not the leader.");
+    private CompletableFuture<?> watchRound(String runId, int round, long timeoutMillis, long lingerMillis) {
+        return callAsLeader(readThreads, () -> queries.watchRound(runId, round, timeoutMillis, lingerMillis))
+                .thenCompose(end -> end);
+    }
+
+    private CompletableFuture<Empty> writeAsLeader(Action action) {
+        return callAsLeader(writeThreads, () -> {
+            action.run();
+            return Empty.getDefaultInstance();
+        });
+    }
+
+    private <T> CompletableFuture<T> callAsLeader(Executor threads, Callable<T> handler) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        threads.execute(() -> {
+            try {
+                var unused = supervisor.getDrivers();
+                result.complete(handler.call());
+            } catch (Exception | Error e) {
+                result.completeExceptionally(e);
             }
-            // The fork keeps a client's cancellation from aborting the handler's calls to other masters.
-            response.onNext(Context.current().fork().call(handler));
-            response.onCompleted();
-        } catch (Exception e) {
-            response.onError(toStatus(e).asRuntimeException());
-        }
+        });
+        return result;
     }
 
-    private static Status toStatus(Exception failure) {
-        if (failure instanceof StatusRuntimeException statusFailure) {
+    private static <T> void respond(StreamObserver<T> response, CompletableFuture<T> result) {
+        // With a handler, gRPC discards the response to a cancelled call and does not throw.
+        ((ServerCallStreamObserver<T>) response).setOnCancelHandler(() -> {});
+        var unused = result.whenComplete((value, failure) -> {
+            if (failure == null) {
+                response.onNext(value);
+                response.onCompleted();
+            } else {
+                response.onError(toStatus(failure).asRuntimeException());
+            }
+        });
+    }
+
+    private static Status toStatus(Throwable failure) {
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            return toStatus(failure.getCause());
+        } else if (failure instanceof CancellationException) {
+            return Status.CANCELLED;
+        } else if (failure instanceof StatusRuntimeException statusFailure) {
             return statusFailure.getStatus();
         } else if (failure instanceof CodeVersionException
                 || (failure instanceof WriteRejectedException rejection

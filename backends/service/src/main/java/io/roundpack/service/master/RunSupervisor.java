@@ -2,10 +2,11 @@ package io.roundpack.service.master;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.roundpack.engine.StopReason;
+import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
@@ -17,79 +18,104 @@ import io.roundpack.store.replicated.RunInfo;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens and closes runs, and keeps one driver on each open run while this master is the leader. */
+/** Opens and closes runs, and gives each open run a driver while this master is the leader. */
 final class RunSupervisor implements LeadershipListener, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSupervisor.class);
     private static final long RECONCILE_INTERVAL_MILLIS = 500;
-    /** Bounds how long a backlog of deletions delays a resume or a cancellation. */
-    private static final int MAX_EXPIRED_RUNS_PER_PASS = 16;
+    /** Bounds how long a backlog of deletions delays the next pass. */
+    private static final int MAX_EXPIRED_RUNS_PER_PASS = 256;
+    /**
+     * A trial takes half a second, so a large backlog gets none. A run that stops leaders stays in it while the others
+     * end, and is then one of few.
+     */
+    private static final int MAX_SUSPECTED_RUN_COUNT = 4;
 
     private final DriverContext context;
     private final RunPolicy policy;
     private final RunCatalog catalog;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-            .setNameFormat("run-supervisor")
-            .setDaemon(true)
-            .build());
+    private final RunWatches watches;
+    private final ScheduledExecutorService timer = DaemonThreads.createPool("run-supervisor", 2);
 
     /** Held across catalog calls, so that no driver starts from limits that a resume is replacing. */
-    private final Object controlLock = new Object();
+    private final Striped<Lock> runLocks = Striped.lazyWeakLock(Integer.MAX_VALUE >> 1);
 
-    // Guarded by this, which is never held across a catalog call: the loss of leadership must not block.
-    private final Map<String, HostedDriver> drivers = new HashMap<>();
-    /** Present exactly while this master is the leader. */
-    private @Nullable Future<?> reconciliation;
+    /** Present exactly while this master is the leader. Written under this lock, which is never held across a catalog call. */
+    private volatile @Nullable Leadership leadership;
 
-    RunSupervisor(DriverContext context, RunPolicy policy) {
+    private record Leadership(DriverPool drivers, List<Future<?>> periodicTasks) {}
+
+    private interface RunLock extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    RunSupervisor(DriverContext context, RunCatalog catalog, RunWatches watches, RunPolicy policy) {
         this.policy = policy;
         this.context = context;
-        this.catalog = context.catalog();
+        this.catalog = catalog;
+        this.watches = watches;
     }
 
     @Override
     public synchronized void onLeadershipGained(long term) {
         if (!timer.isShutdown()) {
-            reconciliation = timer.scheduleWithFixedDelay(
-                    this::reconcileDrivers, 0, RECONCILE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            DriverPool drivers = new DriverPool(context, policy.getDriverHeapBytes());
+            long tickMillis = DriverPool.TICK_INTERVAL.toMillis();
+            leadership = new Leadership(
+                    drivers,
+                    List.of(
+                            timer.scheduleWithFixedDelay(
+                                    () -> reconcileRuns(drivers), 0, RECONCILE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS),
+                            timer.scheduleWithFixedDelay(
+                                    drivers::handleTick, tickMillis, tickMillis, TimeUnit.MILLISECONDS)));
         }
     }
 
     @Override
     public synchronized void onLeadershipLost() {
-        if (reconciliation != null) {
-            reconciliation.cancel(false);
-            reconciliation = null;
+        Leadership lost = leadership;
+        leadership = null;
+        if (lost != null) {
+            lost.periodicTasks().forEach(task -> task.cancel(false));
+            lost.drivers().stopDrivers();
         }
-        drivers.values().forEach(HostedDriver::requestStop);
-        drivers.clear();
-        context.changes().signalAllRuns();
+        watches.signalAllRuns();
     }
 
-    synchronized boolean isLeader() {
-        return reconciliation != null;
+    /** Fails unless this master is the leader. */
+    DriverPool getDrivers() throws IOException {
+        return findDrivers().orElseThrow(() -> new IOException("This master is not the leader."));
     }
 
-    synchronized int countActiveRuns() {
-        return (int) drivers.values().stream().filter(HostedDriver::isActive).count();
+    int countActiveRuns() {
+        return findDrivers().map(DriverPool::countRuns).orElse(0);
     }
 
-    Optional<IOException> findLastError(String runId) {
-        return findDriver(runId).flatMap(HostedDriver::findLastError);
+    int countQueuedRuns() {
+        return findDrivers().map(DriverPool::countQueuedRuns).orElse(0);
     }
 
-    void submitRun(SubmitRunRequest request) throws IOException {
+    /** Fails the calling RPC with NOT_FOUND if there is no such run. */
+    RunInfo getRun(String runId) throws IOException {
+        return catalog.findRun(runId)
+                .orElseThrow(() -> Status.NOT_FOUND
+                        .withDescription("The cluster has no run " + runId + ".")
+                        .asRuntimeException());
+    }
+
+    /** @param delay the time since the request arrived */
+    void submitRun(SubmitRunRequest request, Duration delay) throws IOException {
         RunDefinition definition = request.getDefinition();
         // A resume repeats the submission of a run that an earlier version may have accepted.
         if (!definition.getSpec().getCodeVersion().equals(context.function().getCodeVersion())
@@ -101,17 +127,19 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 "The run has %s bytes, but the cluster accepts at most %s.",
                 definition.getSerializedSize(),
                 policy.getMaxDefinitionBytes());
-        RunInfo run = catalog.createRun(
-                definition.getRunId(),
-                createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds()),
-                List.of(Blob.of(definition.toByteString())),
-                Duration.ofMillis(request.getRemainingMillis()));
-        startDriver(run, /* inherited= */ false);
+        try (RunLock unused = lockRun(definition.getRunId())) {
+            RunInfo run = catalog.createRun(
+                    definition.getRunId(),
+                    createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds()),
+                    List.of(Blob.of(definition.toByteString())),
+                    Duration.ofMillis(request.getRemainingMillis()).minus(delay));
+            getDrivers().addRun(run, /* suspected= */ false);
+        }
     }
 
     void resumeRun(ResumeRunRequest request) throws IOException {
-        synchronized (controlLock) {
-            RunInfo run = context.getRun(request.getRunId());
+        try (RunLock unused = lockRun(request.getRunId())) {
+            RunInfo run = getRun(request.getRunId());
             ByteString metadata = createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds());
             boolean unchanged = run.isOpen()
                     ? metadata.equals(run.metadata())
@@ -119,25 +147,25 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             if (unchanged && !request.hasRemainingMillis()) {
                 return;
             }
-            findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
+            getDrivers().findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
             Optional<Duration> timeLimit = request.hasRemainingMillis()
                     ? Optional.of(Duration.ofMillis(request.getRemainingMillis()))
                     : Optional.empty();
-            startDriver(catalog.reopenRun(run.runId(), timeLimit, metadata), /* inherited= */ false);
+            getDrivers().addRun(catalog.reopenRun(run.runId(), timeLimit, metadata), /* suspected= */ false);
         }
     }
 
     void cancelRun(String runId) throws IOException {
-        synchronized (controlLock) {
-            if (context.getRun(runId).isOpen()) {
-                findDriver(runId).ifPresent(HostedDriver::stopDriver);
-                context.closeRun(runId, new CloseReason(StopReason.CANCELLED, ""));
+        try (RunLock unused = lockRun(runId)) {
+            if (getRun(runId).isOpen()) {
+                getDrivers().findDriver(runId).ifPresent(HostedDriver::stopDriver);
+                context.host().closeRun(runId, new CloseReason(StopReason.CANCELLED, ""));
             }
         }
     }
 
     void deleteRun(String runId) throws IOException {
-        synchronized (controlLock) {
+        try (RunLock unused = lockRun(runId)) {
             if (catalog.findRun(runId).filter(RunInfo::isOpen).isPresent()) {
                 throw Status.FAILED_PRECONDITION
                         .withDescription("Run " + runId + " is still running. Cancel it first.")
@@ -155,14 +183,25 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         onLeadershipLost();
     }
 
-    /** Also starts the runs whose creation succeeded although the call that requested it failed, and deletes the expired ones. */
-    private void reconcileDrivers() {
+    private Optional<DriverPool> findDrivers() {
+        return Optional.ofNullable(leadership).map(Leadership::drivers);
+    }
+
+    private RunLock lockRun(String runId) {
+        Lock lock = runLocks.get(runId);
+        lock.lock();
+        return lock::unlock;
+    }
+
+    private void reconcileRuns(DriverPool drivers) {
         try {
-            synchronized (controlLock) {
-                List<RunInfo> runs = catalog.listRuns();
-                runs.forEach(run -> startDriver(run, /* inherited= */ true));
-                for (RunInfo run : runs.stream()
-                        .filter(policy::isExpired)
+            addMissingDrivers(drivers);
+            if (policy.retention().isPresent()) {
+                for (RunInfo run : catalog.listRuns().stream()
+                        .filter(r -> !r.isOpen()
+                                && r.timeSinceClose()
+                                                .compareTo(policy.retention().get())
+                                        >= 0)
                         .limit(MAX_EXPIRED_RUNS_PER_PASS)
                         .toList()) {
                     deleteRun(run.runId());
@@ -174,15 +213,21 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         }
     }
 
-    private synchronized void startDriver(RunInfo run, boolean inherited) {
-        if (isLeader() && run.isOpen()) {
-            drivers.values().removeIf(driver -> !driver.isActive());
-            drivers.computeIfAbsent(run.runId(), runId -> new HostedDriver(context, runId, inherited));
+    /** Queues the inherited runs, and those whose creation succeeded although the call that requested it failed. */
+    private void addMissingDrivers(DriverPool drivers) throws IOException {
+        List<RunInfo> runs = catalog.listRuns().stream()
+                .filter(run -> run.isOpen() && drivers.findDriver(run.runId()).isEmpty())
+                .sorted(Comparator.comparing(RunInfo::remainingTime))
+                .toList();
+        boolean hasFewSuspects =
+                runs.stream().filter(run -> run.commitCount() == 0).count() <= MAX_SUSPECTED_RUN_COUNT;
+        for (RunInfo listed : runs) {
+            try (RunLock unused = lockRun(listed.runId())) {
+                // A call may have changed the run since the listing.
+                catalog.findRun(listed.runId())
+                        .ifPresent(run -> drivers.addRun(run, hasFewSuspects && run.commitCount() == 0));
+            }
         }
-    }
-
-    private synchronized Optional<HostedDriver> findDriver(String runId) {
-        return Optional.ofNullable(drivers.get(runId));
     }
 
     private static ByteString createMetadata(int maxRound, int maxWorkerSeconds) {

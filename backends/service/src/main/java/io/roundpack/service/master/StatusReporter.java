@@ -1,6 +1,7 @@
 package io.roundpack.service.master;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
 import io.roundpack.batch.cluster.master.BatchMaster;
@@ -10,18 +11,29 @@ import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.WorkerGroup;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaStatus;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** One master's own view of the cluster. */
 record StatusReporter(
         Replica replica,
-        BatchMaster batchMaster,
+        Supplier<List<WorkerGroup>> workerGroups,
         RunSupervisor supervisor,
         String codeVersion,
         MasterNode.Options options) {
 
-    MasterStatus getMasterStatus() {
+    /** Every client probes the leader, and listing the workers takes the scheduler's thread. */
+    private static final long WORKER_CACHE_MILLIS = 200;
+
+    static Supplier<List<WorkerGroup>> cacheWorkerGroups(BatchMaster batchMaster) {
+        return Suppliers.memoizeWithExpiration(
+                () -> listWorkerGroups(batchMaster), Duration.ofMillis(WORKER_CACHE_MILLIS));
+    }
+
+    private static List<WorkerGroup> listWorkerGroups(BatchMaster batchMaster) {
         Map<String, WorkerGroup.Builder> groups = new TreeMap<>();
         for (WorkerStatus worker : batchMaster.getStatus().workers()) {
             WorkerGroup.Builder group =
@@ -31,8 +43,12 @@ record StatusReporter(
                     .setProcessCount(group.getProcessCount() + 1)
                     .setSlotCount(group.getSlotCount() + worker.slotCount());
         }
+        return groups.values().stream().map(WorkerGroup.Builder::build).toList();
+    }
+
+    MasterStatus getMasterStatus() {
         ReplicaStatus replicaStatus = replica.getStatus();
-        MasterStatus.Builder status = MasterStatus.newBuilder()
+        return MasterStatus.newBuilder()
                 .setCodeVersion(codeVersion)
                 .setRole(Ascii.toLowerCase(replicaStatus.role().name()))
                 .setProblem(replicaStatus.problem())
@@ -42,17 +58,18 @@ record StatusReporter(
                 .setDiskFreeBytes(replicaStatus.freeBytes())
                 .setDiskFull(replicaStatus.diskFull())
                 .addAllMasterAddresses(Lists.transform(options.replica().masterAddresses(), HostAndPort::toString))
-                .setActiveRunCount(supervisor.countActiveRuns());
-        groups.values().forEach(status::addWorkerGroups);
-        return status.build();
+                .setActiveRunCount(supervisor.countActiveRuns())
+                .setQueuedRunCount(supervisor.countQueuedRuns())
+                .addAllWorkerGroups(workerGroups.get())
+                .build();
     }
 
     LeaderStatus getLeaderStatus() {
         return LeaderStatus.newBuilder()
                 .setCodeVersion(codeVersion)
-                .setWorkerCount(batchMaster.getStatus().workers().stream()
-                        .filter(worker -> worker.codeVersion().equals(codeVersion))
-                        .mapToInt(WorkerStatus::slotCount)
+                .setWorkerCount(workerGroups.get().stream()
+                        .filter(group -> group.getCodeVersion().equals(codeVersion))
+                        .mapToInt(WorkerGroup::getSlotCount)
                         .sum())
                 .setMaxDefinitionBytes(options.runs().getMaxDefinitionBytes())
                 .setLaunchDelayMillis(options.scheduler().launchDelay().toMillis())

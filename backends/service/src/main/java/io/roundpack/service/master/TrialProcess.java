@@ -3,13 +3,15 @@ package io.roundpack.service.master;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.rpc.DaemonThreads;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +32,7 @@ final class TrialProcess {
     private final List<String> command;
     private final long heapBytes;
     /** One trial at a time bounds the memory beside the master's heap. */
-    private final Semaphore permit = new Semaphore(1, /* fair= */ true);
+    private final Executor thread = DaemonThreads.createPool("driver-trial", 1);
 
     /** @param command as in {@link RunPolicy#trialCommand} */
     TrialProcess(List<String> command, long heapBytes) {
@@ -42,25 +44,26 @@ final class TrialProcess {
         return heapBytes;
     }
 
-    /**
-     * Returns false also if the trial is abandoned because {@code isStopped}, or fails for another reason.
-     *
-     * @param suspected whether to run the trial even for a small spec
-     */
-    boolean exhaustsHeap(RunSpec spec, boolean suspected, BooleanSupplier isStopped) throws InterruptedException {
+    /** @param suspected whether even a small spec needs a trial */
+    boolean isRequired(RunSpec spec, boolean suspected) {
         boolean small = (long) spec.getSerializedSize() * MAX_HEAP_BYTES_PER_SPEC_BYTE < heapBytes;
-        if (command.isEmpty() || (small && !suspected)) {
-            return false;
-        }
-        permit.acquire();
-        try {
-            return runTrial(spec, isStopped);
-        } catch (IOException e) {
-            LOGGER.warn("Cannot start the trial process: {}", e.toString());
-            return false;
-        } finally {
-            permit.release();
-        }
+        return !command.isEmpty() && (suspected || !small);
+    }
+
+    /** Returns whether the run exhausts the heap: false if the trial fails otherwise. Cancelling the future ends the trial. */
+    CompletableFuture<Boolean> startTrial(RunSpec spec) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        // Does not call the supplier once the result is cancelled.
+        return result.completeAsync(
+                () -> {
+                    try {
+                        return runTrial(spec, result::isCancelled);
+                    } catch (IOException | InterruptedException e) {
+                        LOGGER.warn("Cannot run the trial process: {}", e.toString());
+                        return false;
+                    }
+                },
+                thread);
     }
 
     private boolean runTrial(RunSpec spec, BooleanSupplier isStopped) throws IOException, InterruptedException {

@@ -26,7 +26,6 @@ class RunLifecycleTest extends MasterFixture {
         submitRun("run", 2);
         RunStatus status = waitForStop("run");
         assertThat(status.getStop().getReason()).isEqualTo(StopReason.MAX_ROUNDS);
-        assertThat(status.getStopReasonName()).isEqualTo("MAX_ROUNDS");
         assertThat(status.getCommitCount()).isEqualTo(3);
 
         submitRun("run", 9);

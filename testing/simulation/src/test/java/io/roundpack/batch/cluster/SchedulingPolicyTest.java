@@ -181,6 +181,22 @@ class SchedulingPolicyTest {
     }
 
     @Test
+    void shortJobsPassLongTasksEvenIfTheyOutnumberTheSlots() {
+        EchoFunction function = new EchoFunction("echo-1", Duration.ofSeconds(40), 0, input -> false);
+        SimulatedCluster cluster = createCluster(function, DEFAULT, 16);
+        cluster.submitJob(function.createJob("long", 1, 16, ONE_HOUR), result -> {});
+        cluster.advanceTime(Duration.ofSeconds(5));
+        for (int index = 0; index < 40; index++) {
+            cluster.submitJob(function.createJob("short-" + index, 1, 1, ONE_HOUR), result -> {});
+        }
+
+        cluster.advanceTime(Duration.ofMillis(300));
+
+        assertThat(cluster.getStatus().jobs().get(0).attemptCount()).isOne();
+        assertThat(cluster.getStatus().jobs().subList(1, 16)).allMatch(job -> job.attemptCount() == 1);
+    }
+
+    @Test
     void aStalledOwnerYieldsMostOfItsSlotsButNotAll() {
         assertThat(countAttemptsBesideStalledOwner(DEFAULT)).containsExactly(2, 34);
         assertThat(countAttemptsBesideStalledOwner(DEFAULT.withFeature(Feature.PROGRESS_PRIORITY, false)))

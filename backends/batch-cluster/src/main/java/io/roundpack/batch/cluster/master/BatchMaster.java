@@ -75,31 +75,36 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
 
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
+        CompletableFuture<JobResult> result = submitJob(job);
+        try {
+            return result.get();
+        } catch (ExecutionException e) {
+            throw new IOException("The scheduler failed during the job of owner " + job.owner() + ".", e.getCause());
+        } finally {
+            result.cancel(false);
+        }
+    }
+
+    /**
+     * Starts {@code job}. Cancelling the future cancels it, and the future's dependent actions must not block.
+     * Synchronized with {@link #close()}, so that every submitted job is ended.
+     */
+    public synchronized CompletableFuture<JobResult> submitJob(Job job) throws IOException {
         for (Task task : job.tasks()) {
             if (task.input().size() > Protocol.MAX_PAYLOAD_BYTES) {
                 throw new IOException("A task input has %d bytes, above the limit of %d."
                         .formatted(task.input().size(), Protocol.MAX_PAYLOAD_BYTES));
             }
         }
-        CompletableFuture<JobResult> result = new CompletableFuture<>();
-        runningJobs.put(result, job);
-        try {
-            submitJob(job, result);
-            return result.get();
-        } catch (ExecutionException e) {
-            throw new IOException("The scheduler failed during the job of owner " + job.owner() + ".", e.getCause());
-        } finally {
-            result.cancel(false);
-            runningJobs.keySet().removeIf(Future::isDone);
-        }
-    }
-
-    /** Synchronized with {@link #close()}, so that every submitted job is ended. */
-    private synchronized void submitJob(Job job, CompletableFuture<JobResult> result) throws IOException {
         if (closed) {
             throw new IOException("The batch master is closed.");
         }
+        CompletableFuture<JobResult> result = new CompletableFuture<>();
+        runningJobs.put(result, job);
+        @SuppressWarnings("CollectionUndefinedEquality") // Identity is intended.
+        var unused = result.whenComplete((value, failure) -> runningJobs.remove(result));
         postEvent(target -> target.submitJob(job, result));
+        return result;
     }
 
     @Override

@@ -1,12 +1,17 @@
 package io.roundpack.batch.cluster.scheduler;
 
+import io.roundpack.batch.AttemptPolicy;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /** Divides the slots of one {@link WorkerGroup} among owners by weighted max-min fairness. See journal/many-runs.md. */
 final class FairDispatcher {
@@ -15,6 +20,17 @@ final class FairDispatcher {
      * Slots usually become free sooner, at no cost in discarded work.
      */
     private static final long PREEMPTION_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** How long an owner waits for slots before it preempts a much larger one. See journal/short-runs-first.md. */
+    private static final long PASSING_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** An owner passes those with this multiple of its own size. */
+    private static final int PASSING_SIZE_RATIO = 8;
+
+    /** An attempt is not passed if it should end within this time, or within a fraction of its run time so far. */
+    private static final double MIN_AWAITED_NANOS = 0.5e9;
+
+    private static final double AWAITED_FRACTION = 1.0 / 16;
 
     /** The stalled work at which an owner has half the weight of one that has just made progress. */
     private static final double HALF_WEIGHT_SECONDS = 200;
@@ -27,10 +43,15 @@ final class FairDispatcher {
 
     private static final class Owner {
         final List<JobState> jobs = new ArrayList<>();
+        /** The worker time since the owner last made progress, plus that of its present job. */
+        double sizeSeconds;
+
         double weight;
         double slotShare;
         /** The time since the owner last had its share, weighted by the fraction that was missing. */
         double deficitNanos;
+        /** The time since the owner last had its share or one slot, whichever is more, or since it last passed. */
+        long waitNanos;
 
         // Loops, because every dispatch calls these for every owner.
         int countAttempts() {
@@ -49,10 +70,34 @@ final class FairDispatcher {
             return count;
         }
 
-        int countMissingSlots() {
-            return Math.max(0, Math.min(countDemand(), (int) slotShare) - countAttempts());
+        int countMissingSlots(int minShare) {
+            return Math.max(0, Math.min(countDemand(), Math.max(minShare, (int) slotShare)) - countAttempts());
+        }
+
+        boolean hasCandidates() {
+            for (JobState job : jobs) {
+                if (job.selector.hasCandidates()) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
+
+    private record Candidate(Owner owner, double load, int arrivalIndex) implements Comparable<Candidate> {
+        Candidate(Owner owner, int arrivalIndex) {
+            this(owner, owner.countAttempts() / owner.weight, arrivalIndex);
+        }
+
+        @Override
+        public int compareTo(Candidate other) {
+            return load != other.load
+                    ? Double.compare(load, other.load)
+                    : Integer.compare(arrivalIndex, other.arrivalIndex);
+        }
+    }
+
+    private record Victim(Owner owner, AttemptState attempt, double cost) {}
 
     private final SchedulerContext context;
     private final WorkerGroup group;
@@ -66,15 +111,14 @@ final class FairDispatcher {
     void addJob(JobState job) {
         Owner owner = owners.computeIfAbsent(job.job.owner(), unused -> new Owner());
         owner.jobs.add(job);
-        owner.weight = context.options.isEnabled(Feature.PROGRESS_PRIORITY) ? computeWeight(job) : 1;
-        computeShares();
-    }
-
-    /** Counts the job's own work as stalled, so that a very wide round yields at once. */
-    private static double computeWeight(JobState job) {
-        double ratio = ((double) job.job.stalledWork().toSeconds() + job.queue.getTotalExpectedNanos() / 1e9)
-                / HALF_WEIGHT_SECONDS;
-        return Math.max(MIN_WEIGHT, 1 / (1 + ratio * ratio));
+        // The job's own work counts as stalled, so that a very wide round yields at once.
+        owner.sizeSeconds = (double) job.job.stalledWork().toSeconds() + job.queue.getTotalExpectedNanos() / 1e9;
+        double ratio = owner.sizeSeconds / HALF_WEIGHT_SECONDS;
+        owner.weight = context.options.isEnabled(Feature.PROGRESS_PRIORITY)
+                ? Math.max(MIN_WEIGHT, 1 / (1 + ratio * ratio))
+                : 1;
+        // The next tick computes the exact shares.
+        job.selector.setSlotShare((double) group.getAvailableSlotCount() / owners.size());
     }
 
     void removeJob(JobState job) {
@@ -89,26 +133,18 @@ final class FairDispatcher {
         if (!group.hasIdleWorker()) {
             return;
         }
-        List<Owner> candidates = new ArrayList<>(owners.values());
+        PriorityQueue<Candidate> candidates = new PriorityQueue<>();
+        for (Owner owner : owners.values()) {
+            if (owner.hasCandidates()) {
+                candidates.add(new Candidate(owner, candidates.size()));
+            }
+        }
         while (!candidates.isEmpty() && group.hasIdleWorker()) {
-            Owner owner = findNextOwner(candidates);
-            if (!dispatchTask(owner)) {
-                candidates.remove(owner);
+            Candidate next = candidates.remove();
+            if (dispatchTask(next.owner())) {
+                candidates.add(new Candidate(next.owner(), next.arrivalIndex()));
             }
         }
-    }
-
-    private static Owner findNextOwner(List<Owner> candidates) {
-        Owner next = candidates.get(0);
-        double minLoad = Double.POSITIVE_INFINITY;
-        for (Owner owner : candidates) {
-            double load = owner.countAttempts() / owner.weight;
-            if (load < minLoad) {
-                next = owner;
-                minLoad = load;
-            }
-        }
-        return next;
     }
 
     private boolean dispatchTask(Owner owner) {
@@ -136,9 +172,14 @@ final class FairDispatcher {
         computeShares();
 
         int claimedCount = 0;
+        List<Owner> passingOwners = new ArrayList<>();
         for (Owner owner : owners.values()) {
-            int missingSlotCount = owner.countMissingSlots();
-
+            owner.waitNanos = owner.countMissingSlots(1) == 0 ? 0 : owner.waitNanos + Scheduler.TICK_INTERVAL.toNanos();
+            if (owner.waitNanos >= PASSING_DELAY_NANOS) {
+                owner.waitNanos = 0;
+                passingOwners.add(owner);
+            }
+            int missingSlotCount = owner.countMissingSlots(0);
             owner.deficitNanos = missingSlotCount == 0
                     ? 0
                     : owner.deficitNanos
@@ -148,8 +189,11 @@ final class FairDispatcher {
                 claimedCount += missingSlotCount;
             }
         }
-        if (claimedCount > 0 && context.options.isEnabled(Feature.PREEMPTION)) {
-            preemptAttempts(claimedCount);
+        if ((claimedCount > 0 || !passingOwners.isEmpty()) && context.options.isEnabled(Feature.PREEMPTION)) {
+            List<Victim> victims = listVictims();
+            int preemptedCount = Math.min(claimedCount, victims.size());
+            victims.subList(0, preemptedCount).forEach(FairDispatcher::preemptAttempt);
+            passLargeOwners(passingOwners, victims.subList(preemptedCount, victims.size()));
         }
     }
 
@@ -168,19 +212,43 @@ final class FairDispatcher {
         }
     }
 
-    /** Stops attempts that are in excess of their owner's share: those that have done the least work for its weight. */
-    private void preemptAttempts(int maxCount) {
-        record Victim(AttemptState attempt, double cost) {}
+    /** Preempts long attempts of owners that are much larger than those in {@code waitingOwners}. */
+    private void passLargeOwners(List<Owner> waitingOwners, List<Victim> victims) {
+        waitingOwners.sort(Comparator.comparingDouble(owner -> owner.sizeSeconds));
+        Queue<Owner> claims = new ArrayDeque<>();
+        waitingOwners.forEach(owner -> claims.addAll(Collections.nCopies(owner.countMissingSlots(1), owner)));
+        for (Victim victim : victims) {
+            if (!claims.isEmpty()
+                    && victim.owner().sizeSeconds >= PASSING_SIZE_RATIO * claims.element().sizeSeconds
+                    && !endsSoon(victim.attempt())) {
+                claims.remove();
+                preemptAttempt(victim);
+            }
+        }
+    }
+
+    private boolean endsSoon(AttemptState attempt) {
+        double elapsedNanos = (double) (context.getNowNanos() - attempt.startNanos);
+        return AttemptPolicy.predictRemainingNanos(attempt.task.expectedNanos * attempt.predictedSlowdown, elapsedNanos)
+                < Math.max(MIN_AWAITED_NANOS, AWAITED_FRACTION * elapsedNanos);
+    }
+
+    /** Returns the attempts in excess of their owner's share, from the one that has done the least work for its weight. */
+    private List<Victim> listVictims() {
         long nowNanos = context.getNowNanos();
-        owners.values().stream()
+        return owners.values().stream()
+                .filter(owner -> owner.countAttempts() > Math.ceil(owner.slotShare))
                 .flatMap(owner -> owner.jobs.stream()
                         .flatMap(job -> job.attempts.active.stream())
                         .filter(attempt -> !attempt.task.isCombination())
                         .skip((long) Math.ceil(owner.slotShare))
-                        .map(attempt -> new Victim(attempt, owner.weight * (double) (nowNanos - attempt.startNanos))))
+                        .map(attempt ->
+                                new Victim(owner, attempt, owner.weight * (double) (nowNanos - attempt.startNanos))))
                 .sorted(Comparator.comparingDouble(Victim::cost))
-                .limit(maxCount)
-                .toList()
-                .forEach(victim -> victim.attempt().job.preemptAttempt(victim.attempt()));
+                .toList();
+    }
+
+    private static void preemptAttempt(Victim victim) {
+        victim.attempt().job.preemptAttempt(victim.attempt());
     }
 }

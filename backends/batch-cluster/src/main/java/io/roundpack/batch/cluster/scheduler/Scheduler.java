@@ -1,6 +1,7 @@
 package io.roundpack.batch.cluster.scheduler;
 
 import com.google.common.base.Ticker;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Job;
@@ -10,7 +11,6 @@ import io.roundpack.batch.cluster.protocol.MasterMessage;
 import io.roundpack.batch.cluster.protocol.WorkerMessage;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,12 +35,19 @@ public final class Scheduler {
     /** A JVM cannot stop a thread that ignores its interrupt, so only killing the worker recovers the slot. */
     private static final long STOP_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** A forgotten owner's stale job only wastes slots: the store fences its commit. */
+    private static final int MAX_OWNER_COUNT = 1 << 16;
+
     private final SchedulerContext context;
     private final WorkerRegistry workers;
     private final RandomGenerator random;
     private final Set<JobState> jobs = new LinkedHashSet<>();
     private final Map<WorkerGroup, FairDispatcher> dispatchers = new LinkedHashMap<>();
-    private final Map<String, Long> ownerEpochs = new HashMap<>();
+    private final Map<String, Long> ownerEpochs = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_OWNER_COUNT)
+            .<String, Long>build()
+            .asMap();
     private final Map<Attempt.Outcome, Long> attemptCounts = new EnumMap<>(Attempt.Outcome.class);
     private final Map<JobResult.Status, Long> jobCounts = new EnumMap<>(JobResult.Status.class);
     private long lastWorkerCheckNanos;
@@ -59,8 +66,11 @@ public final class Scheduler {
         JobState state = new JobState(context, job, result);
         jobs.add(state);
         getDispatcher(state).addJob(state);
+        long previousEpoch = ownerEpochs.getOrDefault(job.owner(), job.epoch());
         long epoch = ownerEpochs.merge(job.owner(), job.epoch(), Math::max);
-        abortJobs(other -> other.owner().equals(job.owner()) && other.epoch() < epoch, JobResult.Status.FENCED);
+        if (previousEpoch != job.epoch()) {
+            abortJobs(other -> other.owner().equals(job.owner()) && other.epoch() < epoch, JobResult.Status.FENCED);
+        }
     }
 
     /** Ends the selected jobs with {@code status} and the results so far. */

@@ -1,0 +1,237 @@
+package io.roundpack.service.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.FutureCallback;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.SettableFuture;
+import com.google.protobuf.Empty;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.rpc.Rpc;
+import io.roundpack.service.proto.MasterStatus;
+import io.roundpack.service.proto.RunServiceGrpc;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Knows the leader of one cluster, for all clients of this process. It probes the leader, and all masters while that one
+ * is silent, so no call needs a short timeout that an overloaded leader would exceed. Thread-safe.
+ */
+final class LeaderMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderMonitor.class);
+    private static final long TICK_MILLIS = 100;
+    private static final long LEADER_PROBE_INTERVAL_MILLIS = 400;
+    private static final long PROBE_TIMEOUT_MILLIS = 1000;
+    /** A leader that has been silent for this long may have been replaced. */
+    private static final long SILENCE_MILLIS = 1000;
+
+    /** Guards {@link #userCount} too. */
+    private static final Map<Key, LeaderMonitor> MONITORS = new HashMap<>();
+
+    private record Key(List<HostAndPort> masters, String token, Optional<?> tlsIdentity) {}
+
+    /** @param calls is cancelled when another master takes over */
+    record Leader(HostAndPort address, long term, ManagedChannel channel, Context.CancellableContext calls) {}
+
+    private final Key key;
+    private final Credentials credentials;
+    private final ScheduledExecutorService timer = DaemonThreads.createPool("leader-monitor", 1);
+    private final Map<HostAndPort, ManagedChannel> channels = new HashMap<>();
+    private final Set<HostAndPort> probedMasters = new HashSet<>();
+    /** Why each master was not the leader at its last probe. */
+    private final Map<HostAndPort, Throwable> failures = new HashMap<>();
+
+    private int userCount;
+    private List<HostAndPort> masters;
+    private @Nullable Leader leader;
+    private SettableFuture<Leader> nextLeader = SettableFuture.create();
+    private Deadline nextProbeTime = Deadline.after(0, MILLISECONDS);
+    private Deadline silenceStart = nextProbeTime;
+    private Throwable lastFailure = Status.DEADLINE_EXCEEDED.asException();
+
+    private LeaderMonitor(Key key, Credentials credentials) {
+        this.key = key;
+        this.credentials = credentials;
+        masters = key.masters();
+    }
+
+    /** Returns the monitor of the cluster, which the caller must {@link #release} once. */
+    static LeaderMonitor acquire(List<HostAndPort> masters, Credentials credentials) {
+        synchronized (MONITORS) {
+            LeaderMonitor monitor = MONITORS.computeIfAbsent(
+                    new Key(List.copyOf(masters), credentials.getToken(), credentials.getTlsIdentity()),
+                    key -> new LeaderMonitor(key, credentials));
+            if (monitor.userCount++ == 0) {
+                var unused = monitor.timer.scheduleWithFixedDelay(monitor::probeMasters, 0, TICK_MILLIS, MILLISECONDS);
+            }
+            return monitor;
+        }
+    }
+
+    void release() {
+        synchronized (MONITORS) {
+            if (--userCount > 0) {
+                return;
+            }
+            MONITORS.remove(key);
+        }
+        synchronized (this) {
+            timer.shutdownNow();
+            channels.values().forEach(ManagedChannel::shutdownNow);
+        }
+    }
+
+    ScheduledExecutorService getTimer() {
+        return timer;
+    }
+
+    /** Returns the given masters or, once one of them has responded, all masters of the cluster. */
+    synchronized List<HostAndPort> getMasters() {
+        return masters;
+    }
+
+    /** Completes once a leader is known. Fails if no master leads and one refuses this client. */
+    synchronized ListenableFuture<Leader> findLeader() {
+        return leader == null ? Futures.nonCancellationPropagating(nextLeader) : Futures.immediateFuture(leader);
+    }
+
+    synchronized boolean isLeaderResponsive() {
+        return leader != null && !silenceStart.isExpired();
+    }
+
+    /** Returns why no leader is known. */
+    synchronized Throwable getLastFailure() {
+        return lastFailure;
+    }
+
+    /** Also completes the list of masters if the caller gave only some of them. */
+    synchronized ListenableFuture<MasterStatus> requestStatus(HostAndPort master, long timeoutMillis) {
+        if (timer.isShutdown()) {
+            return Futures.immediateCancelledFuture();
+        }
+        ManagedChannel channel = channels.computeIfAbsent(master, address -> Rpc.openChannel(address, credentials));
+        channel.resetConnectBackoff();
+        return Futures.transform(
+                RunServiceGrpc.newFutureStub(channel)
+                        .withDeadlineAfter(timeoutMillis, MILLISECONDS)
+                        .getMasterStatus(Empty.getDefaultInstance()),
+                this::recordMasters,
+                timer);
+    }
+
+    static boolean isCertificateFailure(Throwable failure) {
+        return Throwables.getCausalChain(failure).stream().anyMatch(CertificateException.class::isInstance);
+    }
+
+    private synchronized MasterStatus recordMasters(MasterStatus status) {
+        if (status.getMasterAddressesCount() > masters.size()) {
+            masters = status.getMasterAddressesList().stream()
+                    .map(HostAndPort::fromString)
+                    .toList();
+        }
+        return status;
+    }
+
+    private synchronized void probeMasters() {
+        if (leader == null || silenceStart.isExpired()) {
+            masters.forEach(this::probeMaster);
+        } else if (nextProbeTime.isExpired()) {
+            probeMaster(leader.address());
+        }
+    }
+
+    private void probeMaster(HostAndPort master) {
+        if (!probedMasters.add(master)) {
+            return;
+        }
+        Futures.addCallback(
+                Futures.submitAsync(() -> requestStatus(master, PROBE_TIMEOUT_MILLIS), Runnable::run),
+                new FutureCallback<MasterStatus>() {
+                    @Override
+                    public void onSuccess(@Nullable MasterStatus status) {
+                        if (requireNonNull(status).getRole().equals(ClusterSnapshot.LEADER_ROLE)) {
+                            recordLeader(master, status.getTerm());
+                        } else {
+                            onFailure(new IOException(
+                                    (master + " has the role " + status.getRole() + ". " + status.getProblem())
+                                            .strip()));
+                        }
+                    }
+
+                    @Override
+                    public void onFailure(Throwable failure) {
+                        recordFailure(master, failure);
+                    }
+                },
+                timer);
+    }
+
+    private synchronized void recordLeader(HostAndPort master, long term) {
+        probedMasters.remove(master);
+        failures.remove(master);
+        if (leader != null && !leader.address().equals(master)) {
+            if (term <= leader.term() && !silenceStart.isExpired()) {
+                return;
+            }
+            forgetLeader(master + " has become the leader.");
+        }
+        leader = new Leader(
+                master,
+                term,
+                requireNonNull(channels.get(master)),
+                leader == null ? Context.ROOT.withCancellation() : leader.calls());
+        nextProbeTime = Deadline.after(LEADER_PROBE_INTERVAL_MILLIS, MILLISECONDS);
+        silenceStart = Deadline.after(SILENCE_MILLIS, MILLISECONDS);
+        takeNextLeader().set(leader);
+    }
+
+    /** A leader that is merely slow keeps its calls. */
+    private synchronized void recordFailure(HostAndPort master, Throwable failure) {
+        probedMasters.remove(master);
+        failures.put(master, failure);
+        lastFailure = failure;
+        if (leader != null
+                && leader.address().equals(master)
+                && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED) {
+            forgetLeader(String.valueOf(failure.getMessage()));
+        }
+        if (failures.keySet().containsAll(masters)) {
+            failures.values().stream()
+                    .filter(cause -> isCertificateFailure(cause) || LeaderConnection.isFinal(cause))
+                    .findAny()
+                    .ifPresent(cause -> takeNextLeader().setException(cause));
+        }
+    }
+
+    private void forgetLeader(String cause) {
+        LOGGER.info("Lost the leader: {}", cause);
+        Leader lost = requireNonNull(leader);
+        leader = null;
+        lost.calls().cancel(new IOException(cause));
+    }
+
+    private SettableFuture<Leader> takeNextLeader() {
+        SettableFuture<Leader> awaited = nextLeader;
+        nextLeader = SettableFuture.create();
+        return awaited;
+    }
+}

@@ -1,0 +1,140 @@
+package io.roundpack.service.master;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Decides which open runs have a driver in memory. A run's level counts its committed rounds in steps, and runs are
+ * admitted by level and then by deadline, so a new run passes the long ones. Not thread-safe. See journal/admission.md.
+ *
+ * @param <T> the driver of a run
+ */
+final class AdmissionQueue<T> {
+    /** An ordinary run ends within level 0. */
+    private static final int COMMITS_PER_LEVEL = 4;
+    /** Enough jobs to keep the workers of a small cluster busy while their drivers merge and commit. */
+    private static final int MIN_NEW_RUN_COUNT = 64;
+    /** A run's memory is known only once it is loaded, so this bounds the excess over the limit. */
+    private static final int MAX_LOADING_COUNT = 32;
+
+    /** A run that is still queued this long before its deadline is ended with its committed rounds. */
+    private static final long MIN_EXPIRY_LEAD_NANOS = Duration.ofSeconds(1).toNanos();
+    /** The runs that are queued ahead of it may have to be ended first. */
+    private static final long EXPIRY_LEAD_NANOS_PER_RUN = Duration.ofMillis(2).toNanos();
+
+    private record Entry<T>(T driver, int level, long deadlineNanos, long expiryNanos, long sequenceNumber) {}
+
+    /** {@code byteCount} is zero until the run is loaded. */
+    private record Admission(int level, long byteCount) {}
+
+    private final long maxByteCount;
+    private final Map<T, Entry<T>> entries = new HashMap<>();
+    private final NavigableSet<Entry<T>> byPriority = new TreeSet<>(Comparator.<Entry<T>>comparingInt(Entry::level)
+            .thenComparingLong(Entry::deadlineNanos)
+            .thenComparingLong(Entry::sequenceNumber));
+    private final NavigableSet<Entry<T>> byExpiry = new TreeSet<>(
+            Comparator.<Entry<T>>comparingLong(Entry::expiryNanos).thenComparingLong(Entry::sequenceNumber));
+    private final Map<T, Admission> admissions = new HashMap<>();
+    private long nextSequenceNumber;
+    private long byteCount;
+    private int newRunCount;
+    private int loadingCount;
+
+    /** @param maxByteCount no run is admitted while the admitted ones have this much memory */
+    AdmissionQueue(long maxByteCount) {
+        this.maxByteCount = maxByteCount;
+    }
+
+    /** Queues {@code driver}, which gives up its admission if it has one. */
+    void addDriver(T driver, int commitCount, long deadlineNanos, long nowNanos) {
+        removeDriver(driver);
+        long leadNanos = Math.min(
+                MIN_EXPIRY_LEAD_NANOS + EXPIRY_LEAD_NANOS_PER_RUN * entries.size(), (deadlineNanos - nowNanos) / 2);
+        Entry<T> entry = new Entry<>(
+                driver,
+                commitCount / COMMITS_PER_LEVEL,
+                deadlineNanos,
+                deadlineNanos - leadNanos,
+                nextSequenceNumber++);
+        entries.put(driver, entry);
+        byPriority.add(entry);
+        byExpiry.add(entry);
+    }
+
+    void removeDriver(T driver) {
+        Entry<T> entry = entries.remove(driver);
+        if (entry != null) {
+            byPriority.remove(entry);
+            byExpiry.remove(entry);
+        }
+        Admission admission = admissions.remove(driver);
+        if (admission != null) {
+            countAdmission(admission, -1);
+        }
+    }
+
+    /** Admits and returns the queued drivers that fit. More new runs than workers would only slow each other down. */
+    List<T> admitDrivers(int workerCount) {
+        List<T> drivers = new ArrayList<>();
+        while (!byPriority.isEmpty() && loadingCount < MAX_LOADING_COUNT && byteCount < maxByteCount) {
+            Entry<T> next = byPriority.first();
+            if (next.level() == 0 && newRunCount >= MIN_NEW_RUN_COUNT + workerCount) {
+                break;
+            }
+            setAdmission(next.driver(), new Admission(next.level(), 0));
+            drivers.add(next.driver());
+        }
+        return drivers;
+    }
+
+    /** Removes and returns the queued drivers whose runs must now be ended to meet their deadlines. */
+    List<T> takeExpiredDrivers(long nowNanos) {
+        List<T> drivers = new ArrayList<>();
+        while (!byExpiry.isEmpty() && byExpiry.first().expiryNanos() <= nowNanos) {
+            T driver = byExpiry.first().driver();
+            removeDriver(driver);
+            drivers.add(driver);
+        }
+        return drivers;
+    }
+
+    /** Records the progress and the memory of {@code driver}, if it is admitted. */
+    void updateDriver(T driver, int commitCount, long driverByteCount) {
+        if (admissions.containsKey(driver)) {
+            setAdmission(driver, new Admission(commitCount / COMMITS_PER_LEVEL, Math.max(1, driverByteCount)));
+        }
+    }
+
+    /** Returns whether a run of a lower level waits for the memory of a run with {@code commitCount} commits. */
+    boolean shouldYield(int commitCount) {
+        return byteCount >= maxByteCount
+                && !byPriority.isEmpty()
+                && byPriority.first().level() < commitCount / COMMITS_PER_LEVEL;
+    }
+
+    boolean isQueued(T driver) {
+        return entries.containsKey(driver);
+    }
+
+    int countQueuedDrivers() {
+        return entries.size();
+    }
+
+    private void setAdmission(T driver, Admission admission) {
+        removeDriver(driver);
+        admissions.put(driver, admission);
+        countAdmission(admission, 1);
+    }
+
+    private void countAdmission(Admission admission, int sign) {
+        byteCount += sign * admission.byteCount();
+        newRunCount += admission.level() == 0 ? sign : 0;
+        loadingCount += admission.byteCount() == 0 ? sign : 0;
+    }
+}

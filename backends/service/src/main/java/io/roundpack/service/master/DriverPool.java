@@ -1,0 +1,113 @@
+package io.roundpack.service.master;
+
+import io.roundpack.store.replicated.RunInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The drivers of one leader's open runs, queued or admitted. No method blocks, and none costs time for each run. */
+final class DriverPool {
+    /** The interval of {@link #handleTick}. */
+    static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    private final DriverContext context;
+    private final Map<String, HostedDriver> drivers = new HashMap<>();
+    private final AdmissionQueue<HostedDriver> queue;
+    private boolean stopped;
+
+    /** @param maxByteCount the memory for the admitted drivers */
+    DriverPool(DriverContext context, long maxByteCount) {
+        this.context = context;
+        queue = new AdmissionQueue<>(maxByteCount);
+    }
+
+    /**
+     * Queues {@code run} if it is open and has no driver.
+     *
+     * @param suspected whether the run may be what stopped the previous leader
+     */
+    synchronized void addRun(RunInfo run, boolean suspected) {
+        if (!stopped && run.isOpen() && !drivers.containsKey(run.runId())) {
+            HostedDriver driver = new HostedDriver(context, this, run, suspected);
+            drivers.put(run.runId(), driver);
+            addToQueue(driver);
+            admitDrivers();
+        }
+    }
+
+    synchronized Optional<HostedDriver> findDriver(String runId) {
+        return Optional.ofNullable(drivers.get(runId));
+    }
+
+    synchronized boolean isQueued(String runId) {
+        return findDriver(runId).filter(queue::isQueued).isPresent();
+    }
+
+    Optional<IOException> findLastError(String runId) {
+        return findDriver(runId).flatMap(HostedDriver::findLastError);
+    }
+
+    synchronized int countRuns() {
+        return drivers.size();
+    }
+
+    synchronized int countQueuedRuns() {
+        return queue.countQueuedDrivers();
+    }
+
+    /** Ends the queued runs that are near their deadlines, and admits runs for the workers that have joined. */
+    synchronized void handleTick() {
+        admitDrivers();
+        queue.takeExpiredDrivers(context.ticker().read()).forEach(HostedDriver::startWithoutSearch);
+    }
+
+    /** Stops all drivers for good, and leaves their runs open. */
+    synchronized void stopDrivers() {
+        stopped = true;
+        List.copyOf(drivers.values()).forEach(HostedDriver::requestStop);
+    }
+
+    /** Records a step of {@code driver}, and returns whether it must give its memory to a queued run. */
+    synchronized boolean recordStep(HostedDriver driver, long byteCount) {
+        queue.updateDriver(driver, driver.getCommitCount(), byteCount);
+        admitDrivers();
+        return queue.shouldYield(driver.getCommitCount());
+    }
+
+    /** Takes the admission of {@code driver}, which holds no state, and queues it again after {@code delay}. */
+    synchronized void requeueDriver(HostedDriver driver, Duration delay) {
+        queue.removeDriver(driver);
+        admitDrivers();
+        context.executor().accept(delay, () -> {
+            synchronized (this) {
+                if (driver.equals(drivers.get(driver.getRunId()))) {
+                    addToQueue(driver);
+                    admitDrivers();
+                }
+            }
+        });
+    }
+
+    synchronized void removeDriver(HostedDriver driver) {
+        drivers.remove(driver.getRunId(), driver);
+        queue.removeDriver(driver);
+        admitDrivers();
+    }
+
+    private void addToQueue(HostedDriver driver) {
+        queue.addDriver(
+                driver,
+                driver.getCommitCount(),
+                driver.getDeadlineNanos(),
+                context.ticker().read());
+    }
+
+    private void admitDrivers() {
+        if (!stopped) {
+            queue.admitDrivers(context.host().getWorkerCount()).forEach(HostedDriver::startDriver);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.roundpack.service.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.batch.cluster.simulation.FaultModel;
+import io.roundpack.batch.cluster.simulation.HardwareModel;
+import io.roundpack.batch.cluster.simulation.SimulatedCluster;
+import io.roundpack.engine.CommittedRun;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.StopReason;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.SyntheticProblem;
+import io.roundpack.engine.testing.SyntheticTree;
+import io.roundpack.service.master.SimulatedLeader.StoredRun;
+import io.roundpack.service.proto.RunDefinition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Overloads a leader on a virtual clock. Every run searches a tree that is too large to finish. */
+class OverloadSimulationTest {
+    private static final int WORKER_COUNT = 16;
+    private static final int SHORT_MAX_ROUND = 2;
+    private static final Duration SHORT_BUDGET = Duration.ofMillis(100);
+    private static final Duration LONG_BUDGET = Duration.ofSeconds(10);
+    private static final Duration DEADLINE = Duration.ofMinutes(5);
+    private static final long AMPLE_HEAP_BYTES = 1L << 30;
+    private static final SearchTaskFunction FUNCTION = new SyntheticProblem(
+                    new SyntheticTree.KnownSize(1, 1L << 50, 8, 100), 20_000_000, SyntheticProblem.Strategy.MAIN_TREE)
+            .createTaskFunction();
+
+    private SimulatedCluster cluster;
+    private SimulatedLeader leader;
+
+    @AfterEach
+    void closeLeader() {
+        leader.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aBurstWithFailoversAndStorageFailuresGivesEveryRunItsCleanRounds(long seed) throws IOException {
+        startCluster(AMPLE_HEAP_BYTES, seed);
+        submitShortRun("clean", DEADLINE);
+        cluster.advanceTime(Duration.ofSeconds(5));
+        List<String> expectedDigests = readDigests(leader.runs.remove("clean"));
+        int runCount = 1500;
+        Random random = new Random(seed);
+        for (int index = 0; index < runCount; index++) {
+            String runId = "run-" + index;
+            cluster.scheduleAction(Duration.ofMillis(random.nextInt(5000)), () -> submitShortRun(runId, DEADLINE));
+        }
+        leader.storageFailureRate = 0.002;
+        for (int failover = 0; failover < 2; failover++) {
+            cluster.advanceTime(Duration.ofMillis(1000 + random.nextInt(4000)));
+            leader.failOver(Duration.ofMillis(900));
+        }
+
+        // The workers need 1,500 x 2 x 0.1 s / 16, about 19 s, at the speed of the fastest.
+        cluster.advanceTime(Duration.ofSeconds(40));
+
+        assertThat(leader.runs).hasSize(runCount);
+        for (StoredRun run : leader.runs.values()) {
+            assertThat(run.closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+            assertThat(readDigests(run)).hasSize(SHORT_MAX_ROUND + 1).isEqualTo(expectedDigests);
+        }
+        assertThat(leader.peakJobCount).as("jobs at once").isLessThan(100);
+        assertThat(leader.driverStartCount).as("driver starts").isLessThan(runCount + 300);
+    }
+
+    @Test
+    void everyRunEndsByItsDeadlineWhenMostCannotBeSearched() {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        for (int index = 0; index < 2000; index++) {
+            submitShortRun("run-" + index, Duration.ofSeconds(10));
+        }
+
+        cluster.advanceTime(Duration.ofSeconds(10));
+
+        assertThat(leader.runs.values())
+                .allMatch(run -> run.closeReason != null && run.store.countCommits() > 0, "has a result")
+                .anyMatch(run -> run.closeReason.reason() == StopReason.DEADLINE_WITHOUT_SEARCH)
+                .filteredOn(run -> run.closeReason.reason() == StopReason.MAX_ROUNDS)
+                .hasSizeGreaterThan(300);
+    }
+
+    @Test
+    void aRunWithAnEarlierDeadlinePassesTheQueue() {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        for (int index = 0; index < 1000; index++) {
+            submitShortRun("run-" + index, DEADLINE);
+        }
+        submitShortRun("urgent", Duration.ofMinutes(1));
+
+        cluster.advanceTime(Duration.ofSeconds(4));
+
+        assertThat(leader.runs.get("urgent").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+        assertThat(leader.runs.get("run-999").store.countCommits()).isZero();
+    }
+
+    @Test
+    void longRunsThatExceedTheMemoryTakeTurnsAndLetANewRunPass() {
+        // Any one driver fills it.
+        startCluster(1, 1);
+        for (int index = 0; index < 50; index++) {
+            leader.submitRun(createDefinition("long-" + index, SHORT_BUDGET), Integer.MAX_VALUE, DEADLINE);
+        }
+        cluster.advanceTime(Duration.ofSeconds(90));
+        submitShortRun("new", DEADLINE);
+
+        cluster.advanceTime(Duration.ofSeconds(2));
+
+        assertThat(leader.runs.remove("new").closeReason).isEqualTo(new CloseReason(StopReason.MAX_ROUNDS, ""));
+        assertThat(leader.runs.values()).allMatch(run -> run.store.countCommits() > 8);
+    }
+
+    @Test
+    void aNewRunDoesNotWaitForTheTasksOfALongOne() {
+        startCluster(AMPLE_HEAP_BYTES, 1);
+        RunDefinition.Builder open = createDefinition("long", LONG_BUDGET).toBuilder();
+        open.getSpecBuilder().setSlotCount(WORKER_COUNT);
+        leader.submitRun(open.build(), Integer.MAX_VALUE, Duration.ofHours(1));
+        cluster.advanceTime(Duration.ofSeconds(60));
+        for (int index = 0; index < 40; index++) {
+            submitShortRun("run-" + index, DEADLINE);
+            cluster.advanceTime(Duration.ofMillis(500));
+        }
+        cluster.advanceTime(Duration.ofSeconds(2));
+
+        leader.runs.remove("long");
+        assertThat(leader.runs.values())
+                .allMatch(run -> run.closeReason != null && run.closeNanos - run.submitNanos < 2e9);
+    }
+
+    private void startCluster(long driverHeapBytes, long seed) {
+        cluster = new SimulatedCluster(
+                FUNCTION, SchedulerOptions.DEFAULT, HardwareModel.ofSize(WORKER_COUNT, 1), FaultModel.NONE, seed);
+        leader = new SimulatedLeader(cluster, FUNCTION, driverHeapBytes, seed);
+    }
+
+    private void submitShortRun(String runId, Duration deadline) {
+        leader.submitRun(createDefinition(runId, SHORT_BUDGET), SHORT_MAX_ROUND, deadline);
+    }
+
+    private static RunDefinition createDefinition(String runId, Duration budget) {
+        RunOptions options = new RunOptions(
+                ByteString.EMPTY, 1, 1, PlanningOptions.DEFAULT.withBudgetRange(budget.toNanos(), budget.toNanos()));
+        return RunDefinition.newBuilder().setRunId(runId).setSpec(options.toSpec(FUNCTION.getCodeVersion())).build();
+    }
+
+    private static List<String> readDigests(StoredRun run) throws IOException {
+        return Lists.transform(new CommittedRun(run.store).readReports(0), RoundReport::stateDigest);
+    }
+}
