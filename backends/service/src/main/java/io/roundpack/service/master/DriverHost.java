@@ -1,11 +1,11 @@
 package io.roundpack.service.master;
 
-import io.roundpack.records.ledger.RunSpec;
-import io.roundpack.store.replicated.RunInfo;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.store.RunStore;
+import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,14 +1,14 @@
 package io.roundpack.service.master;
 
-import io.roundpack.records.ledger.RunSpec;
-import io.roundpack.store.replicated.RunInfo;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.cluster.master.BatchMaster;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.store.CrashPoints;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.RunCatalog;
+import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

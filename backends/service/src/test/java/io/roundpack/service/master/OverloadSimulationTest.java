@@ -155,7 +155,10 @@ class OverloadSimulationTest {
     private static RunDefinition createDefinition(String runId, Duration budget) {
         RunOptions options = new RunOptions(
                 ByteString.EMPTY, 1, 1, PlanningOptions.DEFAULT.withBudgetRange(budget.toNanos(), budget.toNanos()));
-        return RunDefinition.newBuilder().setRunId(runId).setSpec(options.toSpec(FUNCTION.getCodeVersion())).build();
+        return RunDefinition.newBuilder()
+                .setRunId(runId)
+                .setSpec(options.toSpec(FUNCTION.getCodeVersion()))
+                .build();
     }
 
     private static List<String> readDigests(StoredRun run) throws IOException {

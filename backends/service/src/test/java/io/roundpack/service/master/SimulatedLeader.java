@@ -6,15 +6,14 @@ import io.roundpack.batch.JobResult;
 import io.roundpack.batch.cluster.simulation.SimulatedCluster;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.Blob;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
-import io.roundpack.records.ledger.RunSpec;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +104,17 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
     private void addRun(String runId) {
         StoredRun run = runs.get(runId);
         if (leading && run.closeReason == null) {
-            Duration remainingTime = Duration.ofNanos(run.deadlineNanos - cluster.getTicker().read());
+            Duration remainingTime =
+                    Duration.ofNanos(run.deadlineNanos - cluster.getTicker().read());
             pool.addRun(
-                    new RunInfo(runId, run.metadata, List.of(run.definition.id()), Optional.empty(), remainingTime, Duration.ZERO, run.store.countCommits()),
+                    new RunInfo(
+                            runId,
+                            run.metadata,
+                            List.of(run.definition.id()),
+                            Optional.empty(),
+                            remainingTime,
+                            Duration.ZERO,
+                            run.store.countCommits()),
                     false);
         }
     }
@@ -137,7 +144,8 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
 
     @Override
     public RunSpec readSpec(RunInfo run, RunStore store) throws IOException {
-        return RunDefinition.parseFrom(runs.get(run.runId()).definition.content()).getSpec();
+        return RunDefinition.parseFrom(runs.get(run.runId()).definition.content())
+                .getSpec();
     }
 
     @Override
