@@ -112,7 +112,8 @@ public final class DirectoryRunStore implements RunStore {
         while (CommitRules.extendsLog(commit, manifestIds)) {
             LogEntry.Builder entry =
                     LogEntry.newBuilder().setIndex(entryCount).setEpoch(epoch).setCommit(commit.toRecord());
-            packs.selectPacks(epoch, commit, retainedPacks, id -> true)
+            packs.getBlobs()
+                    .selectPacks(epoch, commit, commit.blobIds(), retainedPacks, id -> true)
                     .forEach(id -> entry.addPackNames(id.toString()));
             crashPoints.reachPoint(Point.COMMIT_BEFORE_PUBLISH);
             if (!publishEntry(entry.build())) {
@@ -140,7 +141,7 @@ public final class DirectoryRunStore implements RunStore {
 
     @Override
     public ByteString readBlob(BlobId id) throws IOException {
-        return packs.readBlob(id);
+        return packs.getBlobs().readBlob(id);
     }
 
     private synchronized void checkEpoch(long epoch) throws IOException {

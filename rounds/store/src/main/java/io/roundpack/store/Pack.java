@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A batch of blobs encoded as one file: a {@link PackIndex}, then the contents. The pack is the unit of fsync,
+ * A batch of blobs encoded as one byte string: a {@link PackIndex}, then the contents. The pack is the unit of
  * replication, repair and collection (journal/store-layout.md). Every instance has valid checksums.
  */
 public final class Pack {

@@ -2,6 +2,7 @@ package io.roundpack.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,6 +19,11 @@ public record PackId(long epoch, BlobId indexHash) {
         Matcher matcher = NAME.matcher(name);
         checkArgument(matcher.matches(), "Pack name %s does not match %s", name, NAME);
         return new PackId(Long.parseLong(matcher.group(1)), BlobId.parseHex(matcher.group(2)));
+    }
+
+    /** Returns whether this pack's epoch has ended without a commit that retains it. */
+    public boolean isCollectable(long currentEpoch, Set<PackId> retainedPacks) {
+        return epoch < currentEpoch && !retainedPacks.contains(this);
     }
 
     static boolean isPackName(String name) {

@@ -174,6 +174,26 @@ public abstract class RunStoreContract {
     }
 
     @Test
+    void commitWithItsBlobsIsFencedAndCheckedThroughAnyView() throws Exception {
+        long epoch = createStore(CrashPoints.NONE).acquireEpoch();
+        Blob frontier = createBlob("frontier");
+        Commit first = createCommit(0, frontier);
+        Commit second = createCommit(1, frontier);
+
+        assertRejected(Reason.MISSING_BLOB, () -> reopenStore().commitRound(epoch, first, List.of(createManifest(0))));
+        reopenStore().commitRound(epoch, first, List.of(createManifest(0), frontier));
+        reopenStore().commitRound(epoch, first, List.of(createManifest(0), frontier));
+        reopenStore().commitRound(epoch, second, List.of(createManifest(1)));
+        RunStore successor = reopenStore();
+        successor.acquireEpoch();
+
+        assertRejected(
+                Reason.STALE_EPOCH, () -> successor.commitRound(epoch, createCommit(2), List.of(createManifest(2))));
+        assertThat(successor.listCommits(0)).containsExactly(first, second);
+        assertThat(successor.readBlobs(second.blobIds())).containsExactlyInAnyOrder(createManifest(1), frontier);
+    }
+
+    @Test
     void missingBlobIsReportedByName() throws Exception {
         RunStore store = createStore(CrashPoints.NONE);
         BlobId absent = createBlob("absent").id();

@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.Commit;
@@ -9,17 +10,23 @@ import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.WriteRejectedException.Reason;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import io.roundpack.store.replicated.proto.Command;
-import io.roundpack.store.replicated.proto.CommandResult;
 import io.roundpack.store.replicated.proto.CommittedRound;
 import io.roundpack.store.replicated.proto.RunHeader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state: a deterministic function of the commands in the log. Thread-safe. */
 final class CatalogState {
@@ -29,112 +36,212 @@ final class CatalogState {
     /** After this time a reservation whose client never completed the submission is dropped. */
     private static final long RESERVATION_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
 
-    private final Map<Long, Run> runsByNumber = new TreeMap<>();
+    private final NavigableMap<Long, Run> runsByNumber = new TreeMap<>();
     private long clockSkewMillis;
+    private long runNumberFloor;
 
-    private static final class Run {
-        private final RunHeader.Builder header;
-        private final List<CommittedRound> rounds;
+    // Indexes of runsByNumber.
+    private final Map<String, Run> runsById = new HashMap<>();
+    private final SortedSet<RunHeader> reservations = new TreeSet<>(Comparator.comparingLong(RunHeader::getRunNumber));
+    private final SortedSet<RunHeader> openRuns = new TreeSet<>(reservations.comparator());
+    private final SortedSet<RunHeader> closedRuns = new TreeSet<>(
+            Comparator.comparingLong(CatalogState::getClosedMillis).thenComparingLong(RunHeader::getRunNumber));
+    private Set<Long> changedRunNumbers = new HashSet<>();
 
-        Run(RunHeader header, List<CommittedRound> rounds) {
-            this.header = header.toBuilder();
-            this.rounds = new ArrayList<>(rounds);
+    /** Immutable, so that callers read it without the lock. */
+    record Run(RunHeader header, ImmutableList<CommittedRound> rounds) {
+        long getNumber() {
+            return header.getRunNumber();
+        }
+
+        /** Returns the packs of the attachments and the commits. */
+        Set<PackId> listRetainedPacks() {
+            Set<PackId> packs = new HashSet<>();
+            header.getSubmission().getPackNamesList().forEach(name -> packs.add(PackId.parseName(name)));
+            rounds.forEach(round -> round.getPackNamesList().forEach(name -> packs.add(PackId.parseName(name))));
+            return packs;
+        }
+
+        void checkWriter(long epoch) throws WriteRejectedException {
+            checkOpen();
+            CommitRules.checkEpoch(epoch, header.getEpoch());
+        }
+
+        private void checkOpen() throws WriteRejectedException {
+            if (header.hasCloseReason()) {
+                throw new WriteRejectedException(
+                        Reason.RUN_NOT_OPEN, "Run " + header.getRunId() + " is closed: " + header.getCloseReason());
+            }
         }
     }
 
-    synchronized CommandResult applyCommand(long logIndex, Command command) {
-        CommandResult.Builder result = CommandResult.newBuilder();
-        try {
-            switch (command.getOperationCase()) {
-                case CLOCK_SKEW_MILLIS -> clockSkewMillis = command.getClockSkewMillis();
-                case RESERVE_RUN -> result.setRun(reserveRun(logIndex, command.getReserveRun()));
-                case DELETE_RUN -> runsByNumber.remove(command.getRunNumber());
-                default -> result.setRun(updateRun(getRun(command.getRunNumber()), command));
+    /** The result of one command. */
+    record Outcome(RunHeader header, @Nullable WriteRejectedException rejection) {
+        /** Returns the run after the command. */
+        RunHeader getRun() throws WriteRejectedException {
+            if (rejection != null) {
+                throw new WriteRejectedException(rejection.getReason(), String.valueOf(rejection.getMessage()));
             }
-        } catch (WriteRejectedException e) {
-            result.setRejectionReason(e.getReason().name()).setRejectionMessage(String.valueOf(e.getMessage()));
+            return header;
         }
-        return result.build();
+    }
+
+    /** Release 0.1.0 recorded no time of closing. A run closes by its deadline at the latest. */
+    static long getClosedMillis(RunHeader run) {
+        return run.getClosedMillis() == 0 ? run.getDeadlineMillis() : run.getClosedMillis();
+    }
+
+    /** Returns one outcome for each command of {@code entry}. */
+    synchronized List<Outcome> applyEntry(long logIndex, Command entry) {
+        List<Command> commands = List.of(entry);
+        if (entry.hasBatch()) {
+            commands = entry.getBatch().getCommandsList();
+            // Only a leader of format 1 completes them.
+            List.copyOf(reservations).forEach(run -> removeRun(run.getRunNumber()));
+        }
+        runNumberFloor =
+                Math.max(runNumberFloor, Math.max(logIndex, entry.getBatch().getRunNumberFloor()));
+        List<Outcome> outcomes = new ArrayList<>(commands.size());
+        for (Command command : commands) {
+            try {
+                outcomes.add(new Outcome(applyCommand(logIndex, command), null));
+            } catch (WriteRejectedException e) {
+                outcomes.add(new Outcome(RunHeader.getDefaultInstance(), e));
+            }
+        }
+        return outcomes;
     }
 
     /** Returns every run in order of creation, reservations included. */
-    synchronized List<RunHeader> listRuns() {
-        return runsByNumber.values().stream().map(run -> run.header.build()).toList();
+    synchronized List<Run> listRuns() {
+        return List.copyOf(runsByNumber.values());
     }
 
-    synchronized Optional<RunHeader> findRun(String runId) {
-        return runsByNumber.values().stream()
-                .filter(run -> run.header.getRunId().equals(runId))
-                .map(run -> run.header.build())
-                .findFirst();
+    synchronized List<RunHeader> listOpenRuns() {
+        return List.copyOf(openRuns);
     }
 
-    synchronized int countCommits(long runNumber) throws WriteRejectedException {
-        return getRun(runNumber).rounds.size();
+    /** Returns the first runs that were closed by {@code maxClosedMillis}, in the order of closing. */
+    synchronized List<RunHeader> listClosedRuns(long maxClosedMillis, int maxCount) {
+        return closedRuns.stream()
+                .takeWhile(run -> getClosedMillis(run) <= maxClosedMillis)
+                .limit(maxCount)
+                .toList();
     }
 
-    synchronized CommittedRound getRound(long runNumber, int round) throws WriteRejectedException {
-        return getRun(runNumber).rounds.get(round);
+    synchronized int countRuns() {
+        return runsByNumber.size();
     }
 
-    /** Returns the packs of the run's attachments and commits; none if the run has been deleted. */
-    Set<PackId> listRetainedPacks(long runNumber) {
-        List<String> names = new ArrayList<>();
-        synchronized (this) {
-            Run run = runsByNumber.get(runNumber);
-            if (run != null) {
-                names.addAll(run.header.getSubmission().getPackNamesList());
-                run.rounds.forEach(round -> names.addAll(round.getPackNamesList()));
-            }
-        }
-        return names.stream().map(PackId::parseName).collect(Collectors.toSet());
+    /** Finds no reservation. */
+    synchronized Optional<RunHeader> findHeader(String runId) {
+        return Optional.ofNullable(runsById.get(runId)).map(Run::header).filter(RunHeader::hasSubmission);
     }
 
-    synchronized void checkWriter(long runNumber, long epoch) throws WriteRejectedException {
-        Run run = getRun(runNumber);
-        checkOpen(run);
-        CommitRules.checkEpoch(epoch, run.header.getEpoch());
+    synchronized Optional<Run> findRun(long runNumber) {
+        return Optional.ofNullable(runsByNumber.get(runNumber));
+    }
+
+    Run getRun(long runNumber) throws WriteRejectedException {
+        return findRun(runNumber)
+                .orElseThrow(() -> new WriteRejectedException(Reason.RUN_NOT_OPEN, "The run has been deleted"));
+    }
+
+    /** Returns the runs that were created, changed or deleted since the last call. */
+    synchronized Set<Long> drainChangedRunNumbers() {
+        Set<Long> runNumbers = changedRunNumbers;
+        changedRunNumbers = new HashSet<>();
+        return runNumbers;
+    }
+
+    /** No later entry creates a run with a lower number. */
+    synchronized long getRunNumberFloor() {
+        return runNumberFloor;
+    }
+
+    /** Returns a number that is valid for a new run, as are all higher ones. */
+    synchronized long getUnusedRunNumber() {
+        return runsByNumber.isEmpty() ? runNumberFloor : Math.max(runNumberFloor, runsByNumber.lastKey() + 1);
     }
 
     synchronized long getClockSkewMillis() {
         return clockSkewMillis;
     }
 
-    synchronized CatalogSnapshot createSnapshot() {
-        CatalogSnapshot.Builder snapshot = CatalogSnapshot.newBuilder().setClockSkewMillis(clockSkewMillis);
-        for (Run run : runsByNumber.values()) {
-            snapshot.addRunsBuilder().setHeader(run.header).addAllRounds(run.rounds);
-        }
-        return snapshot.build();
+    /** Captures the present state. The supplier encodes it, on any thread. */
+    synchronized Supplier<CatalogSnapshot> captureSnapshot() {
+        CatalogSnapshot.Builder snapshot =
+                CatalogSnapshot.newBuilder().setClockSkewMillis(clockSkewMillis).setRunNumberFloor(runNumberFloor);
+        List<Run> runs = listRuns();
+        return () -> {
+            for (Run run : runs) {
+                snapshot.addRuns(
+                        CatalogSnapshot.Run.newBuilder().setHeader(run.header()).addAllRounds(run.rounds()));
+            }
+            return snapshot.build();
+        };
     }
 
     synchronized void restoreSnapshot(CatalogSnapshot snapshot) {
         clockSkewMillis = snapshot.getClockSkewMillis();
-        runsByNumber.clear();
+        runNumberFloor = snapshot.getRunNumberFloor();
+        List.copyOf(runsByNumber.keySet()).forEach(this::removeRun);
         for (CatalogSnapshot.Run run : snapshot.getRunsList()) {
-            runsByNumber.put(run.getHeader().getRunNumber(), new Run(run.getHeader(), run.getRoundsList()));
+            putRun(new Run(run.getHeader(), ImmutableList.copyOf(run.getRoundsList())));
         }
     }
 
-    private RunHeader reserveRun(long logIndex, Command.ReserveRun reservation) {
-        runsByNumber
-                .values()
-                .removeIf(run -> !run.header.hasSubmission()
-                        && reservation.getNowMillis() - run.header.getCreatedMillis() > RESERVATION_TIMEOUT_MILLIS);
-        return findRun(reservation.getRunId()).orElseGet(() -> {
-            RunHeader header = RunHeader.newBuilder()
-                    .setRunNumber(logIndex)
-                    .setRunId(reservation.getRunId())
-                    .setCreatedMillis(reservation.getNowMillis())
-                    .setEpoch(SUBMISSION_EPOCH)
-                    .build();
-            runsByNumber.put(logIndex, new Run(header, List.of()));
-            return header;
-        });
+    private RunHeader applyCommand(long logIndex, Command command) throws WriteRejectedException {
+        switch (command.getOperationCase()) {
+            case CLOCK_SKEW_MILLIS -> clockSkewMillis = command.getClockSkewMillis();
+            case DELETE_RUN -> removeRun(command.getRunNumber());
+            case CREATE_RUN -> {
+                return createRun(command.getCreateRun());
+            }
+            case RESERVE_RUN -> {
+                return reserveRun(logIndex, command.getReserveRun());
+            }
+            // Skipping a command from a later version would make this replica diverge.
+            case BATCH, OPERATION_NOT_SET -> throw new IllegalStateException("Unsupported command " + command);
+            default -> {
+                Run run = updateRun(getRun(command.getRunNumber()), command);
+                putRun(run);
+                return run.header();
+            }
+        }
+        return RunHeader.getDefaultInstance();
     }
 
-    private RunHeader updateRun(Run run, Command command) throws WriteRejectedException {
-        RunHeader.Builder header = run.header;
+    private RunHeader createRun(RunHeader header) throws WriteRejectedException {
+        Run existingRun = runsById.get(header.getRunId());
+        if (existingRun != null) {
+            return existingRun.header();
+        }
+        if (header.getRunNumber() < runNumberFloor || runsByNumber.containsKey(header.getRunNumber())) {
+            throw new WriteRejectedException(
+                    Reason.STALE_EPOCH, "Run number " + header.getRunNumber() + " has expired");
+        }
+        putRun(new Run(header, ImmutableList.of()));
+        return header;
+    }
+
+    private RunHeader reserveRun(long logIndex, Command.ReserveRun reservation) throws WriteRejectedException {
+        for (RunHeader run : List.copyOf(reservations)) {
+            if (reservation.getNowMillis() - run.getCreatedMillis() > RESERVATION_TIMEOUT_MILLIS) {
+                removeRun(run.getRunNumber());
+            }
+        }
+        return createRun(RunHeader.newBuilder()
+                .setRunNumber(logIndex)
+                .setRunId(reservation.getRunId())
+                .setCreatedMillis(reservation.getNowMillis())
+                .setEpoch(SUBMISSION_EPOCH)
+                .build());
+    }
+
+    private static Run updateRun(Run run, Command command) throws WriteRejectedException {
+        RunHeader.Builder header = run.header().toBuilder();
+        ImmutableList<CommittedRound> rounds = run.rounds();
         switch (command.getOperationCase()) {
             case SUBMIT_RUN -> {
                 if (!header.hasSubmission()) {
@@ -143,10 +250,13 @@ final class CatalogState {
                 }
             }
             case ACQUIRE_EPOCH -> {
-                checkOpen(run);
+                run.checkOpen();
                 header.setEpoch(header.getEpoch() + 1);
             }
-            case COMMIT_ROUND -> commitRound(run, command.getCommitRound());
+            case COMMIT_ROUND -> {
+                rounds = commitRound(run, command.getCommitRound());
+                header.setCommitCount(rounds.size());
+            }
             case CLOSE_RUN -> {
                 // Ending the epoch releases its pins, and keeps its driver fenced if the run is reopened.
                 if (!header.hasCloseReason()) {
@@ -163,37 +273,50 @@ final class CatalogState {
                     header.setDeadlineMillis(command.getReopenRun().getDeadlineMillis());
                 }
             }
-            // Skipping a command from a later version would make this replica diverge.
             default -> throw new IllegalStateException("Unsupported command " + command.getOperationCase());
         }
-        return header.build();
+        return new Run(header.build(), rounds);
     }
 
-    private void commitRound(Run run, Command.CommitRound command) throws WriteRejectedException {
-        checkWriter(run.header.getRunNumber(), command.getEpoch());
+    private static ImmutableList<CommittedRound> commitRound(Run run, Command.CommitRound command)
+            throws WriteRejectedException {
+        run.checkWriter(command.getEpoch());
         Commit commit = new Commit(
                 command.getRound(),
                 command.getRound() == 0 ? null : new BlobId(command.getParentManifestId()),
                 new BlobId(command.getContent().getManifestId()),
                 List.of());
-        if (CommitRules.extendsLog(commit, Lists.transform(run.rounds, round -> new BlobId(round.getManifestId())))) {
-            run.rounds.add(command.getContent());
-            run.header.setCommitCount(run.rounds.size());
+        if (!CommitRules.extendsLog(
+                commit, Lists.transform(run.rounds(), round -> new BlobId(round.getManifestId())))) {
+            return run.rounds();
         }
+        return ImmutableList.<CommittedRound>builderWithExpectedSize(
+                        run.rounds().size() + 1)
+                .addAll(run.rounds())
+                .add(command.getContent())
+                .build();
     }
 
-    private Run getRun(long runNumber) throws WriteRejectedException {
-        Run run = runsByNumber.get(runNumber);
-        if (run == null) {
-            throw new WriteRejectedException(Reason.RUN_NOT_OPEN, "The run has been deleted");
-        }
-        return run;
+    private void putRun(Run run) {
+        removeRun(run.getNumber());
+        runsByNumber.put(run.getNumber(), run);
+        runsById.put(run.header().getRunId(), run);
+        selectIndex(run.header()).add(run.header());
     }
 
-    private static void checkOpen(Run run) throws WriteRejectedException {
-        if (run.header.hasCloseReason()) {
-            throw new WriteRejectedException(
-                    Reason.RUN_NOT_OPEN, "Run " + run.header.getRunId() + " is closed: " + run.header.getCloseReason());
+    private void removeRun(long runNumber) {
+        Run run = runsByNumber.remove(runNumber);
+        if (run != null) {
+            runsById.remove(run.header().getRunId());
+            selectIndex(run.header()).remove(run.header());
         }
+        changedRunNumbers.add(runNumber);
+    }
+
+    private SortedSet<RunHeader> selectIndex(RunHeader run) {
+        if (!run.hasSubmission()) {
+            return reservations;
+        }
+        return run.hasCloseReason() ? closedRuns : openRuns;
     }
 }

@@ -2,43 +2,67 @@ package io.roundpack.store.replicated;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import io.roundpack.store.replicated.proto.Command;
-import io.roundpack.store.replicated.proto.CommandResult;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link CatalogState} to Ratis: applies log entries, and writes and loads snapshots. */
 final class CatalogStateMachine extends BaseStateMachine {
+    /** Keeps the time for snapshots per log entry independent of the number of runs. */
+    private static final int MAX_SNAPSHOT_RUNS_PER_ENTRY = 16;
+
     private final CatalogState state = new CatalogState();
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final Consumer<Throwable> logFailureHandler;
-    private volatile @Nullable Path receiveDirectory;
+    private final int snapshotInterval;
+    private volatile @Nullable RaftStorageDirectory directory;
+    private volatile @Nullable CompletableFuture<NewSnapshot> pendingSnapshot;
 
-    CatalogStateMachine(Consumer<Throwable> logFailureHandler) {
+    /** The reply to a log entry. It never leaves this process, so it needs no encoding. */
+    record Reply(List<CatalogState.Outcome> outcomes) implements Message {
+        @Override
+        public ByteString getContent() {
+            return ByteString.EMPTY;
+        }
+    }
+
+    /** A durable snapshot that Ratis does not know yet. It checks the transfer of a snapshot against the MD5 hash. */
+    private record NewSnapshot(Path file, TermIndex lastEntry, MD5Hash hash) {}
+
+    CatalogStateMachine(int snapshotInterval, Consumer<Throwable> logFailureHandler) {
+        this.snapshotInterval = snapshotInterval;
         this.logFailureHandler = logFailureHandler;
     }
 
@@ -50,7 +74,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
         snapshots.init(storage);
-        receiveDirectory = storage.getStorageDir().getTmpDir().toPath();
+        directory = storage.getStorageDir();
         reinitialize();
     }
 
@@ -60,8 +84,9 @@ final class CatalogStateMachine extends BaseStateMachine {
      */
     @Override
     public void pause() {
+        Path receiveDirectory = Objects.requireNonNull(directory).getTmpDir().toPath();
         try {
-            for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(Objects.requireNonNull(receiveDirectory))) {
+            for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(receiveDirectory)) {
                 AtomicFiles.syncPath(path);
             }
         } catch (IOException e) {
@@ -88,23 +113,46 @@ final class CatalogStateMachine extends BaseStateMachine {
         try {
             Command command = Command.parseFrom(
                     entry.getStateMachineLogEntry().getLogData().toByteArray());
-            CommandResult result = state.applyCommand(entry.getIndex(), command);
+            Reply reply = new Reply(state.applyEntry(entry.getIndex(), command));
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-            return CompletableFuture.completedFuture(encodeMessage(result));
+            return CompletableFuture.completedFuture(reply);
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException("Cannot parse log entry " + entry.getIndex(), e);
         }
     }
 
+    /**
+     * Once a snapshot is due, Ratis calls this method between entries until it returns an index. A snapshot of many runs
+     * is written in the background, and a later call publishes it, so that no commit waits for it.
+     */
     @Override
     public long takeSnapshot() throws IOException {
-        TermIndex lastApplied = getLastAppliedTermIndex();
-        File file = snapshots.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
-        AtomicFiles.writeFile(file.toPath(), ChecksummedFiles.encodeMessage(state.createSnapshot()));
-        // Ratis checks the transfer of a snapshot against this MD5 file.
-        FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-        snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, lastApplied));
-        return lastApplied.getIndex();
+        int runCount = state.countRuns();
+        CompletableFuture<NewSnapshot> pending = pendingSnapshot;
+        if (pending == null) {
+            TermIndex lastApplied = getLastAppliedTermIndex();
+            if (lastApplied.getIndex() - getSnapshotIndex() < runCount / MAX_SNAPSHOT_RUNS_PER_ENTRY) {
+                return RaftLog.INVALID_LOG_INDEX;
+            }
+            Supplier<CatalogSnapshot> content = state.captureSnapshot();
+            pending = CompletableFuture.supplyAsync(
+                    () -> writeSnapshot(content.get(), lastApplied),
+                    task -> new Thread(task, "snapshot-writer").start());
+            pendingSnapshot = pending;
+        }
+        if (!pending.isDone() && runCount > snapshotInterval / 4) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        try {
+            return publishSnapshot(Waiting.awaitResult(pending));
+        } finally {
+            discardPendingSnapshot();
+        }
+    }
+
+    @Override
+    public void close() {
+        discardPendingSnapshot();
     }
 
     @Override
@@ -112,9 +160,46 @@ final class CatalogStateMachine extends BaseStateMachine {
         logFailureHandler.accept(cause);
     }
 
-    static Message encodeMessage(MessageLite message) {
-        return Message.valueOf(
-                org.apache.ratis.thirdparty.com.google.protobuf.ByteString.copyFrom(message.toByteArray()));
+    private NewSnapshot writeSnapshot(CatalogSnapshot content, TermIndex lastEntry) {
+        Path file = Objects.requireNonNull(directory).getRoot().toPath().resolve("new-snapshot");
+        try {
+            try (OutputStream output = Files.newOutputStream(file)) {
+                ChecksummedFiles.encodeMessage(content).writeTo(output);
+            }
+            AtomicFiles.syncPath(file);
+            return new NewSnapshot(file, lastEntry, MD5FileUtil.computeMd5ForFile(file.toFile()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private long publishSnapshot(NewSnapshot snapshot) throws IOException {
+        TermIndex lastEntry = snapshot.lastEntry();
+        if (lastEntry.getIndex() <= getSnapshotIndex()) {
+            // The leader has sent a later one.
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        File file = snapshots.getSnapshotFile(lastEntry.getTerm(), lastEntry.getIndex());
+        Files.move(snapshot.file(), file.toPath(), StandardCopyOption.ATOMIC_MOVE);
+        AtomicFiles.syncPath(file.getParentFile().toPath());
+        MD5FileUtil.saveMD5File(file, snapshot.hash());
+        snapshots.updateLatestSnapshot(
+                new SingleFileSnapshotInfo(new FileInfo(file.toPath(), snapshot.hash()), lastEntry));
+        return lastEntry.getIndex();
+    }
+
+    /** Waits for its write, since the next snapshot uses the same file. */
+    private void discardPendingSnapshot() {
+        CompletableFuture<NewSnapshot> pending = pendingSnapshot;
+        if (pending != null) {
+            pending.handle((snapshot, error) -> true).join();
+            pendingSnapshot = null;
+        }
+    }
+
+    private long getSnapshotIndex() {
+        SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
+        return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
     }
 
     private void loadSnapshot() throws IOException {

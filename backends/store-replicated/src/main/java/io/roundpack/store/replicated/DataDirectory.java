@@ -1,13 +1,9 @@
 package io.roundpack.store.replicated;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.primitives.Longs;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.FileLocks;
-import io.roundpack.store.Pack;
-import io.roundpack.store.PackDirectory;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.AppliedEntry;
 import io.roundpack.store.replicated.proto.MasterFormat;
@@ -15,28 +11,22 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a master's data directory, which one process holds locked. */
 final class DataDirectory implements Closeable {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
 
     private final Path root;
     private final long reservedBytes;
     private final FileChannel lockChannel;
-    private final Map<Long, PackDirectory> packsByRun = new ConcurrentHashMap<>();
     private @Nullable TermIndex writtenEntry;
 
     DataDirectory(ReplicaOptions options) throws IOException {
@@ -59,42 +49,40 @@ final class DataDirectory implements Closeable {
         return root.resolve("raft");
     }
 
-    PackDirectory getPacks(long runNumber) {
-        return packsByRun.computeIfAbsent(runNumber, number -> new PackDirectory(getRunDirectory(number)));
+    Path getSegmentDirectory() {
+        return root.resolve("packs");
     }
 
-    void writePack(long runNumber, Pack pack) throws IOException {
+    /** Format 1 has a directory of pack files in it for each run, named by the run's number. */
+    Path getFormat1Directory() {
+        return root.resolve("runs");
+    }
+
+    boolean holdsPacks() throws IOException {
+        for (Path directory : List.of(getSegmentDirectory(), getFormat1Directory())) {
+            if (Files.isDirectory(directory) && !MoreFiles.listFiles(directory).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void checkSpaceForPacks() throws IOException {
         checkFreeSpace(reservedBytes);
-        getPacks(runNumber).writePack(pack);
+    }
+
+    /** Compaction may use the reserved space, since it is what makes a deletion free some. */
+    void checkSpaceForCompaction(long byteCount) throws IOException {
+        checkFreeSpace(MIN_FREE_BYTES_FOR_LOG + byteCount);
     }
 
     long getFreeBytes() {
         return root.toFile().getUsableSpace();
     }
 
-    /** Returns why {@link #writePack} would fail for lack of space. */
+    /** Returns why {@link #checkSpaceForPacks} would fail. */
     Optional<String> findSpaceProblem() {
         return findSpaceProblem(reservedBytes);
-    }
-
-    /** Frees the memory of a run's pack index. The next read rebuilds it. */
-    void evictPacks(long runNumber) {
-        packsByRun.remove(runNumber);
-    }
-
-    List<Long> listRunNumbers() throws IOException {
-        try (Stream<Path> entries = Files.list(root.resolve("runs"))) {
-            return entries.map(entry -> Longs.tryParse(entry.getFileName().toString()))
-                    .filter(Objects::nonNull)
-                    .toList();
-        } catch (NoSuchFileException e) {
-            return List.of();
-        }
-    }
-
-    void deleteRun(long runNumber) throws IOException {
-        evictPacks(runNumber);
-        MoreFiles.deleteRecursively(getRunDirectory(runNumber), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     /** Fails if the disk is full or read-only, which must not be mistaken for a damaged log. */
@@ -154,14 +142,10 @@ final class DataDirectory implements Closeable {
                 : Optional.empty();
     }
 
-    private Path getRunDirectory(long runNumber) {
-        return root.resolve("runs").resolve(Long.toString(runNumber));
-    }
-
     private void checkFormat(ReplicaOptions options) throws IOException {
         // A single master has no peer from which it could fill an empty log.
         if (options.getMasterCount() == 1 && Files.notExists(getRaftDirectory())) {
-            if (!listRunNumbers().isEmpty()) {
+            if (holdsPacks()) {
                 throw new IOException(root + " holds runs, but their log " + getRaftDirectory() + " is missing");
             }
             if (options.startMode() != StartMode.CREATE) {
@@ -177,7 +161,10 @@ final class DataDirectory implements Closeable {
             AtomicFiles.writeFile(file, ChecksummedFiles.encodeMessage(expected));
         }
         MasterFormat actual = ChecksummedFiles.readMessage(file, MasterFormat.parser());
-        if (!actual.equals(expected)) {
+        if (actual.equals(expected.toBuilder().setVersion(1).build())) {
+            // Format 2 only adds to format 1, whose releases must now refuse the directory.
+            AtomicFiles.writeFile(file, ChecksummedFiles.encodeMessage(expected));
+        } else if (!actual.equals(expected)) {
             throw new IOException("%s has format version %d for %d masters, expected version %d for %d masters"
                     .formatted(
                             file,

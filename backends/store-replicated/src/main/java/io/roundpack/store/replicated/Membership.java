@@ -12,44 +12,87 @@ import org.slf4j.LoggerFactory;
  * Excludes an absent master from the Raft configuration, and readmits it when it returns. While one is excluded, every
  * quorum holds both others, so either of them can restart without hearing from it (see {@link RecoveryGuard}). No
  * safety property depends on when these changes are made. See journal/master-exclusion.md.
+ *
+ * <p>Each change passes through a provisional exclusion, which proves nothing to a restarting master. A leader that Ratis
+ * elects during a change appends the new configuration although the joint one may not be committed. With this step, that
+ * can neither complete an exclusion nor end one on only one of the two members.
  */
 final class Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
 
-    private Membership() {}
+    private final List<Peer> peers;
+    private volatile boolean preparingExclusion;
 
-    /** Makes at most one change. */
-    static void updateMembers(RaftNode leader, List<Peer> peers) throws IOException {
+    Membership(List<Peer> peers) {
+        this.peers = peers;
+    }
+
+    /** Returns whether the last configuration in {@code log} consists of these two masters, and is not provisional. */
+    static boolean holdsOnly(LogState log, int firstIndex, int secondIndex) {
+        return log.hasExcludedIndex()
+                && !log.getChangingMembers()
+                && log.getExcludedIndex() != firstIndex
+                && log.getExcludedIndex() != secondIndex;
+    }
+
+    /** Returns whether a master may be about to be excluded, although the log does not show it yet. */
+    boolean isPreparingExclusion() {
+        return preparingExclusion;
+    }
+
+    /** Excludes or readmits at most one master. */
+    void updateMembers(RaftNode leader) throws IOException {
         LogState log = leader.describeLog();
-        if (log.getChangingMembers()) {
-            return;
-        }
         for (Peer peer : peers) {
-            int index = peer.getMasterIndex();
+            OptionalInt index = OptionalInt.of(peer.getMasterIndex());
             if (!log.hasExcludedIndex()) {
-                if (peer.isAbsent() && peers.stream().anyMatch(other -> confirmsAbsence(other, index))) {
-                    leader.setExcludedMaster(OptionalInt.of(index));
-                    LOGGER.warn("Excluded the absent {} from the quorum", peer);
-                    return;
+                if (!log.getChangingMembers() && peer.isAbsent()) {
+                    startExclusion(leader, peer);
                 }
-            } else if (log.getExcludedIndex() == index && acceptsEntries(peer)) {
-                leader.setExcludedMaster(OptionalInt.empty());
-                LOGGER.info("Readmitted {} to the quorum", peer);
+            } else if (log.getExcludedIndex() == peer.getMasterIndex()) {
+                if (log.getChangingMembers()) {
+                    leader.setMembers(index, /* provisional= */ false);
+                    LOGGER.warn("Excluded the absent {} from the quorum", peer);
+                } else if (acceptsEntries(peer)) {
+                    leader.setMembers(index, /* provisional= */ true);
+                    leader.setMembers(OptionalInt.empty(), /* provisional= */ false);
+                    LOGGER.info("Readmitted {} to the quorum", peer);
+                }
             }
         }
     }
 
-    /** Returns whether the last configuration in {@code log} consists of these two masters. */
-    static boolean holdsOnly(LogState log, int firstIndex, int secondIndex) {
-        return log.hasExcludedIndex() && log.getExcludedIndex() != firstIndex && log.getExcludedIndex() != secondIndex;
+    /**
+     * Asks both peers again. The periodic probes lag, so the absent one may have caught up since, and the cluster would
+     * stop if the other one were then taken down.
+     */
+    private void startExclusion(RaftNode leader, Peer absentPeer) throws IOException {
+        int absentIndex = absentPeer.getMasterIndex();
+        Peer otherPeer = peers.get(1 - peers.indexOf(absentPeer));
+        if (otherPeer
+                .findRecentReply()
+                .filter(reply -> confirmsAbsence(reply, absentIndex))
+                .isEmpty()) {
+            return;
+        }
+        preparingExclusion = true;
+        try {
+            if (!requestReply(absentPeer).hasLog()
+                    && absentPeer.isAbsent()
+                    && confirmsAbsence(requestReply(otherPeer), absentIndex)) {
+                leader.setMembers(OptionalInt.of(absentIndex), /* provisional= */ true);
+            }
+        } finally {
+            preparingExclusion = false;
+        }
     }
 
-    /** A master of release 0.1.0 confirms nothing. As the next leader it would never readmit the absent one. */
-    private static boolean confirmsAbsence(Peer peer, int absentIndex) {
-        return peer.findRecentReply()
-                .filter(reply -> reply.getLog().getCaughtUp())
-                .filter(reply -> reply.getAbsentIndexesList().contains(absentIndex))
-                .isPresent();
+    private static ProbeReply requestReply(Peer peer) throws IOException {
+        return Waiting.awaitResult(peer.sendProbe().exceptionally(error -> ProbeReply.getDefaultInstance()));
+    }
+
+    private static boolean confirmsAbsence(ProbeReply reply, int absentIndex) {
+        return reply.getLog().getCaughtUp() && reply.getAbsentIndexesList().contains(absentIndex);
     }
 
     private static boolean acceptsEntries(Peer peer) {

@@ -2,7 +2,7 @@ package io.roundpack.store.replicated;
 
 import java.io.IOException;
 
-/** This master is not the leader, or cannot confirm that it is. The outcome of a write is unknown. */
+/** This master is not the leader, or has stopped leading during the call. The outcome of a write is unknown. */
 public final class NotLeaderException extends IOException {
     NotLeaderException(String message) {
         super(message);

@@ -3,71 +3,55 @@ package io.roundpack.store.replicated;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.util.concurrent.FutureCallback;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
-import com.google.common.util.concurrent.MoreExecutors;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
 import io.roundpack.store.Blob;
-import io.roundpack.store.BlobId;
-import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.Pack;
-import io.roundpack.store.PackDirectory;
 import io.roundpack.store.PackId;
-import io.roundpack.store.replicated.proto.FetchPackRequest;
-import io.roundpack.store.replicated.proto.PackContent;
-import io.roundpack.store.replicated.proto.PutPackReply;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.Executor;
 
-/** Moves packs between this master's disk and the other masters. */
+/**
+ * Writes the leader's new packs to a majority of the masters. Each disk has its own queue, and stores all waiting packs
+ * in one write, so a slow one takes larger batches and delays no other.
+ */
 final class PackReplicator {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PackReplicator.class);
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+    private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(5);
+    /** Bounds the memory that a slow or paused peer holds. It fetches the packs that it missed by itself. */
+    private static final int MAX_UPLOAD_QUEUE_BYTES = 64 << 20;
+
     private static final long LOCAL_WRITE_TIMEOUT_SECONDS = 5;
+    /** Ends the retries if both other masters stay in the quorum and fail every write. */
+    private static final long RETRY_TIMEOUT_SECONDS = 60;
 
     private final DataDirectory directory;
     private final List<Peer> peers;
-    private final AtomicLong fetchedPackCount = new AtomicLong();
+    private final Batcher<RunPack, Boolean> localWrites;
+    private final List<Batcher<RunPack, Boolean>> uploads = new ArrayList<>();
+    private volatile long lastLocalWriteNanos = System.nanoTime();
+    private volatile String lastUploadError = "their queues are full";
 
-    /** Ends the leadership if the leader's disk fails or hangs on a pack that another master has stored. */
-    private record DiskWatchdog(RaftNode leader, CompletableFuture<Pack> localWrite)
-            implements FutureCallback<PutPackReply> {
-        @Override
-        public void onSuccess(@Nullable PutPackReply reply) {
-            localWrite.orTimeout(LOCAL_WRITE_TIMEOUT_SECONDS, SECONDS).exceptionally(error -> {
-                leader.recordFailure(
-                        error instanceof TimeoutException
-                                ? new IOException("A write took over " + LOCAL_WRITE_TIMEOUT_SECONDS + " s")
-                                : error);
-                return null;
-            });
-        }
-
-        /** {@link Quorum#awaitMajority} reports the error. */
-        @Override
-        public void onFailure(Throwable error) {}
-    }
-
-    PackReplicator(DataDirectory directory, List<Peer> peers) {
+    PackReplicator(DataDirectory directory, PackStore store, List<Peer> peers, Executor executor) {
         this.directory = directory;
         this.peers = peers;
-    }
-
-    PackDirectory getLocalPacks(long runNumber) {
-        return directory.getPacks(runNumber);
-    }
-
-    long getFetchedPackCount() {
-        return fetchedPackCount.get();
+        Batcher.Limits localLimits = new Batcher.Limits(MAX_BATCH_BYTES, Long.MAX_VALUE, MIN_BATCH_INTERVAL);
+        localWrites = new Batcher<>("pack-writer", localLimits, executor, packs -> {
+            store.writePacks(packs);
+            lastLocalWriteNanos = System.nanoTime();
+            return Collections.nCopies(packs.size(), true);
+        });
+        Batcher.Limits uploadLimits = new Batcher.Limits(MAX_BATCH_BYTES, MAX_UPLOAD_QUEUE_BYTES, MIN_BATCH_INTERVAL);
+        for (Peer peer : peers) {
+            String name = "pack-uploader-" + peer.getMasterIndex();
+            uploads.add(new Batcher<>(name, uploadLimits, executor, packs -> uploadBatch(peer, packs)));
+        }
     }
 
     /**
@@ -95,8 +79,8 @@ final class PackReplicator {
         }
     }
 
-    /** Returns once {@code blobs} are durable on {@code leader} and, if there are others, on one more master. */
-    List<PackId> replicateBlobs(RaftNode leader, long runNumber, long epoch, Collection<Blob> blobs)
+    /** Returns once {@code blobs} are durable on this master and, if there are others, on one more. */
+    List<PackId> replicateBlobs(Leadership leader, long runNumber, long epoch, Collection<Blob> blobs)
             throws IOException {
         for (Blob blob : blobs) {
             checkArgument(
@@ -108,98 +92,70 @@ final class PackReplicator {
         checkSpace();
         List<Pack> packs = Pack.buildPacks(epoch, blobs);
         for (Pack pack : packs) {
-            replicatePack(leader, runNumber, pack);
-        }
-        return packs.stream().map(Pack::id).toList();
-    }
-
-    /** Reads a blob, and first restores its pack from another master if the local copy is missing or damaged. */
-    ByteString readBlob(long runNumber, BlobId id) throws IOException {
-        try {
-            return getLocalPacks(runNumber).readBlob(id);
-        } catch (BlobUnavailableException e) {
-            if (!restorePack(
-                    FetchPackRequest.newBuilder()
-                            .setRunNumber(runNumber)
-                            .setBlobId(id.bytes())
-                            .build(),
-                    e.toString())) {
-                throw e;
+            RunPack runPack = new RunPack(runNumber, pack);
+            CompletableFuture<Boolean> localWrite = writeLocally(runPack);
+            if (peers.isEmpty()) {
+                leader.awaitResult(localWrite);
+            } else {
+                uploadPack(leader, runPack);
+                awaitLocalWrite(leader, localWrite);
             }
-            LOGGER.warn("Repaired from another master: {}", e.getMessage());
-            return getLocalPacks(runNumber).readBlob(id);
+        }
+        return Lists.transform(packs, Pack::id);
+    }
+
+    CompletableFuture<Boolean> writeLocally(RunPack pack) {
+        return localWrites.submitRequest(pack, pack.getByteCount());
+    }
+
+    /** Returns once another master has stored {@code pack}. A repeated upload stores nothing new. */
+    private void uploadPack(Leadership leader, RunPack pack) throws IOException {
+        long startNanos = System.nanoTime();
+        for (int failureCount = 0; ; failureCount++) {
+            List<CompletableFuture<Boolean>> results = uploads.stream()
+                    .map(queue -> queue.submitRequest(pack, pack.getByteCount()))
+                    .toList();
+            if (leader.awaitResult(Waiting.anyTrue(results))) {
+                return;
+            }
+            Waiting.sleepBeforeRetry(failureCount);
+            leader.checkCurrent();
+            checkSpace();
+            if (System.nanoTime() - startNanos > SECONDS.toNanos(RETRY_TIMEOUT_SECONDS)) {
+                throw new IOException("No other master could store pack %s in %d s: %s"
+                        .formatted(pack.pack().id(), RETRY_TIMEOUT_SECONDS, lastUploadError));
+            }
         }
     }
 
-    /**
-     * Copies a pack from another master. Returns false if each of them answers that it has no intact copy, and fails
-     * if one that may have it does not answer.
-     */
-    boolean restorePack(long runNumber, PackId id) throws IOException {
-        FetchPackRequest request = FetchPackRequest.newBuilder()
-                .setRunNumber(runNumber)
-                .setPackName(id.toString())
-                .build();
-        return restorePack(request, "Pack " + id + " is missing or damaged in " + directory);
-    }
-
-    static PackContent encodePack(long runNumber, Pack pack) {
-        return PackContent.newBuilder()
-                .setRunNumber(runNumber)
-                .setPackName(pack.id().toString())
-                .setContent(pack.content())
-                .build();
-    }
-
-    private void replicatePack(RaftNode leader, long runNumber, Pack pack) throws IOException {
-        PackContent content = encodePack(runNumber, pack);
-        List<ListenableFuture<PutPackReply>> uploads =
-                peers.stream().map(peer -> peer.putPack(content)).toList();
-        CompletableFuture<Pack> localWrite = new CompletableFuture<>();
-        uploads.forEach(upload ->
-                Futures.addCallback(upload, new DiskWatchdog(leader, localWrite), MoreExecutors.directExecutor()));
+    private List<Boolean> uploadBatch(Peer peer, List<RunPack> packs) throws IOException {
         try {
-            directory.writePack(runNumber, pack);
+            Waiting.awaitResult(peer.putPacks(packs));
         } catch (IOException e) {
-            // An interrupt, or the deletion of the run, also fails the write, and is no fault of the disk.
-            leader.getState().checkWriter(runNumber, pack.id().epoch());
-            if (!Thread.currentThread().isInterrupted()) {
-                localWrite.completeExceptionally(e);
-                try {
-                    // The watchdog has then acted, so the caller cannot restart its driver on this master.
-                    Quorum.awaitMajority(uploads, reply -> true, "store pack " + pack.id());
-                } catch (IOException peerError) {
-                    e.addSuppressed(peerError);
+            lastUploadError = peer + ": " + e.getMessage();
+            throw e;
+        }
+        return Collections.nCopies(packs.size(), true);
+    }
+
+    /** Ends the leadership if this disk fails or hangs on a pack that another master has stored. A long queue is no fault. */
+    private void awaitLocalWrite(Leadership leader, CompletableFuture<Boolean> localWrite) throws IOException {
+        long startNanos = System.nanoTime();
+        try {
+            Waiting.awaitResult(localWrite, () -> {
+                leader.checkCurrent();
+                long nowNanos = System.nanoTime();
+                if (Math.min(nowNanos - startNanos, nowNanos - lastLocalWriteNanos)
+                        > SECONDS.toNanos(LOCAL_WRITE_TIMEOUT_SECONDS)) {
+                    leader.node()
+                            .recordFailure(new IOException("A write took over " + LOCAL_WRITE_TIMEOUT_SECONDS + " s"));
                 }
+            });
+        } catch (IOException e) {
+            if (localWrite.isCompletedExceptionally()) {
+                leader.node().recordFailure(e);
             }
             throw e;
-        } finally {
-            localWrite.complete(pack);
         }
-        Quorum.awaitMajority(uploads, reply -> true, "store pack " + pack.id());
-    }
-
-    private boolean restorePack(FetchPackRequest request, String localProblem) throws IOException {
-        // Responsive peers come first: a call to a silent one takes the whole timeout.
-        List<Peer> orderedPeers = new ArrayList<>();
-        peers.forEach(peer -> orderedPeers.add(peer.isResponsive() ? 0 : orderedPeers.size(), peer));
-        IOException peerError = null;
-        for (Peer peer : orderedPeers) {
-            Optional<Pack> pack = Optional.empty();
-            try {
-                pack = peer.fetchPack(request);
-            } catch (IOException e) {
-                peerError = e;
-            }
-            if (pack.isPresent()) {
-                directory.writePack(request.getRunNumber(), pack.get());
-                fetchedPackCount.incrementAndGet();
-                return true;
-            }
-        }
-        if (peerError != null) {
-            throw new IOException(localProblem + "; cannot fetch it from " + peerError.getMessage(), peerError);
-        }
-        return false;
     }
 }

@@ -1,13 +1,16 @@
 package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.FluentFuture;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.CallOptions;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -17,9 +20,8 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
-import io.roundpack.store.Pack;
-import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.ProbeRequest;
@@ -27,14 +29,17 @@ import io.roundpack.store.replicated.proto.PutPackReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
-import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to another master. */
@@ -45,12 +50,13 @@ final class Peer implements AutoCloseable {
     private static final long RESPONSIVE_NANOS = MILLISECONDS.toNanos(500);
     /** A master whose process or log is down needs both others to rejoin anyway, so its exclusion costs nothing. */
     private static final long DOWN_ABSENCE_NANOS = SECONDS.toNanos(1);
-    /** A silent master may be only paused or cut off. While it is excluded, it cannot stand in for another. */
+    /** A silent master may be only cut off. While it is excluded, it cannot stand in for another. */
     private static final long SILENT_ABSENCE_NANOS = SECONDS.toNanos(5);
+    /** A silent master whose port accepts connections is paused or overloaded, and will most likely continue. */
+    private static final long PAUSED_ABSENCE_NANOS = MINUTES.toNanos(5);
 
+    private static final int CONNECT_TIMEOUT_MILLIS = 500;
     private static final int TIMEOUTS_BEFORE_RECONNECT = 2;
-    /** Bounds the memory that a slow or paused peer holds. It fetches the packs that it missed by itself. */
-    private static final int MAX_UPLOADS = 16;
 
     /** A reply with the monotonic times at which its request left and it arrived. */
     record Probe(ProbeReply reply, long sentNanos, long receivedNanos) {}
@@ -62,7 +68,7 @@ final class Peer implements AutoCloseable {
     private final ManagedChannel packChannel;
 
     private final ManagedChannel controlChannel;
-    private final Semaphore uploadPermits = new Semaphore(MAX_UPLOADS);
+    private final Predicate<HostAndPort> isListening;
     /** A failed probe cancels these, so that nobody waits for a silent peer until the long pack timeout. */
     private final Set<Future<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
 
@@ -72,12 +78,28 @@ final class Peer implements AutoCloseable {
     private long lastLogNanos = System.nanoTime();
     private int timeoutCount;
 
-    Peer(ReplicaOptions options, int masterIndex, Credentials credentials) {
+    Peer(ReplicaOptions options, int masterIndex, Credentials credentials, Predicate<HostAndPort> isListening) {
+        this.isListening = isListening;
         this.masterIndex = masterIndex;
         this.masterCount = options.getMasterCount();
         this.address = options.masterAddresses().get(masterIndex);
         this.controlChannel = Rpc.openChannel(address, credentials);
         this.packChannel = Rpc.openChannel(address, credentials);
+    }
+
+    /** Returns whether a process has a socket at {@code address}. Its kernel answers even if the process is paused. */
+    static boolean acceptsConnection(HostAndPort address) {
+        try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+            socket.connect(new InetSocketAddress(address.getHost(), address.getPort()), CONNECT_TIMEOUT_MILLIS);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Returns whether the master that sent {@code reply} has never voted in a term after {@code term}. */
+    static boolean acceptsTerm(ProbeReply reply, long term) {
+        return reply.getLog().getTermVerified() && reply.getLog().getTerm() <= term;
     }
 
     int getMasterIndex() {
@@ -137,8 +159,10 @@ final class Peer implements AutoCloseable {
             lastProbe = null;
             probeError = describeError(e);
             boolean silent = e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
-            absent = System.nanoTime() - lastLogNanos > (silent ? SILENT_ABSENCE_NANOS : DOWN_ABSENCE_NANOS);
             pendingTransfers.forEach(transfer -> transfer.cancel(true));
+            long absenceNanos = System.nanoTime() - lastLogNanos;
+            absent = absenceNanos > (silent ? SILENT_ABSENCE_NANOS : DOWN_ABSENCE_NANOS)
+                    && (absent || !silent || absenceNanos > PAUSED_ABSENCE_NANOS || !isListening.test(address));
             controlChannel.resetConnectBackoff();
             // After a partition, a new connection works at once, while the old one is in retransmission backoff.
             if (silent && ++timeoutCount % TIMEOUTS_BEFORE_RECONNECT == 0) {
@@ -148,55 +172,59 @@ final class Peer implements AutoCloseable {
         }
     }
 
-    ListenableFuture<ProbeReply> sendProbe() {
-        return ReplicationGrpc.newFutureStub(controlChannel)
+    CompletableFuture<ProbeReply> sendProbe() {
+        ListenableFuture<ProbeReply> call = ReplicationGrpc.newFutureStub(controlChannel)
                 .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, SECONDS)
                 .probe(ProbeRequest.getDefaultInstance());
+        CompletableFuture<ProbeReply> reply = new CompletableFuture<>();
+        call.addListener(
+                () -> {
+                    try {
+                        reply.complete(Futures.getDone(call));
+                    } catch (ExecutionException e) {
+                        reply.completeExceptionally(e);
+                    }
+                },
+                MoreExecutors.directExecutor());
+        return reply;
     }
 
-    byte[] callRaft(MethodDescriptor<RaftMessage, RaftMessage> method, byte[] request) throws IOException {
+    /** Runs {@code whileWaiting} at intervals until the peer replies. */
+    byte[] callRaft(MethodDescriptor<RaftMessage, RaftMessage> method, byte[] request, Waiting.Check whileWaiting)
+            throws IOException {
         RaftMessage message = RaftMessage.newBuilder()
-                .setPayload(ByteString.copyFrom(request))
+                .setRequest(UnsafeByteOperations.unsafeWrap(request))
                 .build();
         CallOptions callOptions = CallOptions.DEFAULT.withDeadlineAfter(RAFT_TIMEOUT_SECONDS, SECONDS);
+        Future<RaftMessage> reply = ClientCalls.futureUnaryCall(controlChannel.newCall(method, callOptions), message);
         try {
-            return ClientCalls.blockingUnaryCall(controlChannel, method, callOptions, message)
-                    .getPayload()
-                    .toByteArray();
-        } catch (StatusRuntimeException e) {
+            return Waiting.awaitResult(reply, whileWaiting).getPayload().toByteArray();
+        } catch (IOException e) {
+            reply.cancel(true);
             throw new IOException(describeError(e), e);
         }
     }
 
-    ListenableFuture<PutPackReply> putPack(PackContent pack) {
-        if (!uploadPermits.tryAcquire()) {
-            return Futures.immediateFailedFuture(new IOException(this + " has " + MAX_UPLOADS + " uploads pending"));
-        }
-        ListenableFuture<PutPackReply> reply = ReplicationGrpc.newFutureStub(packChannel)
-                .withDeadlineAfter(PACK_TIMEOUT_SECONDS, SECONDS)
-                .withWaitForReady()
-                .putPack(pack);
-        reply.addListener(uploadPermits::release, MoreExecutors.directExecutor());
-        return trackTransfer(reply);
+    Future<PutPackReply> putPacks(List<RunPack> packs) {
+        PackBatch batch = PackBatch.newBuilder()
+                .addAllPacks(Lists.transform(packs, RunPack::toMessage))
+                .build();
+        return trackTransfer(createPackStub().putPacks(batch));
     }
 
-    /** Returns empty if the peer answers that it has no intact copy. */
-    Optional<Pack> fetchPack(FetchPackRequest request) throws IOException {
-        try {
-            PackContent reply = trackTransfer(ReplicationGrpc.newFutureStub(packChannel)
-                            .withDeadlineAfter(PACK_TIMEOUT_SECONDS, SECONDS)
-                            .fetchPack(request))
-                    .get();
-            return Optional.of(Pack.verifyContent(PackId.parseName(reply.getPackName()), reply.getContent(), this));
-        } catch (ExecutionException | CancellationException e) {
-            if (Status.fromThrowable(e).getCode() == Status.Code.NOT_FOUND) {
-                return Optional.empty();
-            }
-            throw new IOException(describeError(e), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while fetching a pack from " + this);
-        }
+    /** Completes with empty if the peer answers that it has no intact copy. */
+    Future<Optional<PackContent>> fetchPack(FetchPackRequest request) {
+        return FluentFuture.from(trackTransfer(createPackStub().fetchPack(request)))
+                .transform(Optional::of, MoreExecutors.directExecutor())
+                .catching(
+                        StatusRuntimeException.class,
+                        error -> {
+                            if (error.getStatus().getCode() != Status.Code.NOT_FOUND) {
+                                throw error;
+                            }
+                            return Optional.empty();
+                        },
+                        MoreExecutors.directExecutor());
     }
 
     @Override
@@ -208,6 +236,10 @@ final class Peer implements AutoCloseable {
     @Override
     public String toString() {
         return "master " + address;
+    }
+
+    private ReplicationGrpc.ReplicationFutureStub createPackStub() {
+        return ReplicationGrpc.newFutureStub(packChannel).withDeadlineAfter(PACK_TIMEOUT_SECONDS, SECONDS);
     }
 
     @SuppressWarnings("CollectionUndefinedEquality") // The futures of gRPC compare by identity.

@@ -7,27 +7,21 @@ import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.AtomicFiles;
-import io.roundpack.store.WriteRejectedException;
-import io.roundpack.store.WriteRejectedException.Reason;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.Command;
-import io.roundpack.store.replicated.proto.CommandResult;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
-import io.roundpack.store.replicated.proto.RunHeader;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -35,6 +29,7 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -45,6 +40,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
 /** One lifetime of this master's Ratis server. After a storage failure the replica closes it and starts another. */
@@ -56,7 +52,7 @@ final class RaftNode implements Closeable {
     private final boolean trustDisk;
     private final RecoveryGuard guard;
     private final boolean mayCreateCluster;
-    private final CatalogStateMachine stateMachine = new CatalogStateMachine(this::recordFailure);
+    private final CatalogStateMachine stateMachine;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final long startNanos = System.nanoTime();
@@ -71,8 +67,8 @@ final class RaftNode implements Closeable {
         masterCount = options.getMasterCount();
         trustDisk = peers.isEmpty() || options.startMode() == StartMode.TRUST_DISK;
         guard = new RecoveryGuard(trustDisk);
-        mayCreateCluster = options.startMode() == StartMode.CREATE
-                && directory.listRunNumbers().isEmpty();
+        mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
+        stateMachine = new CatalogStateMachine(snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
         HostAndPort address = options.masterAddresses().get(options.masterIndex());
         parameters.put(RaftTransport.PARAMETER_KEY, new RaftTransport(address, peers, guard), RaftTransport.class);
@@ -134,6 +130,7 @@ final class RaftNode implements Closeable {
             IntStream.range(0, masterCount)
                     .filter(index -> members.getPeer(RaftSettings.getPeerId(index)) == null)
                     .forEach(log::setExcludedIndex);
+            log.setChangingMembers(members.getCurrentPeers().stream().anyMatch(RaftSettings::isProvisional));
         } else {
             log.setChangingMembers(true);
         }
@@ -199,47 +196,45 @@ final class RaftNode implements Closeable {
     }
 
     /** Returns once the configuration without {@code excludedIndex}, or of all masters, is committed. */
-    void setExcludedMaster(OptionalInt excludedIndex) throws IOException {
+    void setMembers(OptionalInt excludedIndex, boolean provisional) throws IOException {
         SetConfigurationRequest request = new SetConfigurationRequest(
                 clientId,
                 server.getId(),
                 RaftSettings.GROUP_ID,
                 callCount.incrementAndGet(),
-                RaftSettings.createMembers(masterCount, excludedIndex));
-        try {
-            awaitReply(server.setConfigurationAsync(request));
-        } catch (ExecutionException | TimeoutException e) {
-            throw new NotLeaderException("The masters did not confirm the change: " + Throwables.getRootCause(e));
-        }
+                RaftSettings.createMembers(masterCount, excludedIndex, provisional));
+        awaitReply(server.setConfigurationAsync(request), () -> {
+            if (findLeaderTerm().isEmpty()) {
+                throw new NotLeaderException("This master is not the leader");
+            }
+        });
     }
 
-    /** Returns once {@code command} is on a majority of the masters and applied here. */
-    RunHeader submitCommand(Command command) throws IOException {
+    /** Returns once {@code entry} is on a majority of the masters and applied here, or {@code check} ends the wait. */
+    List<CatalogState.Outcome> appendEntry(Command entry, Waiting.Check check) throws IOException {
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(server.getId())
                 .setGroupId(RaftSettings.GROUP_ID)
                 .setCallId(callCount.incrementAndGet())
                 .setType(RaftClientRequest.writeRequestType())
-                .setMessage(CatalogStateMachine.encodeMessage(command))
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.toByteArray())))
                 .build();
         long firstUnusedIndex = division.getRaftLog().getNextIndex();
-        RaftClientReply reply;
+        long submitNanos = System.nanoTime();
         try {
-            reply = awaitReply(server.submitClientRequestAsync(request));
-        } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
-            if (e instanceof TimeoutException && division.getRaftLog().getFlushIndex() < firstUnusedIndex) {
-                recordFailure(new IOException("A write to the log took over " + WRITE_TIMEOUT_SECONDS + " s"));
-            }
-            throw new NotLeaderException(
-                    "The masters did not confirm " + command.getOperationCase() + ": " + Throwables.getRootCause(e));
+            RaftClientReply reply = awaitReply(server.submitClientRequestAsync(request), () -> {
+                if (masterCount > 1
+                        && System.nanoTime() - submitNanos > SECONDS.toNanos(WRITE_TIMEOUT_SECONDS)
+                        && division.getRaftLog().getFlushIndex() < firstUnusedIndex) {
+                    recordFailure(new IOException("A write to the log took over " + WRITE_TIMEOUT_SECONDS + " s"));
+                }
+                check.checkCondition();
+            });
+            return ((CatalogStateMachine.Reply) reply.getMessage()).outcomes();
+        } catch (RejectedExecutionException e) {
+            throw new NotLeaderException("The log is closed");
         }
-        CommandResult result =
-                CommandResult.parseFrom(reply.getMessage().getContent().toByteArray());
-        if (!result.getRejectionReason().isEmpty()) {
-            throw new WriteRejectedException(Reason.valueOf(result.getRejectionReason()), result.getRejectionMessage());
-        }
-        return result.getRun();
     }
 
     /** Marks the storage as unusable, which ends this node and lets a healthy master lead. */
@@ -271,18 +266,17 @@ final class RaftNode implements Closeable {
     }
 
     @CanIgnoreReturnValue
-    private static RaftClientReply awaitReply(Future<RaftClientReply> future)
-            throws ExecutionException, TimeoutException, InterruptedIOException {
-        try {
-            RaftClientReply reply = future.get(WRITE_TIMEOUT_SECONDS, SECONDS);
-            if (!reply.isSuccess()) {
-                throw new ExecutionException(reply.getException());
-            }
-            return reply;
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("Interrupted while replicating a log entry");
-        }
+    private static RaftClientReply awaitReply(CompletableFuture<RaftClientReply> future, Waiting.Check check)
+            throws IOException {
+        return Waiting.awaitResult(
+                future.handle((reply, error) -> {
+                    if (error == null && reply.isSuccess()) {
+                        return reply;
+                    }
+                    throw new CompletionException(new NotLeaderException("The masters did not confirm the log entry: "
+                            + (error == null ? reply.getException() : Throwables.getRootCause(error))));
+                }),
+                check);
     }
 
     /** Ratis itself starts from a log whose snapshot or last entries are missing. */

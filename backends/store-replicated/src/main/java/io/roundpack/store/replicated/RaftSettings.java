@@ -22,12 +22,14 @@ import org.apache.ratis.util.TimeDuration;
 final class RaftSettings {
     static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
     static final int DEFAULT_SNAPSHOT_INTERVAL = 4096;
+    static final int MAX_ENTRY_BYTES = 256 << 10;
 
     // A follower samples its timer once per timeout, so it notices a lost leader within twice the maximum.
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 700;
     private static final int MAX_ELECTION_TIMEOUT_MILLIS = 1200;
     private static final int TYPICAL_ENTRY_BYTES = 256;
-    private static final int MAX_ENTRY_BYTES = 256 << 10;
+    /** Marks the members of a provisional exclusion. Their priorities are equal, so Ratis acts on none of them. */
+    private static final int PROVISIONAL_PRIORITY = 1;
 
     private RaftSettings() {}
 
@@ -37,14 +39,21 @@ final class RaftSettings {
     }
 
     static RaftGroup createGroup(int masterCount) {
-        return RaftGroup.valueOf(GROUP_ID, createMembers(masterCount, OptionalInt.empty()));
+        return RaftGroup.valueOf(GROUP_ID, createMembers(masterCount, OptionalInt.empty(), /* provisional= */ false));
     }
 
-    static List<RaftPeer> createMembers(int masterCount, OptionalInt excludedIndex) {
+    static List<RaftPeer> createMembers(int masterCount, OptionalInt excludedIndex, boolean provisional) {
         return IntStream.range(0, masterCount)
                 .filter(index -> !excludedIndex.equals(OptionalInt.of(index)))
-                .mapToObj(index -> RaftPeer.newBuilder().setId(getPeerId(index)).build())
+                .mapToObj(index -> RaftPeer.newBuilder()
+                        .setId(getPeerId(index))
+                        .setPriority(provisional ? PROVISIONAL_PRIORITY : 0)
+                        .build())
                 .toList();
+    }
+
+    static boolean isProvisional(RaftPeer member) {
+        return member.getPriority() == PROVISIONAL_PRIORITY;
     }
 
     /** @param snapshotInterval the number of log entries after which a snapshot replaces them */
@@ -75,6 +84,8 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(2 * MAX_ENTRY_BYTES));
         // Entries that only record the commit index would double the number of fsyncs.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+        // No request is ever sent twice, so cached replies only take memory.
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, ofMillis(1000));
 
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
         RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotInterval);

@@ -43,25 +43,10 @@ final class RaftSupervisor implements Closeable {
         return failure;
     }
 
-    /** Returns the node if it believes that it leads. That is enough for a write, which Raft then confirms. */
-    RaftNode getLeaderNode() throws NotLeaderException {
-        return findNode()
-                .filter(current -> current.findLeaderTerm().isPresent())
-                .orElseThrow(this::rejectCall);
-    }
-
-    /**
-     * Returns the state after confirming that no later term has a leader, which makes a read linearizable. Ratis's own
-     * read index skips that confirmation while the commit index is unchanged (journal/master-recovery.md).
-     */
-    CatalogState readCurrentState() throws IOException {
-        RaftNode leader = getLeaderNode();
-        long term = leader.findLeaderTerm().orElseThrow(this::rejectCall);
-        Quorum.awaitMajority(
-                peers.stream().map(Peer::sendProbe).toList(),
-                reply -> reply.getLog().getTermVerified() && reply.getLog().getTerm() <= term,
-                "confirm the leader of term " + term);
-        return leader.getState();
+    Leadership getLeadership() throws NotLeaderException {
+        RaftNode current = findNode().orElseThrow(() -> new NotLeaderException(failure));
+        long term = current.findLeaderTerm().orElseThrow(() -> new NotLeaderException("This master is not the leader"));
+        return new Leadership(current, term);
     }
 
     /** Starts the first node. Only a single master fails here: one of three can be repaired by the others. */
@@ -145,9 +130,5 @@ final class RaftSupervisor implements Closeable {
         LOGGER.error("{}", message);
         failure = message;
         nextStartNanos = System.nanoTime() + RESTART_DELAY_NANOS;
-    }
-
-    private NotLeaderException rejectCall() {
-        return new NotLeaderException(node == null ? failure : "This master is not the leader");
     }
 }

@@ -67,14 +67,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.checkCandidacy(request);
         return RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())
-                .callRaft(ReplicationGrpc.getRequestVoteMethod(), request.toByteArray()));
+                .callRaft(ReplicationGrpc.getRequestVoteMethod(), request.toByteArray(), () -> {}));
     }
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         Peer peer = getPeer(request.getServerRequest());
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                peer.callRaft(ReplicationGrpc.getAppendEntriesMethod(), request.toByteArray()));
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(peer.callRaft(
+                ReplicationGrpc.getAppendEntriesMethod(),
+                request.toByteArray(),
+                () -> extendLeadership(peer, request.getLeaderTerm())));
         LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
         if (appender != null
                 && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
@@ -88,14 +90,17 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(getPeer(request.getServerRequest())
-                .callRaft(ReplicationGrpc.getInstallSnapshotMethod(), request.toByteArray()));
+        Peer peer = getPeer(request.getServerRequest());
+        return InstallSnapshotReplyProto.parseFrom(peer.callRaft(
+                ReplicationGrpc.getInstallSnapshotMethod(),
+                request.toByteArray(),
+                () -> extendLeadership(peer, request.getLeaderTerm())));
     }
 
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("Leadership is never transferred, since all masters have equal priority");
+        throw new IOException("Leadership is never transferred, since all members have equal priority");
     }
 
     @Override
@@ -133,6 +138,20 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
+
+    /**
+     * Ratis sends no heartbeat while it waits for a follower's disk, and steps down if no majority has replied for an
+     * election timeout. A follower that answers probes in this term counts as one that has replied.
+     */
+    private void extendLeadership(Peer peer, long term) {
+        LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
+        if (appender != null
+                && peer.findRecentReply()
+                        .filter(reply -> Peer.acceptsTerm(reply, term))
+                        .isPresent()) {
+            appender.getFollower().updateLastRpcResponseTime();
+        }
+    }
 
     private Peer getPeer(RaftRpcRequestProto request) {
         return Objects.requireNonNull(peers.get(RaftPeerId.valueOf(request.getReplyId())));

@@ -2,6 +2,7 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.BindableService;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ public final class Replica implements Closeable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofHours(6);
     private static final long CLOCK_SKEW_TOLERANCE_MILLIS = 500;
     private static final long CLOSE_TIMEOUT_SECONDS = 30;
@@ -41,7 +44,11 @@ public final class Replica implements Closeable {
     private final List<Peer> peers;
     private final ClusterClock clock;
     private final RaftSupervisor supervisor;
+    private final CatalogLog catalogLog;
+    private final Membership membership;
+    private final PackStore store;
     private final PackReplicator replicator;
+    private final PackFetcher fetcher;
     private final PackMaintenance maintenance;
     private final ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
             .setNameFormat("replica-%d")
@@ -57,30 +64,46 @@ public final class Replica implements Closeable {
         Duration runOnce() throws IOException;
     }
 
-    Replica(ReplicaOptions options, Credentials credentials, InstantSource wallClock, int snapshotInterval)
+    Replica(
+            ReplicaOptions options,
+            Credentials credentials,
+            InstantSource wallClock,
+            Predicate<HostAndPort> isListening,
+            int snapshotInterval)
             throws IOException {
         this.options = options;
         directory = new DataDirectory(options);
-        for (long runNumber : directory.listRunNumbers()) {
-            directory.getPacks(runNumber).deleteTemporaryFiles();
+        try {
+            store = new PackStore(directory);
+        } catch (IOException | RuntimeException e) {
+            directory.close();
+            throw e;
         }
         peers = IntStream.range(0, options.getMasterCount())
                 .filter(index -> index != options.masterIndex())
-                .mapToObj(index -> new Peer(options, index, credentials))
+                .mapToObj(index -> new Peer(options, index, credentials, isListening))
                 .toList();
         clock = new ClusterClock(wallClock);
         supervisor = new RaftSupervisor(options, directory, peers, snapshotInterval);
-        replicator = new PackReplicator(directory, peers);
-        maintenance = new PackMaintenance(directory, replicator, threads);
+        catalogLog = new CatalogLog(supervisor, peers, threads);
+        membership = new Membership(peers);
+        replicator = new PackReplicator(directory, store, peers, threads);
+        fetcher = new PackFetcher(store, replicator, peers);
+        maintenance = new PackMaintenance(store, fetcher);
     }
 
     /** Locks the data directory and checks its format. */
     public static Replica open(ReplicaOptions options, Credentials credentials) throws IOException {
-        return new Replica(options, credentials, InstantSource.system(), RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+        return new Replica(
+                options,
+                credentials,
+                InstantSource.system(),
+                Peer::acceptsConnection,
+                RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
     public BindableService getService() {
-        return new ReplicationService(options, supervisor, directory, clock, peers);
+        return new ReplicationService(options, supervisor, directory, store, clock, peers);
     }
 
     /** Loads the log and joins the cluster in the background. {@link #close} does not notify {@code listener}. */
@@ -97,16 +120,22 @@ public final class Replica implements Closeable {
         startLoop("announce leadership", () -> announceLeadership(listener));
         startLoop("change the members", this::updateMembers);
         startLoop("synchronize packs", this::synchronizePacks);
+        startLoop("compact packs", () -> {
+            store.compactFiles();
+            return MAINTENANCE_INTERVAL;
+        });
         startLoop("scrub packs", this::scrubPacks);
         startLoop("record the clock skew", this::recordClockSkew);
     }
 
     public RunCatalog getCatalog() {
-        return new RunCatalog(supervisor, replicator, clock);
+        return new RunCatalog(catalogLog, store, replicator, fetcher, clock);
     }
 
     public ReplicaStatus getStatus() {
         Optional<String> spaceProblem = directory.findSpaceProblem();
+        // Read before the log, which shows the exclusion once it is prepared.
+        boolean preparingExclusion = membership.isPreparingExclusion();
         RaftNode node = supervisor.findNode().orElse(null);
         LogState log = node == null ? LogState.getDefaultInstance() : node.describeLog();
         Role role = log.getLeader() ? Role.LEADER : Role.FOLLOWER;
@@ -122,18 +151,18 @@ public final class Replica implements Closeable {
                 peers.forEach(peer -> problems.add(peer.getProbeError()));
             }
         }
-        if (log.hasExcludedIndex()) {
+        if (preparingExclusion || log.getChangingMembers()) {
+            problems.add("The members of the quorum are changing");
+        } else if (log.hasExcludedIndex()) {
             problems.add("The quorum excludes " + options.masterAddresses().get(log.getExcludedIndex())
                     + " until it returns");
-        } else if (log.getChangingMembers()) {
-            problems.add("The members of the quorum are changing");
         }
         problems.removeIf(String::isEmpty);
         return new ReplicaStatus(
                 role,
                 log.getTerm(),
                 node == null ? -1 : node.getLastApplied().getIndex(),
-                replicator.getFetchedPackCount(),
+                fetcher.getFetchedPackCount(),
                 directory.getFreeBytes(),
                 spaceProblem.isPresent(),
                 String.join("; ", problems));
@@ -174,9 +203,9 @@ public final class Replica implements Closeable {
     private Duration updateMembers() throws IOException {
         RaftNode node = supervisor.findNode().orElse(null);
         if (node != null && node.findLeaderTerm().isPresent()) {
-            Membership.updateMembers(node, peers);
+            membership.updateMembers(node);
         }
-        return PROBE_INTERVAL;
+        return POLL_INTERVAL;
     }
 
     /** The first complete pass over a complete log ends the recovery. */
@@ -202,9 +231,9 @@ public final class Replica implements Closeable {
             LOGGER.info(
                     "Caught up at log index {} after fetching {} packs",
                     node.getLastApplied().getIndex(),
-                    replicator.getFetchedPackCount());
+                    fetcher.getFetchedPackCount());
         }
-        return MAINTENANCE_INTERVAL;
+        return SYNCHRONIZATION_INTERVAL;
     }
 
     private Duration scrubPacks() throws IOException {
@@ -212,7 +241,7 @@ public final class Replica implements Closeable {
         if (node == null || !node.getGuard().isCaughtUp()) {
             return MAINTENANCE_INTERVAL;
         }
-        maintenance.scrubPacks(node);
+        maintenance.scrubPacks(node.getState());
         return SCRUB_INTERVAL;
     }
 
@@ -222,7 +251,7 @@ public final class Replica implements Closeable {
             long recordedMillis = node.getState().getClockSkewMillis();
             long measuredMillis = clock.measureSkewMillis(recordedMillis);
             if (Math.abs(measuredMillis - recordedMillis) > CLOCK_SKEW_TOLERANCE_MILLIS) {
-                node.submitCommand(
+                catalogLog.submitCommand(
                         Command.newBuilder().setClockSkewMillis(measuredMillis).build());
             }
         }

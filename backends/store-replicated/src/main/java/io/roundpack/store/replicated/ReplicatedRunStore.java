@@ -4,11 +4,11 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
+import io.roundpack.store.BlobIndex;
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.Commit;
 import io.roundpack.store.CrashPoints;
 import io.roundpack.store.CrashPoints.Point;
-import io.roundpack.store.PackDirectory;
 import io.roundpack.store.PackId;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
@@ -21,19 +21,30 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** A run's store on the leader. A commit enters the Raft log only after its packs are on a majority of the masters. */
 final class ReplicatedRunStore implements RunStore {
     private final long runNumber;
-    private final RaftSupervisor supervisor;
+    private final CatalogLog log;
+    private final PackStore store;
     private final PackReplicator replicator;
+    private final PackFetcher fetcher;
     private final CrashPoints crashPoints;
     /** Uncommitted packs that are known to be on a majority. A local file alone does not show that. */
     private final Set<PackId> replicatedPacks = ConcurrentHashMap.newKeySet();
 
-    ReplicatedRunStore(long runNumber, RaftSupervisor supervisor, PackReplicator replicator, CrashPoints crashPoints) {
+    ReplicatedRunStore(
+            long runNumber,
+            CatalogLog log,
+            PackStore store,
+            PackReplicator replicator,
+            PackFetcher fetcher,
+            CrashPoints crashPoints) {
         this.runNumber = runNumber;
-        this.supervisor = supervisor;
+        this.log = log;
+        this.store = store;
+        this.fetcher = fetcher;
         this.replicator = replicator;
         this.crashPoints = crashPoints;
     }
@@ -45,29 +56,41 @@ final class ReplicatedRunStore implements RunStore {
                 .setRunNumber(runNumber)
                 .setAcquireEpoch(Command.AcquireEpoch.getDefaultInstance())
                 .build();
-        long epoch = supervisor.getLeaderNode().submitCommand(command).getEpoch();
+        long epoch = log.submitCommand(command).getEpoch();
         crashPoints.reachPoint(Point.EPOCH_DURABLE);
         return epoch;
     }
 
     @Override
     public void putBlobs(long epoch, Collection<Blob> blobs) throws IOException {
-        RaftNode leader = getLeaderForWrite(epoch);
-        crashPoints.reachPoint(Point.BLOBS_BEFORE_WRITE);
-        List<PackId> packIds = replicator.replicateBlobs(leader, runNumber, epoch, blobs);
-        crashPoints.reachPoint(Point.BLOBS_WRITTEN);
-        replicatedPacks.addAll(packIds);
-        crashPoints.reachPoint(Point.BLOBS_DURABLE);
+        replicatedPacks.addAll(replicateBlobs(getLeadershipForWrite(epoch), epoch, blobs));
     }
 
     @Override
     public void commitRound(long epoch, Commit commit) throws IOException {
-        RaftNode leader = getLeaderForWrite(epoch);
-        List<PackId> packIds =
-                new ArrayList<>(selectPacks(epoch, commit, leader.getState().listRetainedPacks(runNumber)));
+        commitRound(epoch, commit, List.of());
+    }
+
+    /** Writes {@code blobs} and the commit's record together. If they are all that is new, any view can do so. */
+    @Override
+    public void commitRound(long epoch, Commit commit, Collection<Blob> blobs) throws IOException {
+        Leadership leader = getLeadershipForWrite(epoch);
+        Set<BlobId> newIds = blobs.stream().map(Blob::id).collect(Collectors.toSet());
+        List<BlobId> storedIds =
+                commit.blobIds().stream().filter(id -> !newIds.contains(id)).toList();
+        List<PackId> packIds = new ArrayList<>();
+        if (!storedIds.isEmpty()) {
+            packIds.addAll(selectPacks(
+                    epoch,
+                    commit,
+                    storedIds,
+                    leader.getState().getRun(runNumber).listRetainedPacks()));
+        }
         CommitRecord record = commit.toRecord();
         Blob recordBlob = Blob.of(record.toByteString());
-        packIds.addAll(replicator.replicateBlobs(leader, runNumber, epoch, List.of(recordBlob)));
+        List<Blob> newBlobs = new ArrayList<>(blobs);
+        newBlobs.add(recordBlob);
+        packIds.addAll(replicateBlobs(leader, epoch, newBlobs));
         Command.CommitRound.Builder command = Command.CommitRound.newBuilder()
                 .setEpoch(epoch)
                 .setRound(commit.round())
@@ -77,7 +100,7 @@ final class ReplicatedRunStore implements RunStore {
                         .setCommitRecordId(recordBlob.id().bytes())
                         .addAllPackNames(Lists.transform(packIds, PackId::toString)));
         crashPoints.reachPoint(Point.COMMIT_BEFORE_PUBLISH);
-        leader.submitCommand(Command.newBuilder()
+        log.submitCommand(Command.newBuilder()
                 .setRunNumber(runNumber)
                 .setCommitRound(command)
                 .build());
@@ -88,40 +111,50 @@ final class ReplicatedRunStore implements RunStore {
 
     @Override
     public int countCommits() throws IOException {
-        return supervisor.readCurrentState().countCommits(runNumber);
+        return log.readCurrentState().getRun(runNumber).rounds().size();
     }
 
     @Override
     public Commit readCommit(int round) throws IOException {
-        CommittedRound committed = supervisor.getLeaderNode().getState().getRound(runNumber, round);
+        CommittedRound committed =
+                log.getLeadership().getState().getRun(runNumber).rounds().get(round);
         return Commit.fromRecord(CommitRecord.parseFrom(readBlob(new BlobId(committed.getCommitRecordId()))));
     }
 
     @Override
     public ByteString readBlob(BlobId id) throws IOException {
-        return replicator.readBlob(runNumber, id);
+        return fetcher.readBlob(runNumber, id);
     }
 
-    private Set<PackId> selectPacks(long epoch, Commit commit, Set<PackId> retainedPacks) throws IOException {
-        PackDirectory packs = replicator.getLocalPacks(runNumber);
+    private List<PackId> replicateBlobs(Leadership leader, long epoch, Collection<Blob> blobs) throws IOException {
+        crashPoints.reachPoint(Point.BLOBS_BEFORE_WRITE);
+        List<PackId> packIds = replicator.replicateBlobs(leader, runNumber, epoch, blobs);
+        crashPoints.reachPoint(Point.BLOBS_WRITTEN);
+        crashPoints.reachPoint(Point.BLOBS_DURABLE);
+        return packIds;
+    }
+
+    private Set<PackId> selectPacks(long epoch, Commit commit, List<BlobId> blobIds, Set<PackId> retainedPacks)
+            throws IOException {
+        BlobIndex index = store.getBlobs(runNumber);
         try {
-            return packs.selectPacks(epoch, commit, retainedPacks, replicatedPacks::contains);
+            return index.selectPacks(epoch, commit, blobIds, retainedPacks, replicatedPacks::contains);
         } catch (WriteRejectedException rejection) {
             // The commit may name a blob of an earlier round that this master lacks. A read restores it.
             try {
-                readBlobs(commit.blobIds());
+                readBlobs(blobIds);
             } catch (BlobUnavailableException e) {
                 rejection.addSuppressed(e);
                 throw rejection;
             }
-            return packs.selectPacks(epoch, commit, retainedPacks, replicatedPacks::contains);
+            return index.selectPacks(epoch, commit, blobIds, retainedPacks, replicatedPacks::contains);
         }
     }
 
     /** Rejects a stale driver before it uploads anything. The log repeats the check when it applies a commit. */
-    private RaftNode getLeaderForWrite(long epoch) throws IOException {
-        RaftNode leader = supervisor.getLeaderNode();
-        leader.getState().checkWriter(runNumber, epoch);
+    private Leadership getLeadershipForWrite(long epoch) throws IOException {
+        Leadership leader = log.getLeadership();
+        leader.getState().getRun(runNumber).checkWriter(epoch);
         return leader;
     }
 }

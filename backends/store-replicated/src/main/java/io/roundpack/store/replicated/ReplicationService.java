@@ -5,10 +5,9 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import io.roundpack.store.BlobId;
-import io.roundpack.store.Pack;
-import io.roundpack.store.PackDirectory;
 import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.ProbeRequest;
@@ -16,6 +15,7 @@ import io.roundpack.store.replicated.proto.PutPackReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -31,6 +31,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private final ReplicaOptions options;
     private final RaftSupervisor supervisor;
     private final DataDirectory directory;
+    private final PackStore store;
     private final ClusterClock clock;
     private final List<Peer> peers;
 
@@ -43,11 +44,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             ReplicaOptions options,
             RaftSupervisor supervisor,
             DataDirectory directory,
+            PackStore store,
             ClusterClock clock,
             List<Peer> peers) {
         this.options = options;
         this.supervisor = supervisor;
         this.directory = directory;
+        this.store = store;
         this.clock = clock;
         this.peers = peers;
     }
@@ -94,24 +97,32 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     }
 
     @Override
-    public void putPack(PackContent request, StreamObserver<PutPackReply> observer) {
+    public void putPacks(PackBatch request, StreamObserver<PutPackReply> observer) {
         sendReply(observer, () -> {
-            Pack pack = Pack.verifyContent(PackId.parseName(request.getPackName()), request.getContent(), "the upload");
-            directory.writePack(request.getRunNumber(), pack);
+            List<RunPack> packs = new ArrayList<>();
+            for (PackContent message : request.getPacksList()) {
+                packs.add(RunPack.fromMessage(message, "the upload"));
+            }
+            store.writePacks(packs);
             return PutPackReply.getDefaultInstance();
         });
     }
 
     @Override
+    public void putPack(PackContent request, StreamObserver<PutPackReply> observer) {
+        putPacks(PackBatch.newBuilder().addPacks(request).build(), observer);
+    }
+
+    @Override
     public void fetchPack(FetchPackRequest request, StreamObserver<PackContent> observer) {
         sendReply(observer, () -> {
-            PackDirectory packs = directory.getPacks(request.getRunNumber());
+            long runNumber = request.getRunNumber();
             List<PackId> candidates = request.hasBlobId()
-                    ? packs.findPacks(new BlobId(request.getBlobId()))
+                    ? store.getBlobs(runNumber).findPacks(new BlobId(request.getBlobId()))
                     : List.of(PackId.parseName(request.getPackName()));
             for (PackId id : candidates) {
                 try {
-                    return PackReplicator.encodePack(request.getRunNumber(), packs.readPack(id));
+                    return new RunPack(runNumber, store.readPack(runNumber, id)).toMessage();
                 } catch (IOException e) {
                     LOGGER.warn("Cannot send pack {} to another master: {}", id, e.toString());
                 }
@@ -123,7 +134,8 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
         sendReply(observer, () -> {
             RaftNode node = supervisor.findNode().orElseThrow(() -> new IOException(supervisor.getFailure()));
-            byte[] reply = handler.handleRequest(node, message.getPayload().toByteArray());
+            ByteString request = message.getRequest().isEmpty() ? message.getPayload() : message.getRequest();
+            byte[] reply = handler.handleRequest(node, request.toByteArray());
             return RaftMessage.newBuilder()
                     .setPayload(ByteString.copyFrom(reply))
                     .build();

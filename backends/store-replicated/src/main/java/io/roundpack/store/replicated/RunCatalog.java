@@ -20,10 +20,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * The runs of a cluster. Every method is linearizable, may be repeated after a failure, and throws {@link
- * NotLeaderException} unless this master leads. A method that needs an existing run rejects an unknown id with {@link
+ * The runs of a cluster. Every method except {@link #peekRun} is linearizable, and may be repeated after a failure.
+ * Concurrent calls share their writes and round trips. Under overload a call waits; it throws {@link
+ * NotLeaderException} only if this master does not lead, or stops leading. A method that needs an existing run rejects an unknown id with {@link
  * Reason#RUN_NOT_OPEN}.
  */
 public final class RunCatalog {
@@ -35,12 +37,16 @@ public final class RunCatalog {
 
     private static final int MAX_TEXT_LENGTH = 4096;
 
-    private final RaftSupervisor supervisor;
+    private final CatalogLog log;
+    private final PackStore store;
+    private final PackFetcher fetcher;
     private final PackReplicator replicator;
     private final ClusterClock clock;
 
-    RunCatalog(RaftSupervisor supervisor, PackReplicator replicator, ClusterClock clock) {
-        this.supervisor = supervisor;
+    RunCatalog(CatalogLog log, PackStore store, PackReplicator replicator, PackFetcher fetcher, ClusterClock clock) {
+        this.log = log;
+        this.store = store;
+        this.fetcher = fetcher;
         this.replicator = replicator;
         this.clock = clock;
     }
@@ -56,30 +62,26 @@ public final class RunCatalog {
             throws IOException {
         checkArgument(runId.length() <= MAX_TEXT_LENGTH, "runId exceeds %s characters", MAX_TEXT_LENGTH);
         checkMetadata(metadata);
-        RaftNode leader = supervisor.getLeaderNode();
-        long nowMillis = readClockMillis(leader.getState());
+        Leadership leader = log.getLeadership();
         List<ByteString> attachmentIds =
                 attachments.stream().map(blob -> blob.id().bytes()).toList();
-        RunHeader run = leader.submitCommand(Command.newBuilder()
-                .setReserveRun(Command.ReserveRun.newBuilder().setRunId(runId).setNowMillis(nowMillis))
-                .build());
-        if (!run.hasSubmission()) {
-            List<PackId> packIds =
-                    replicator.replicateBlobs(leader, run.getRunNumber(), CatalogState.SUBMISSION_EPOCH, attachments);
-            Submission.Builder submission = Submission.newBuilder()
-                    .setMetadata(metadata)
-                    .addAllAttachmentIds(attachmentIds)
-                    .addAllPackNames(Lists.transform(packIds, PackId::toString));
-            run = leader.submitCommand(startCommand(run)
-                    .setSubmitRun(Command.SubmitRun.newBuilder()
-                            .setSubmission(submission)
-                            .setDeadlineMillis(nowMillis + timeLimit.toMillis()))
-                    .build());
+        RunHeader run = leader.getState().findHeader(runId).isEmpty()
+                ? null
+                : log.readCurrentState().findHeader(runId).orElse(null);
+        if (run == null) {
+            long nowMillis = readClockMillis();
+            RunHeader.Builder header = RunHeader.newBuilder()
+                    .setRunId(runId)
+                    .setCreatedMillis(nowMillis)
+                    .setDeadlineMillis(nowMillis + timeLimit.toMillis())
+                    .setEpoch(CatalogState.SUBMISSION_EPOCH)
+                    .setSubmission(Submission.newBuilder().setMetadata(metadata).addAllAttachmentIds(attachmentIds));
+            run = storeRun(leader, header, attachments);
         }
         if (!run.getSubmission().getAttachmentIdsList().equals(attachmentIds)) {
             throw new WriteRejectedException(Reason.CONFLICT, "Run " + runId + " already exists with other input");
         }
-        return describeRun(run, readClockMillis(leader.getState()));
+        return describeRun(run, readClockMillis());
     }
 
     /** Fails if too many masters have a full disk for a round to be committed. */
@@ -88,18 +90,32 @@ public final class RunCatalog {
     }
 
     public Optional<RunInfo> findRun(String runId) throws IOException {
-        long nowMillis = readClockMillis(supervisor.getLeaderNode().getState());
-        return findHeader(runId).map(run -> describeRun(run, nowMillis));
+        return describeRuns(log.readCurrentState().findHeader(runId).stream()).stream()
+                .findAny();
     }
 
-    /** Returns all runs, oldest first. */
+    /** Like {@link #findRun} without a round trip. A leader that has been replaced may return an earlier state. */
+    public Optional<RunInfo> peekRun(String runId) throws IOException {
+        return describeRuns(log.getLeadership().getState().findHeader(runId).stream()).stream()
+                .findAny();
+    }
+
+    /** Returns all runs, oldest first. Its time grows with the number of stored runs. */
     public List<RunInfo> listRuns() throws IOException {
-        CatalogState state = supervisor.readCurrentState();
-        long nowMillis = readClockMillis(state);
-        return state.listRuns().stream()
-                .filter(RunHeader::hasSubmission)
-                .map(run -> describeRun(run, nowMillis))
-                .toList();
+        return describeRuns(log.readCurrentState().listRuns().stream()
+                .map(CatalogState.Run::header)
+                .filter(RunHeader::hasSubmission));
+    }
+
+    /** Returns the open runs, oldest first. */
+    public List<RunInfo> listOpenRuns() throws IOException {
+        return describeRuns(log.readCurrentState().listOpenRuns().stream());
+    }
+
+    /** Returns up to {@code maxCount} runs that were closed at least {@code minAge} ago, in the order of closing. */
+    public List<RunInfo> listClosedRuns(Duration minAge, int maxCount) throws IOException {
+        long maxClosedMillis = readClockMillis() - minAge.toMillis();
+        return describeRuns(log.readCurrentState().listClosedRuns(maxClosedMillis, maxCount).stream());
     }
 
     /** Fences the run's driver and rejects further commits. A run that is already closed keeps its first reason. */
@@ -107,13 +123,13 @@ public final class RunCatalog {
         return updateRun(startCommand(getHeader(runId))
                 .setCloseRun(Command.CloseRun.newBuilder()
                         .setReason(Ascii.truncate(reason, MAX_TEXT_LENGTH, "..."))
-                        .setNowMillis(readClockMillis(supervisor.getLeaderNode().getState()))));
+                        .setNowMillis(readClockMillis())));
     }
 
     /** Opens the run, replaces its metadata, and moves its deadline to {@code newTimeLimit} from now if present. */
     public RunInfo reopenRun(String runId, Optional<Duration> newTimeLimit, ByteString newMetadata) throws IOException {
         checkMetadata(newMetadata);
-        long nowMillis = readClockMillis(supervisor.getLeaderNode().getState());
+        long nowMillis = readClockMillis();
         Command.ReopenRun.Builder reopen = Command.ReopenRun.newBuilder().setMetadata(newMetadata);
         newTimeLimit.ifPresent(limit -> reopen.setDeadlineMillis(nowMillis + limit.toMillis()));
         return updateRun(startCommand(getHeader(runId)).setReopenRun(reopen));
@@ -123,11 +139,9 @@ public final class RunCatalog {
     public boolean deleteRun(String runId) throws IOException {
         Optional<RunHeader> run = findHeader(runId);
         if (run.isPresent()) {
-            supervisor
-                    .getLeaderNode()
-                    .submitCommand(startCommand(run.get())
-                            .setDeleteRun(Command.DeleteRun.getDefaultInstance())
-                            .build());
+            log.submitCommand(startCommand(run.get())
+                    .setDeleteRun(Command.DeleteRun.getDefaultInstance())
+                    .build());
         }
         return run.isPresent();
     }
@@ -138,16 +152,35 @@ public final class RunCatalog {
     }
 
     public RunStore openStore(String runId, CrashPoints crashPoints) throws IOException {
-        return new ReplicatedRunStore(getHeader(runId).getRunNumber(), supervisor, replicator, crashPoints);
+        return new ReplicatedRunStore(getHeader(runId).getRunNumber(), log, store, replicator, fetcher, crashPoints);
+    }
+
+    /** Returns the run that has the id of {@code header} afterwards, which a concurrent call may have created. */
+    private RunHeader storeRun(Leadership leader, RunHeader.Builder header, List<Blob> attachments) throws IOException {
+        long runNumber = log.allocateRunNumber(leader);
+        try {
+            List<PackId> packIds =
+                    replicator.replicateBlobs(leader, runNumber, CatalogState.SUBMISSION_EPOCH, attachments);
+            header.setRunNumber(runNumber)
+                    .getSubmissionBuilder()
+                    .addAllPackNames(Lists.transform(packIds, PackId::toString));
+            return log.submitCommand(Command.newBuilder().setCreateRun(header).build());
+        } catch (WriteRejectedException e) {
+            throw new NotLeaderException("Another master has led since the call began. " + e.getMessage());
+        } finally {
+            log.releaseRunNumber(runNumber);
+        }
     }
 
     private RunInfo updateRun(Command.Builder command) throws IOException {
-        RaftNode leader = supervisor.getLeaderNode();
-        return describeRun(leader.submitCommand(command.build()), readClockMillis(leader.getState()));
+        CatalogState state = log.getLeadership().getState();
+        return describeRun(log.submitCommand(command.build()), clock.readMillis(state.getClockSkewMillis()));
     }
 
+    /** Confirms only an absence. The caller uses a run by its number, in a command or a read that is confirmed itself. */
     private Optional<RunHeader> findHeader(String runId) throws IOException {
-        return supervisor.readCurrentState().findRun(runId).filter(RunHeader::hasSubmission);
+        Optional<RunHeader> run = log.getLeadership().getState().findHeader(runId);
+        return run.isPresent() ? run : log.readCurrentState().findHeader(runId);
     }
 
     private RunHeader getHeader(String runId) throws IOException {
@@ -155,8 +188,13 @@ public final class RunCatalog {
                 .orElseThrow(() -> new WriteRejectedException(Reason.RUN_NOT_OPEN, "Run " + runId + " does not exist"));
     }
 
-    private long readClockMillis(CatalogState leaderState) {
-        return clock.readMillis(leaderState.getClockSkewMillis());
+    private List<RunInfo> describeRuns(Stream<RunHeader> runs) throws NotLeaderException {
+        long nowMillis = readClockMillis();
+        return runs.map(run -> describeRun(run, nowMillis)).toList();
+    }
+
+    private long readClockMillis() throws NotLeaderException {
+        return clock.readMillis(log.getLeadership().getState().getClockSkewMillis());
     }
 
     private static void checkMetadata(ByteString metadata) {
@@ -172,8 +210,6 @@ public final class RunCatalog {
     }
 
     private static RunInfo describeRun(RunHeader run, long nowMillis) {
-        // Release 0.1.0 recorded no time of closing. A run closes by its deadline at the latest.
-        long closedMillis = run.getClosedMillis() == 0 ? run.getDeadlineMillis() : run.getClosedMillis();
         return new RunInfo(
                 run.getRunId(),
                 run.getSubmission().getMetadata(),
@@ -182,7 +218,8 @@ public final class RunCatalog {
                         .toList(),
                 run.hasCloseReason() ? Optional.of(run.getCloseReason()) : Optional.empty(),
                 Duration.ofMillis(run.getDeadlineMillis() - nowMillis),
-                Duration.ofMillis(run.hasCloseReason() ? Math.max(0, nowMillis - closedMillis) : 0),
+                Duration.ofMillis(
+                        run.hasCloseReason() ? Math.max(0, nowMillis - CatalogState.getClosedMillis(run)) : 0),
                 run.getCommitCount());
     }
 }

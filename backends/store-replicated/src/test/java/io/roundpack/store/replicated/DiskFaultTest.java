@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.roundpack.store.BlobUnavailableException;
+import io.roundpack.store.PackLocation;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class DiskFaultTest extends ReplicaFixture {
-    private static final String PACKS = ".*\\.pack";
     private static final String LOG_SEGMENTS = "log_.*";
     private static final String SNAPSHOTS = "snapshot\\.[0-9_]*";
 
@@ -30,7 +30,7 @@ class DiskFaultTest extends ReplicaFixture {
     void readRepairsADamagedPack(Damage damage) throws IOException {
         int leader = startCluster(3);
         commitRounds(2);
-        damage.applyTo(listFiles(leader, PACKS));
+        damage.applyToPacks(listPacks(leader));
 
         assertNoCommitIsLost();
 
@@ -42,13 +42,20 @@ class DiskFaultTest extends ReplicaFixture {
         int follower = (startCluster(3) + 1) % 3;
         waitForPacks(follower);
         cluster.stopMaster(follower);
-        Path pack = listFiles(follower, PACKS).get(0);
-        byte[] original = Files.readAllBytes(pack);
-        Damage.FLIPPED_BYTE.applyTo(List.of(pack));
+        PackLocation pack = listPacks(follower).get(0);
+        ByteString original = pack.readContent();
+        Damage.FLIPPED_BYTE.applyToPacks(List.of(pack));
+        // Recovery itself checks the last segment.
+        Files.createFile(pack.file().resolveSibling("100.segment"));
 
         cluster.startMaster(follower, StartMode.JOIN);
 
-        ReplicaCluster.waitUntil(() -> Arrays.equals(Files.readAllBytes(pack), original));
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(listPacks(follower))
+                        .hasSize(2)
+                        .map(PackLocation::readContent)
+                        .contains(original));
     }
 
     @ParameterizedTest
@@ -77,12 +84,12 @@ class DiskFaultTest extends ReplicaFixture {
     @EnumSource
     void singleMasterReportsADamagedPackByName(Damage damage) throws IOException {
         startCluster(1);
-        Path pack = listFiles(0, PACKS).get(0);
-        damage.applyTo(List.of(pack));
+        PackLocation pack = listPacks(0).get(0);
+        damage.applyToPacks(List.of(pack));
 
         assertThatThrownBy(this::assertNoCommitIsLost)
                 .isInstanceOf(BlobUnavailableException.class)
-                .hasMessageContaining(pack.toString());
+                .hasMessageContaining(pack.file().toString());
     }
 
     @ParameterizedTest
@@ -97,22 +104,22 @@ class DiskFaultTest extends ReplicaFixture {
 
         assertThatThrownBy(() -> cluster.startAll(StartMode.CREATE))
                 .hasMessageContaining("Cannot load the log in " + cluster.getDirectory(0));
-        assertThat(listFiles(0, PACKS)).hasSize(2);
+        assertThat(listPacks(0)).hasSize(2);
     }
 
     @Test
     void leaderThatCannotWriteGivesWayToAnother() throws IOException {
         int leader = startCluster(3);
-        // A file in place of the run's directory fails every write, as a full disk does.
-        Path runDirectory = listFiles(leader, PACKS).get(0).getParent();
-        Files.move(runDirectory, root.resolve("moved"));
-        Files.createFile(runDirectory);
+        // A file in place of the segments' directory fails every write, as a full disk does.
+        Path segmentDirectory = listFiles(leader, SEGMENTS).get(0).getParent();
+        Files.move(segmentDirectory, root.resolve("moved"));
+        Files.createFile(segmentDirectory);
 
-        assertThatThrownBy(() -> commitRounds(1)).hasMessageContaining(runDirectory.toString());
+        assertThatThrownBy(() -> commitRounds(1)).hasMessageContaining(segmentDirectory.toString());
         commitRounds(1);
 
         assertThat(cluster.waitForLeader()).isNotEqualTo(leader);
-        Files.delete(runDirectory);
+        Files.delete(segmentDirectory);
         cluster.waitForRecovery();
         waitForPacks(leader);
         assertNoCommitIsLost();
@@ -164,7 +171,7 @@ class DiskFaultTest extends ReplicaFixture {
         cluster.getCatalog(leader).deleteRun(RUN_ID);
         ReplicaCluster.waitUntil(() -> IntStream.range(0, 3)
                 .allMatch(index ->
-                        cluster.getDirectory(index).resolve("runs").toFile().list().length == 0));
+                        cluster.getDirectory(index).resolve("packs").toFile().list().length == 0));
         cluster.stopAll();
         assertThat(listFiles(leader, LOG_SEGMENTS)).hasSizeLessThanOrEqualTo(3);
         assertThat(listFiles(leader, SNAPSHOTS)).hasSize(2);
@@ -177,7 +184,7 @@ class DiskFaultTest extends ReplicaFixture {
         cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
 
         assertThatThrownBy(() -> cluster.startMaster(0, StartMode.JOIN))
-                .hasMessageContaining("for 1 masters, expected version 1 for 3 masters");
+                .hasMessageContaining("for 1 masters, expected version 2 for 3 masters");
     }
 
     /** A full master that is elected gives way at its first write, which fails. */

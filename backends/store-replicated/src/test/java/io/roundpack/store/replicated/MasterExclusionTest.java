@@ -2,8 +2,10 @@ package io.roundpack.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +115,21 @@ class MasterExclusionTest extends ReplicaFixture {
         assertNeverLeader(restored, leader);
         cluster.startMaster(readmitted, StartMode.JOIN);
         cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void followerThatWasPausedStandsInForTheLeader() throws IOException {
+        int leader = startCluster(3);
+        cluster.pauseMaster((leader + 1) % 3);
+        commitRounds(1);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(7));
+        commitRounds(1);
+
+        cluster.stopMaster(leader);
+        cluster.healNetwork();
+
+        commitRounds(1);
         assertNoCommitIsLost();
     }
 

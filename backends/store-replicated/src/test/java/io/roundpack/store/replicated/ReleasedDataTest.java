@@ -45,11 +45,15 @@ class ReleasedDataTest extends ReplicaFixture {
         List<Blob> expectedBlobs = readAllBlobs(catalog);
         assertThat(expectedBlobs).contains(manifest);
 
+        // The deleted run's directory goes, and the other two stay.
+        ReplicaCluster.waitUntil(
+                () -> cluster.getDirectory(leader).resolve("runs").toFile().list().length == 2);
+
         cluster.stopMaster(leader);
         deleteDirectory(cluster.getDirectory(leader));
         cluster.startMaster(leader, StartMode.JOIN);
         assertThat(readAllBlobs(cluster.getCatalog(cluster.waitForRecovery()))).isEqualTo(expectedBlobs);
-        assertThat(cluster.getStatus(leader).fetchedPackCount()).isGreaterThanOrEqualTo(13);
+        assertThat(cluster.getStatus(leader).fetchedPackCount()).isEqualTo(13);
     }
 
     private static List<Blob> readAllBlobs(RunCatalog catalog) throws IOException {

@@ -2,9 +2,14 @@ package io.roundpack.store.replicated;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.BindableService;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -42,9 +47,13 @@ final class ReplicaCluster implements AutoCloseable {
     private final Credentials credentials = Credentials.createEphemeral();
     private final Map<Link, Server> servers = new HashMap<>();
     private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> pausedMasters = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, Long> termByLeader = new ConcurrentHashMap<>();
     private final Map<Integer, Duration> clockOffsets = new ConcurrentHashMap<>();
+    private final Map<MethodDescriptor<?, ?>, Duration> replyDelays = new ConcurrentHashMap<>();
+    private final Set<MethodDescriptor<?, ?>> failingMethods = ConcurrentHashMap.newKeySet();
+    private final Multiset<MethodDescriptor<?, ?>> calledMethods = ConcurrentHashMultiset.create();
 
     private record Link(int caller, int callee) {}
 
@@ -99,6 +108,7 @@ final class ReplicaCluster implements AutoCloseable {
                 new ReplicaOptions(getDirectory(index), addresses, index, mode, reservedBytes),
                 credentials,
                 wallClock,
+                address -> isListening(new Link(index, addresses.indexOf(address))),
                 snapshotInterval);
         replicas.put(index, replica);
     }
@@ -148,8 +158,30 @@ final class ReplicaCluster implements AutoCloseable {
         cutLinks.removeAll(Set.of(new Link(first, second), new Link(second, first)));
     }
 
+    /** Until {@link #healNetwork}, the master answers nothing, but its port accepts connections. */
+    void pauseMaster(int index) {
+        pausedMasters.add(index);
+        isolateMaster(index);
+    }
+
+    /** Until {@link #healNetwork}, calls of {@code method} take effect at once and return after {@code delay}. */
+    void delayReplies(MethodDescriptor<?, ?> method, Duration delay) {
+        replyDelays.put(method, delay);
+    }
+
+    void failCalls(MethodDescriptor<?, ?> method) {
+        failingMethods.add(method);
+    }
+
+    int countCalls(MethodDescriptor<?, ?> method) {
+        return calledMethods.count(method);
+    }
+
     void healNetwork() {
         cutLinks.clear();
+        pausedMasters.clear();
+        replyDelays.clear();
+        failingMethods.clear();
     }
 
     void setClockOffset(int index, Duration offset) {
@@ -213,6 +245,13 @@ final class ReplicaCluster implements AutoCloseable {
         }
     }
 
+    private boolean isListening(Link link) {
+        return replicas.containsKey(link.callee())
+                && (!cutLinks.contains(link)
+                        || pausedMasters.contains(link.callee())
+                        || pausedMasters.contains(link.caller()));
+    }
+
     private ServerInterceptor createRouter(Link link) {
         return new ServerInterceptor() {
             @Override
@@ -220,15 +259,24 @@ final class ReplicaCluster implements AutoCloseable {
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
                 Replica callee = replicas.get(link.callee());
-                if (callee == null || cutLinks.contains(link)) {
+                MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+                calledMethods.add(method);
+                if (callee == null || cutLinks.contains(link) || failingMethods.contains(method)) {
                     call.close(cutLinks.contains(link) ? Status.DEADLINE_EXCEEDED : Status.UNAVAILABLE, new Metadata());
                     return new ServerCall.Listener<>() {};
                 }
                 ServerCallHandler<?, ?> handler = callee.getService()
                         .bindService()
-                        .getMethod(call.getMethodDescriptor().getFullMethodName())
+                        .getMethod(method.getFullMethodName())
                         .getServerCallHandler();
-                return ((ServerCallHandler<Q, R>) handler).startCall(call, headers);
+                ServerCall<Q, R> delayedCall = new SimpleForwardingServerCall<>(call) {
+                    @Override
+                    public void close(Status status, Metadata trailers) {
+                        Uninterruptibles.sleepUninterruptibly(replyDelays.getOrDefault(method, Duration.ZERO));
+                        super.close(status, trailers);
+                    }
+                };
+                return ((ServerCallHandler<Q, R>) handler).startCall(delayedCall, headers);
             }
         };
     }

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
 import io.roundpack.store.Commit;
+import io.roundpack.store.PackLocation;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
@@ -34,6 +36,7 @@ abstract class ReplicaFixture {
     static final String RUN_ID = "run";
     static final Duration TIME_LIMIT = Duration.ofMinutes(30);
     static final int SNAPSHOT_INTERVAL = 16;
+    static final String SEGMENTS = ".*\\.segment";
 
     /** Longer than an election takes, so that one that must not happen would have happened. */
     private static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
@@ -83,7 +86,16 @@ abstract class ReplicaFixture {
     void waitForPacks(int index) {
         await().ignoreExceptions()
                 .atMost(Duration.ofMinutes(1))
-                .until(() -> listFiles(index, ".*\\.pack").size() == 2 * acknowledgedCommits.size());
+                .until(() -> listPacks(index).size() == 2 * acknowledgedCommits.size());
+    }
+
+    /** Returns every pack that is on the master's disk, removed ones included. */
+    List<PackLocation> listPacks(int index) throws IOException {
+        List<PackLocation> packs = new ArrayList<>();
+        for (Path segment : listFiles(index, SEGMENTS)) {
+            SegmentFile.readEntries(segment).forEach(entry -> packs.add(entry.location()));
+        }
+        return packs;
     }
 
     void saveDisk(int index) throws IOException {
@@ -135,18 +147,32 @@ abstract class ReplicaFixture {
         TRUNCATION,
         DELETION;
 
+        private static final int OFFSET = 90;
+
+        /** Damages every one of {@code packs}. */
+        void applyToPacks(List<PackLocation> packs) throws IOException {
+            assertThat(packs).isNotEmpty();
+            for (PackLocation pack : Lists.reverse(packs)) {
+                applyTo(pack.file(), Math.toIntExact(pack.offset() + Math.min(OFFSET, pack.maxLength() - 1)));
+            }
+        }
+
         void applyTo(List<Path> files) throws IOException {
             assertThat(files).isNotEmpty();
             for (Path file : files) {
-                if (this == DELETION) {
-                    Files.delete(file);
-                    continue;
-                }
-                byte[] content = Files.readAllBytes(file);
-                int offset = Math.min(90, content.length - 1);
-                content[offset] ^= 1;
-                Files.write(file, this == TRUNCATION ? Arrays.copyOf(content, offset) : content);
+                applyTo(file, OFFSET);
             }
+        }
+
+        private void applyTo(Path file, int maxOffset) throws IOException {
+            if (this == DELETION) {
+                Files.deleteIfExists(file);
+                return;
+            }
+            byte[] content = Files.readAllBytes(file);
+            int offset = Math.min(maxOffset, content.length - 1);
+            content[offset] ^= 1;
+            Files.write(file, this == TRUNCATION ? Arrays.copyOf(content, offset) : content);
         }
     }
 }

@@ -105,6 +105,24 @@ class ReplicatedRunStoreTest extends RunStoreContract {
     }
 
     @Test
+    void openAndClosedRunsAreListedApart() throws IOException {
+        createStore(CrashPoints.NONE);
+        assertThat(catalog.listOpenRuns()).extracting(RunInfo::runId).contains(runId);
+        assertThat(catalog.listClosedRuns(Duration.ZERO, 100))
+                .extracting(RunInfo::runId)
+                .doesNotContain(runId);
+
+        catalog.closeRun(runId, "optimal");
+
+        assertThat(catalog.peekRun(runId).orElseThrow().isOpen()).isFalse();
+        assertThat(catalog.listOpenRuns()).extracting(RunInfo::runId).doesNotContain(runId);
+        assertThat(catalog.listClosedRuns(Duration.ZERO, 100))
+                .extracting(RunInfo::runId)
+                .endsWith(runId);
+        assertThat(catalog.listClosedRuns(TIME_LIMIT, 100)).isEmpty();
+    }
+
+    @Test
     void followerAnswersNoCatalogCall() {
         RunCatalog follower = cluster.getCatalog((cluster.waitForLeader() + 1) % 3);
 

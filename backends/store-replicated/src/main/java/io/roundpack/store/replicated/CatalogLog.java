@@ -1,0 +1,112 @@
+package io.roundpack.store.replicated;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.store.replicated.proto.Command;
+import io.roundpack.store.replicated.proto.RunHeader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The leader's access to the catalog. Concurrent commands share one log entry, and concurrent reads one round trip.
+ * A call waits until it succeeds or the leadership ends.
+ */
+final class CatalogLog {
+    private static final Batcher.Limits COMMAND_LIMITS =
+            new Batcher.Limits(RaftSettings.MAX_ENTRY_BYTES / 2, Long.MAX_VALUE, Duration.ofMillis(5));
+    private static final Batcher.Limits READ_LIMITS = new Batcher.Limits(0, Long.MAX_VALUE, Duration.ofMillis(5));
+    private static final int RUN_COUNTER_BITS = 32;
+
+    private final RaftSupervisor supervisor;
+    private final List<Peer> peers;
+    private final Batcher<Command, CatalogState.Outcome> commands;
+    private final Batcher<Leadership, Boolean> confirmations;
+
+    // Guarded by this.
+    private final SortedSet<Long> pendingRunNumbers = new TreeSet<>();
+    private long nextRunNumber;
+
+    CatalogLog(RaftSupervisor supervisor, List<Peer> peers, Executor executor) {
+        this.supervisor = supervisor;
+        this.peers = peers;
+        commands = new Batcher<>("log-writer", COMMAND_LIMITS, executor, this::appendBatch);
+        confirmations = new Batcher<>("read-confirmer", READ_LIMITS, executor, this::confirmTerms);
+    }
+
+    Leadership getLeadership() throws NotLeaderException {
+        return supervisor.getLeadership();
+    }
+
+    /** Returns the run after {@code command}, once that is on a majority of the masters and applied here. */
+    @CanIgnoreReturnValue
+    RunHeader submitCommand(Command command) throws IOException {
+        return getLeadership()
+                .awaitResult(commands.submitRequest(command, command.getSerializedSize()))
+                .getRun();
+    }
+
+    /**
+     * Returns the state after confirming that no later term has a leader, which makes a read linearizable. Ratis's own
+     * read index skips that confirmation while the commit index is unchanged (journal/master-recovery.md).
+     */
+    CatalogState readCurrentState() throws IOException {
+        Leadership leader = getLeadership();
+        for (int failureCount = 0;
+                !peers.isEmpty() && !leader.awaitResult(confirmations.submitRequest(leader, 0));
+                failureCount++) {
+            Waiting.sleepBeforeRetry(failureCount);
+            leader.checkCurrent();
+        }
+        return leader.getState();
+    }
+
+    /**
+     * Returns a number that no run has had. Its high bits are the term, so it needs no log entry. The masters keep
+     * packs of that number until {@link #releaseRunNumber}, and then only if the run has been created.
+     */
+    synchronized long allocateRunNumber(Leadership leader) {
+        long runNumber = advanceRunNumber(leader);
+        pendingRunNumbers.add(runNumber);
+        nextRunNumber++;
+        return runNumber;
+    }
+
+    synchronized void releaseRunNumber(long runNumber) {
+        pendingRunNumbers.remove(runNumber);
+    }
+
+    private synchronized long computeRunNumberFloor(Leadership leader) {
+        return pendingRunNumbers.isEmpty() ? advanceRunNumber(leader) : pendingRunNumbers.first();
+    }
+
+    private long advanceRunNumber(Leadership leader) {
+        long firstOfTerm =
+                Math.max(leader.term() << RUN_COUNTER_BITS, leader.getState().getUnusedRunNumber());
+        nextRunNumber = Math.max(nextRunNumber, firstOfTerm);
+        return nextRunNumber;
+    }
+
+    private List<CatalogState.Outcome> appendBatch(List<Command> batch) throws IOException {
+        Leadership leader = getLeadership();
+        Command entry = Command.newBuilder()
+                .setBatch(Command.Batch.newBuilder()
+                        .addAllCommands(batch)
+                        .setRunNumberFloor(computeRunNumberFloor(leader)))
+                .build();
+        return leader.node().appendEntry(entry, leader::checkCurrent);
+    }
+
+    /** The probes leave after each of the reads began. */
+    private List<Boolean> confirmTerms(List<Leadership> reads) throws IOException {
+        long term = reads.stream().mapToLong(Leadership::term).min().orElseThrow();
+        List<CompletableFuture<Boolean>> replies = peers.stream()
+                .map(peer -> peer.sendProbe().thenApply(reply -> Peer.acceptsTerm(reply, term)))
+                .toList();
+        return Collections.nCopies(reads.size(), Waiting.awaitResult(Waiting.anyTrue(replies)));
+    }
+}

@@ -1,0 +1,83 @@
+package io.roundpack.store.replicated;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Blocking waits that a condition ends, instead of a timeout that overload would exceed. */
+final class Waiting {
+    private static final long CHECK_INTERVAL_MILLIS = 100;
+    private static final int MAX_BACKOFF_EXPONENT = 8;
+
+    /** Ends a wait by throwing. */
+    @FunctionalInterface
+    interface Check {
+        void checkCondition() throws IOException;
+    }
+
+    private Waiting() {}
+
+    @CanIgnoreReturnValue
+    static <T> T awaitResult(Future<T> future) throws IOException {
+        return awaitResult(future, () -> {});
+    }
+
+    /** Runs {@code check} at intervals until {@code future} is done. */
+    @CanIgnoreReturnValue
+    static <T> T awaitResult(Future<T> future, Check check) throws IOException {
+        while (true) {
+            try {
+                return future.get(CHECK_INTERVAL_MILLIS, MILLISECONDS);
+            } catch (TimeoutException e) {
+                check.checkCondition();
+            } catch (ExecutionException | CancellationException e) {
+                Throwable cause = e.getCause() == null ? e : e.getCause();
+                Throwables.throwIfInstanceOf(cause, IOException.class);
+                throw new IOException(cause.toString(), cause);
+            } catch (InterruptedException e) {
+                throw restoreInterrupt();
+            }
+        }
+    }
+
+    /** Completes with true once one of {@code results} is true, and with false once each is false or has failed. */
+    static CompletableFuture<Boolean> anyTrue(List<CompletableFuture<Boolean>> results) {
+        CompletableFuture<Boolean> anyResult = new CompletableFuture<>();
+        AtomicInteger remainingCount = new AtomicInteger(results.size());
+        for (CompletableFuture<Boolean> result : results) {
+            var unused = result.whenComplete((value, error) -> {
+                boolean success = error == null && value;
+                if (success || remainingCount.decrementAndGet() == 0) {
+                    anyResult.complete(success);
+                }
+            });
+        }
+        return anyResult;
+    }
+
+    /** Sleeps for a random time whose limit doubles with each failure, so that callers do not retry in step. */
+    static void sleepBeforeRetry(int failureCount) throws InterruptedIOException {
+        try {
+            Thread.sleep(
+                    1 + ThreadLocalRandom.current().nextInt(1 << Math.min(failureCount + 2, MAX_BACKOFF_EXPONENT)));
+        } catch (InterruptedException e) {
+            throw restoreInterrupt();
+        }
+    }
+
+    private static InterruptedIOException restoreInterrupt() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("Interrupted while waiting for a disk or another master");
+    }
+}

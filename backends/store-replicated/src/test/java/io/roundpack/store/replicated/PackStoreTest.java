@@ -1,0 +1,132 @@
+package io.roundpack.store.replicated;
+
+import static io.roundpack.store.RunStoreContract.createBlob;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
+import io.roundpack.store.Blob;
+import io.roundpack.store.Pack;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test starts with one segment that holds one pack of each of the runs 1, 2 and 3. */
+class PackStoreTest {
+    @TempDir
+    private Path root;
+
+    private DataDirectory directory;
+    private PackStore store;
+    private Path segment;
+
+    @BeforeEach
+    void writeSegment() throws IOException {
+        directory = new DataDirectory(
+                new ReplicaOptions(root, List.of(HostAndPort.fromParts("127.0.0.1", 0)), 0, StartMode.CREATE));
+        store = new PackStore(directory);
+        store.writePacks(List.of(createPack(1), createPack(2), createPack(3)));
+        segment = directory.getSegmentDirectory().resolve("1.segment");
+    }
+
+    @AfterEach
+    void closeDirectory() throws IOException {
+        directory.close();
+    }
+
+    @Test
+    void anyDamagedByteCostsOnePackWhichAWriteRestores() throws IOException {
+        byte[] content = Files.readAllBytes(segment);
+        for (int offset = 0; offset < content.length / 3; offset++) {
+            content[offset] ^= 1;
+            Files.write(segment, content);
+            content[offset] ^= 1;
+            store = new PackStore(directory);
+
+            assertThat(listIntactRuns()).as("offset %s", offset).containsExactly(2L, 3L);
+        }
+        store.writePacks(List.of(createPack(1)));
+
+        assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
+        store = new PackStore(directory);
+        assertThat(listIntactRuns()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void writeAfterATruncationSurvivesARestart() throws IOException {
+        truncateFile(segment);
+
+        store.writePacks(List.of(createPack(4)));
+
+        store = new PackStore(directory);
+        assertThat(store.readPack(4, createPack(4).pack().id()).content())
+                .isEqualTo(createPack(4).pack().content());
+    }
+
+    @Test
+    void compactionDeletesTheContentOfRemovedPacksOnly() throws IOException {
+        store.removePacks(2, id -> true);
+
+        store.compactFiles();
+        store.compactFiles();
+
+        assertThat(MoreFiles.listFiles(directory.getSegmentDirectory()))
+                .singleElement()
+                .satisfies(file -> assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+                        .contains("content 1", "content 3")
+                        .doesNotContain("content 2"));
+        assertThat(store.getBlobs(3).readBlob(createContent(3).id()))
+                .isEqualTo(createContent(3).content());
+        store = new PackStore(directory);
+        assertThat(listIntactRuns()).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void tornCompactionLosesNothing() throws IOException {
+        store.removePacks(2, id -> true);
+        store.compactFiles();
+        truncateFile(segment.resolveSibling("2.segment"));
+
+        store = new PackStore(directory);
+        for (int pass = 0; pass < 3; pass++) {
+            store.compactFiles();
+        }
+
+        assertThat(LongStream.of(1, 3))
+                .allSatisfy(runNumber -> assertThat(store.getBlobs(runNumber)
+                                .readBlob(createContent(runNumber).id()))
+                        .isEqualTo(createContent(runNumber).content()));
+    }
+
+    /** A check for torn writes reads the packs of the last segment. */
+    private List<Long> listIntactRuns() {
+        return LongStream.of(1, 2, 3)
+                .filter(runNumber -> store.holdsPackAfterFailure(
+                        runNumber, createPack(runNumber).pack().id()))
+                .boxed()
+                .toList();
+    }
+
+    private static void truncateFile(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(content, content.length - 5));
+    }
+
+    private static Blob createContent(long runNumber) {
+        return createBlob("content " + runNumber);
+    }
+
+    private static RunPack createPack(long runNumber) {
+        return new RunPack(
+                runNumber, Pack.buildPacks(1, List.of(createContent(runNumber))).get(0));
+    }
+}
