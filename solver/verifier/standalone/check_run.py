@@ -34,7 +34,34 @@ def read_rows(path):
 
 def compute_capacity(resource):
     usable_fraction = resource["overcommit"] * (1 - resource["headroom"])
-    return math.floor((resource["host_capacity"] - resource.get("reserved", 0)) * resource["scale"] * usable_fraction)
+    quantity = (resource["host_capacity"] - resource.get("reserved", 0)) * usable_fraction
+    return math.floor((quantity - resource.get("agent_demand", 0)) * resource["scale"])
+
+
+def list_closed_hosts(instance):
+    """Returns the hosts that accept no VM."""
+    closed_hosts = {host["name"] for host in instance.get("hosts", []) if host["state"] not in ("on", "off")}
+    return closed_hosts | {vm["host"] for vm in instance.get("unplanned_vms", []) if vm["kind"] == "immovable"}
+
+
+def list_real_resources(instance):
+    """Returns the resources of each host at its real size, after checking that the planned size fits it."""
+    resources, closed_hosts = instance["resources"], list_closed_hosts(instance)
+    resources_by_host = defaultdict(lambda: resources)
+    for host in instance.get("hosts", []):
+        pairs = list(zip(resources, host.get("capacities", [])))
+        is_large_enough = all(capacity >= resource["host_capacity"] for resource, capacity in pairs)
+        check_condition(is_large_enough, f"host {host['name']!r} is smaller than the planned size")
+        if pairs:
+            resources_by_host[host["name"]] = [dict(resource, host_capacity=capacity) for resource, capacity in pairs]
+    agent_demands = Counter()
+    for vm in instance.get("unplanned_vms", []):
+        if vm["kind"] == "agent" and vm["host"] not in closed_hosts:
+            agent_demands.update({(vm["host"], dimension): demand for dimension, demand in enumerate(vm["demands"])})
+    for (host, dimension), demand in agent_demands.items():
+        is_reserved = demand <= resources[dimension].get("agent_demand", 0)
+        check_condition(is_reserved, f"the agents of host {host!r} need more than agent_demand")
+    return resources_by_host
 
 
 def check_placement(instance, rows):
@@ -49,9 +76,8 @@ def check_placement(instance, rows):
             check_condition(host_by_group.setdefault(group, host) == host, f"affinity group {group!r} is split")
         if vm.get("pinned"):
             check_condition(host == vm["current_host"], f"pinned VM {vm['name']!r} is on host {host!r}")
-    for host in instance.get("hosts", []):
-        is_used = host["name"] in vms_by_host
-        check_condition(host["state"] != "maintenance" or not is_used, f"host {host['name']!r} is in maintenance")
+    for host in list_closed_hosts(instance):
+        check_condition(host not in vms_by_host, f"host {host!r} is in maintenance or unavailable")
     for host, vms in vms_by_host.items():
         for dimension, resource in enumerate(instance["resources"]):
             load, capacity = sum(vm["demands"][dimension] for vm in vms), compute_capacity(resource)
@@ -61,12 +87,12 @@ def check_placement(instance, rows):
     return len(vms_by_host)
 
 
-def check_target(instance, host, vms, arriving_vm):
+def check_target(resources, host, vms, arriving_vm):
     """Checks a host that holds `vms`, which include `arriving_vm`, and returns whether it is in its headroom."""
     move, uses_headroom = f"the move of {arriving_vm['name']!r} to {host!r}", False
-    for dimension, resource in enumerate(instance["resources"]):
+    for dimension, resource in enumerate(resources):
         load = sum(vm["demands"][dimension] for vm in vms)
-        limit = resource["host_capacity"] * resource["overcommit"] * resource["scale"]
+        limit = (resource["host_capacity"] * resource["overcommit"] - resource.get("agent_demand", 0)) * resource["scale"]
         check_condition(load <= limit, f"{move} exceeds capacity x overcommit: {resource['name']} {load} > {limit}")
         uses_headroom |= load > compute_capacity(resource)
     groups = set(arriving_vm["anti_affinity_groups"])
@@ -83,7 +109,7 @@ def replay_moves(instance, result, moves, final_hosts):
     for name, vm in vms.items():
         vms_by_host[vm["current_host"]][name] = vm
         names_by_group[vm.get("affinity_group")].add(name)
-    maintenance_hosts = {host["name"] for host in instance.get("hosts", []) if host["state"] == "maintenance"}
+    closed_hosts, real_resources = list_closed_hosts(instance), list_real_resources(instance)
     for expected_step, (step, step_moves) in enumerate(groupby(moves, key=lambda move: int(move[3])), start=1):
         check_condition(step == expected_step, f"migrations.csv: step is {step}, expected {expected_step}")
         targets, moving_vms_by_host = {}, defaultdict(list)
@@ -91,9 +117,9 @@ def replay_moves(instance, result, moves, final_hosts):
             is_on_source = host_by_name.get(name) == source != target and name not in targets
             check_condition(is_on_source, f"step {step}: VM {name!r} cannot move from {source!r} to {target!r}")
             check_condition(not vms[name].get("pinned"), f"step {step}: VM {name!r} is pinned")
-            check_condition(target not in maintenance_hosts, f"step {step}: host {target!r} is in maintenance")
+            check_condition(target not in closed_hosts, f"step {step}: host {target!r} is in maintenance or unavailable")
             targets[name], vms_by_host[target][name] = target, vms[name]
-            headroom_move_count += check_target(instance, target, vms_by_host[target].values(), vms[name])
+            headroom_move_count += check_target(real_resources[target], target, vms_by_host[target].values(), vms[name])
             for host in (source, target):
                 moving_vms_by_host[host].append(vms[name])
         for host, moving_vms in moving_vms_by_host.items():
@@ -114,10 +140,28 @@ def replay_moves(instance, result, moves, final_hosts):
     return headroom_move_count
 
 
+def check_unplanned_vms(directory, instance, result, actions):
+    """Checks that unplanned.csv has every unplanned VM, and leaves none on a host that is emptied."""
+    vms = instance["unplanned_vms"]
+    rows = read_rows(directory / "unplanned.csv")
+    is_complete = [row[:3] for row in rows] == [[vm["name"], vm["kind"], vm["host"]] for vm in vms]
+    check_condition(is_complete, "unplanned.csv must list each unplanned VM once")
+    for name, kind, host, action in rows:
+        if kind == "immovable":
+            check_condition(actions[host] in ("unchanged", "maintenance"), f"hosts.csv changes the host of {name!r}")
+        if actions[host] in ("power_off", "maintenance"):
+            expected = "stop" if kind in ("agent", "finished") else "relocate"
+            check_condition(action == expected, f"unplanned.csv: the action of {name!r} must be {expected}")
+    relocation_count = sum(row[3] == "relocate" for row in rows)
+    check_condition(result["vms_to_relocate"] == relocation_count, "result.json: vms_to_relocate is wrong")
+    print(f"Of the {len(rows)} unplanned VMs, {relocation_count} must be relocated.")
+
+
 def check_plan(directory, instance, result, rows):
     """Checks migrations.csv, hosts.csv and their fields of result.json."""
     existing_hosts = {vm.get("current_host") for vm in instance["vms"]} - {None}
     existing_hosts |= {host["name"] for host in instance.get("hosts", [])}
+    existing_hosts |= {vm["host"] for vm in instance.get("unplanned_vms", [])}
     if not existing_hosts:
         claims = [name for name in ("migrations.csv", "hosts.csv") if (directory / name).exists()]
         claims += ["migrations in result.json"] if "migrations" in result else []
@@ -127,6 +171,8 @@ def check_plan(directory, instance, result, rows):
     for _, host in rows:
         is_on = actions.get(host) in ("keep", "power_on", "add")
         check_condition(is_on, f"hosts.csv: host {host!r} runs VMs, but its action is {actions.get(host)}")
+    if "unplanned_vms" in instance:
+        check_unplanned_vms(directory, instance, result, actions)
     check_condition(result["migrations"] == len(moves), f"result.json: migrations differs from {len(moves)}")
     if "migration_steps" not in result:
         print("Not checked: the moves, which version 0.1.0 did not order.")
@@ -179,9 +225,10 @@ def check_price_bound(instance, certificate, rows):
     )
 
 
-def check_result(result, host_count):
+def check_result(result, host_count, is_complete=True):
     gap = host_count - result["lower_bound"]
-    for field, expected in {"hosts": host_count, "gap": gap, "status": "feasible" if gap else "optimal"}.items():
+    status = "optimal" if is_complete and not gap else "feasible"
+    for field, expected in {"hosts": host_count, "gap": gap, "status": status}.items():
         check_condition(result[field] == expected, f"result.json: {field} is {result[field]}, expected {expected}")
     check_condition(gap >= 0, f"result.json: lower_bound ({result['lower_bound']}) exceeds hosts ({host_count})")
 
@@ -207,20 +254,26 @@ def check_run(directory):
 
 def check_fleet(directory):
     """Checks the run of each cluster, that they share no host, and that the fleet's files join theirs."""
-    clusters = {entry["name"]: directory / entry["directory"]
-                for entry in read_json(directory / "clusters.json")["clusters"]}
+    index = read_json(directory / "clusters.json")
+    clusters = {entry["name"]: directory / entry["directory"] for entry in index["clusters"]}
+    skipped_clusters = index.get("skipped_clusters", [])
+    refused_names = [entry["name"] for entry in skipped_clusters if "error" in entry]
     input_hashes = set()
     for name, run_directory in clusters.items():
         source = read_json(run_directory / "instance.json")["source"]
         check_condition(source["cluster"] == name, f"{run_directory} is not the run of cluster {name!r}")
-        check_condition(source["cluster_count"] == len(clusters), "clusters.json must list every cluster once")
+        is_listed = source["cluster_count"] == len(clusters) + len(refused_names)
+        is_listed &= source.get("skipped_clusters", []) == skipped_clusters
+        check_condition(is_listed, "clusters.json must list every cluster once")
         input_hashes.add(source["sha256"])
         print(f"Cluster {name!r}:")
         check_run(run_directory)
     check_condition(len(input_hashes) == 1, "the clusters' runs have different inputs")
-    for file_name in ("placement.csv", "migrations.csv", "hosts.csv"):
+    for file_name in ("placement.csv", "migrations.csv", "hosts.csv", "unplanned.csv"):
         expected = {name: read_rows(path / file_name) for name, path in clusters.items()
                     if (path / file_name).exists()}
+        if file_name == "hosts.csv" and expected:
+            expected |= {entry["name"]: [[host, "unchanged"] for host in entry["hosts"]] for entry in skipped_clusters}
         actual = {name: [] for name in expected}
         for row in read_rows(directory / file_name) if expected or (directory / file_name).exists() else []:
             actual.setdefault(row[-1], []).append(row[:-1])
@@ -231,7 +284,9 @@ def check_fleet(directory):
     bound = sum(read_json(path / "result.json")["lower_bound"] for path in clusters.values())
     result = read_json(directory / "result.json")
     check_condition(result["lower_bound"] == bound, f"result.json: lower_bound is not the clusters' sum ({bound})")
-    check_result(result, len(cluster_by_host))
+    check_result(result, len(cluster_by_host), is_complete=not refused_names)
+    for name in refused_names:
+        print(f"Cluster {name!r} was refused, and has no plan.")
     print(f"The {len(clusters)} clusters share no host. In all: {len(cluster_by_host)} hosts, bound {bound}.")
 
 

@@ -87,10 +87,7 @@ public final class FleetRun implements Closeable {
                     + " applies to one cluster, but the input has " + workloads.size()
                     + ". Select one with --include cluster=NAME.");
         }
-        FleetIndex index = new FleetIndex(workloads.stream()
-                .map(workload -> requireNonNull(workload.getSource().cluster()))
-                .toList());
-        FleetRun fleet = new FleetRun(FleetDirectory.createFleet(outputDirectory, index));
+        FleetRun fleet = new FleetRun(FleetDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads)));
         try {
             fleet.setUpRuns(
                     options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE)),

@@ -58,7 +58,8 @@ public final class ResultFiles {
             RootPrices.FILE_NAME,
             PlanCsv.PLACEMENT_FILE_NAME,
             PlanCsv.MIGRATIONS_FILE_NAME,
-            PlanCsv.HOSTS_FILE_NAME);
+            PlanCsv.HOSTS_FILE_NAME,
+            PlanCsv.UNPLANNED_FILE_NAME);
 
     private final OutputDirectory directory;
     private final RunDefinition definition;
@@ -157,6 +158,9 @@ public final class ResultFiles {
             AtomicFiles.writeFile(path.resolve(PlanCsv.MIGRATIONS_FILE_NAME), PlanCsv.formatMigrations(plan));
             AtomicFiles.writeFile(path.resolve(PlanCsv.HOSTS_FILE_NAME), PlanCsv.formatHosts(plan));
         }
+        if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
+            AtomicFiles.writeFile(path.resolve(PlanCsv.UNPLANNED_FILE_NAME), PlanCsv.formatUnplannedVms(plan));
+        }
         AtomicFiles.writeFile(
                 path.resolve(RootPrices.FILE_NAME),
                 RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
@@ -226,6 +230,9 @@ public final class ResultFiles {
         fields.put("headroom_moves", moves.headroomMoveCount());
         fields.put("temporary_hosts", plan.listHosts(HostAction.Kind.TEMPORARY).size());
         fields.put("hosts_to_add", plan.listNewHosts().size());
+        if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
+            fields.put("vms_to_relocate", plan.listVmsToRelocate().size());
+        }
         moves.limits().maxMoves().ifPresent(moveCount -> fields.put("max_moves", moveCount));
         fields.put("max_parallel_moves", moves.limits().maxParallelMoves());
         fields.put(

@@ -5,54 +5,17 @@ import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
-import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The lines of a command's summary that describe the input and the plan. */
+/** The lines of a command's summary that describe the plan. */
 public final class PlanSummary {
     private PlanSummary() {}
-
-    /**
-     * Returns the resource table and the unused columns, from which a planner can see how the file was read.
-     *
-     * @param workloads the clusters of one input
-     */
-    public static List<String> describeWorkloads(List<Workload> workloads) {
-        Workload workload = workloads.get(0);
-        List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("Resource", "Unit", "Total demand", "Host capacity", "Usable capacity"));
-        for (int dimension = 0; dimension < workload.getResources().size(); dimension++) {
-            Resource resource = workload.getResources().get(dimension);
-            rows.add(List.of(
-                    resource.name(),
-                    resource.unit().isEmpty() ? "none" : resource.unit(),
-                    Resource.formatNumber(Resource.roundTotal(sumDemands(workloads, dimension))),
-                    Resource.formatNumber(resource.hostCapacity()),
-                    Resource.formatNumber(resource.computeUsableQuantity())));
-        }
-        List<String> lines = new ArrayList<>(alignColumns(rows));
-        if (workload.getSource().excludedRowCount() > 0) {
-            lines.add("Excluded rows: " + workload.getSource().excludedRowCount());
-        }
-        List<String> unusedColumns = workload.getSource().unusedColumns();
-        if (!unusedColumns.isEmpty()) {
-            lines.add("Unused columns: " + String.join(", ", quoteNames(unusedColumns)));
-        }
-        return lines;
-    }
-
-    private static BigDecimal sumDemands(List<Workload> workloads, int dimension) {
-        return workloads.stream()
-                .map(workload -> workload.computeTotalDemand(dimension))
-                .reduce(BigDecimal.ZERO, BigDecimal::add);
-    }
 
     /** Returns the spare hosts, the migrations and the hosts to power off; no lines if the run has none of them. */
     public static List<String> describePlan(Plan plan, Optional<MoveSummary> moves) {
@@ -75,7 +38,7 @@ public final class PlanSummary {
         }
         List<String> maintenanceHosts = plan.listHosts(HostAction.Kind.MAINTENANCE);
         if (!maintenanceHosts.isEmpty()) {
-            lines.add("Hosts in maintenance, left empty: " + describeHosts(maintenanceHosts));
+            lines.add("Hosts in maintenance, to evacuate: " + describeHosts(maintenanceHosts));
         }
         if (!plan.listNewHosts().isEmpty()) {
             lines.add("Hosts to add: " + describeHosts(plan.listNewHosts()));
@@ -92,6 +55,7 @@ public final class PlanSummary {
     public static List<String> listWarnings(Plan plan, Optional<MoveSummary> moves) {
         List<String> warnings = new ArrayList<>();
         plan.getWorkload().getSource().describeRounding().ifPresent(warnings::add);
+        warnings.addAll(InputSummary.listWarnings(plan));
         if (plan.getWorkload().hasCurrentHosts() && !plan.listNewHosts().isEmpty()) {
             warnings.add("The plan needs hosts that do not exist: " + describeHosts(plan.listNewHosts()) + ". "
                     + PlanCsv.HOSTS_FILE_NAME + " lists them with the action add.");

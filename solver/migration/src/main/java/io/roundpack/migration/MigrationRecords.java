@@ -4,6 +4,8 @@ import com.google.common.primitives.Ints;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.VmRecord;
+import io.roundpack.model.Host;
+import io.roundpack.model.Resource;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.packing.PackingRecords;
@@ -31,14 +33,20 @@ public final class MigrationRecords {
         MigrationRecord.Builder record = MigrationRecord.newBuilder().setMaxParallelMoves(limits.maxParallelMoves());
         limits.maxMoves().ifPresent(record::setMaxMoves);
         Map<String, Integer> hostIndexes = new HashMap<>();
-        workload.getHosts().forEach(host -> {
+        for (Host host : workload.getHosts()) {
+            if (!host.capacities().isEmpty()) {
+                List<Resource> resources = workload.getHostResources(host.name());
+                record.addLargerHostsBuilder()
+                        .setHost(hostIndexes.size())
+                        .addAllUsableCapacities(resources.stream()
+                                .map(Resource::computeUsableCapacity)
+                                .toList())
+                        .addAllLoadLimits(listLoadLimits(resources));
+            }
             hostIndexes.put(host.name(), hostIndexes.size());
-            record.addHosts(HostState.valueOf(host.state().name()));
-        });
-        workload.getResources()
-                .forEach(resource -> record.addLoadLimits(resource.computeLoadLimit()
-                        .min(BigInteger.valueOf(Long.MAX_VALUE))
-                        .longValue()));
+            record.addHosts(host.acceptsVms() ? HostState.valueOf(host.state().name()) : HostState.MAINTENANCE);
+        }
+        record.addAllLoadLimits(listLoadLimits(workload.getResources()));
         int[] pinnedHosts = workload.computePinnedItemHosts();
         for (int item = 0; item < pinnedHosts.length; item++) {
             if (pinnedHosts[item] != Workload.NO_HOST) {
@@ -64,6 +72,14 @@ public final class MigrationRecords {
             }
         }
         return record.build();
+    }
+
+    private static List<Long> listLoadLimits(List<Resource> resources) {
+        return resources.stream()
+                .map(resource -> resource.computeLoadLimit()
+                        .min(BigInteger.valueOf(Long.MAX_VALUE))
+                        .longValue())
+                .toList();
     }
 
     private static <K> int assignId(Map<K, Integer> ids, K key) {

@@ -1,17 +1,38 @@
 package io.roundpack.model;
 
-/** A host that exists before the plan is carried out. */
-public record Host(String name, State state) {
+import java.math.BigDecimal;
+import java.util.List;
+
+/**
+ * A host that exists before the plan is carried out.
+ *
+ * @param capacities one for each resource, in its unit; empty if the host has the size that the workload plans for
+ */
+public record Host(String name, State state, List<BigDecimal> capacities) {
     /** In the order in which a plan prefers empty hosts. */
     public enum State {
         ON,
         /** Runs no VM, and a plan may power it on. */
         OFF,
         /** Must be evacuated, and is the target of no move. */
-        MAINTENANCE
+        MAINTENANCE,
+        /** Disconnected, or filled by unplanned VMs. It holds no VM of the placement, and is not powered off. */
+        UNAVAILABLE
+    }
+
+    public Host {
+        capacities = capacities.stream().map(Resource::normalizeQuantity).toList();
+    }
+
+    public Host(String name, State state) {
+        this(name, state, List.of());
     }
 
     public boolean acceptsVms() {
-        return state != State.MAINTENANCE;
+        return state == State.ON || state == State.OFF;
+    }
+
+    public Host withState(State newState) {
+        return new Host(name, newState, capacities);
     }
 }

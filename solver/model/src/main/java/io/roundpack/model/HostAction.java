@@ -27,7 +27,9 @@ public record HostAction(String hostName, Kind kind) {
         /** The host stays off. */
         OFF,
         /** The host is evacuated. */
-        MAINTENANCE
+        MAINTENANCE,
+        /** The host is unavailable, or in a cluster without a plan. It gets no VM and keeps its power state. */
+        UNCHANGED
     }
 
     /** Lists {@code usedHosts}, then the other existing hosts, then the spares and temporary hosts that do not exist. A host among {@code targetHosts} is the first choice for a spare that is not on. */
@@ -56,6 +58,7 @@ public record HostAction(String hostName, Kind kind) {
                 case ON -> isSpare ? Kind.SPARE : Kind.POWER_OFF;
                 case OFF -> isSpare ? Kind.POWER_ON : temporaryNames.contains(host.name()) ? Kind.TEMPORARY : Kind.OFF;
                 case MAINTENANCE -> Kind.MAINTENANCE;
+                case UNAVAILABLE -> Kind.UNCHANGED;
             };
             actions.add(new HostAction(host.name(), kind));
         }
@@ -66,6 +69,12 @@ public record HostAction(String hostName, Kind kind) {
         Iterator<String> newNames = HostLabels.generateNewNames(workload, Sets.union(usedNames, temporaryNames));
         for (; missingSpareCount > 0; missingSpareCount--) {
             actions.add(new HostAction(newNames.next(), Kind.ADD));
+        }
+        // A fleet lists them in its own hosts.csv.
+        if (workload.getSource().clusterCount() == 1) {
+            for (SkippedCluster cluster : workload.getSource().skippedClusters()) {
+                cluster.hosts().forEach(name -> actions.add(new HostAction(name, Kind.UNCHANGED)));
+            }
         }
         return actions;
     }

@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -13,8 +14,9 @@ final class HostLabels {
      * input has several clusters, each name starts with that of the cluster.
      */
     static Iterator<String> generateNewNames(Workload workload, Set<String> usedNames) {
-        Set<String> existingNames = Set.copyOf(workload.getCurrentHostNames());
+        Set<String> existingNames = new HashSet<>(workload.getCurrentHostNames());
         InputSource source = workload.getSource();
+        source.skippedClusters().forEach(cluster -> existingNames.addAll(cluster.hosts()));
         String prefix = source.clusterCount() > 1 ? source.cluster() + "-" : "";
         return IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> prefix + (existingNames.isEmpty() ? Integer.toString(index) : "new-" + (index + 1)))

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The options that define a workload together with its file. Each map is keyed by resource name and holds the text of
  * the command-line option of the same name. Resources are ordered as in {@code host}.
  *
- * @param host capacities such as {@code 512GiB}; empty for a .vbp file
+ * @param host capacities such as {@code 512GiB}; empty for a .vbp file, and optional with a hosts file
  * @param columns the header of each resource or special column that the file names differently
  * @param units the unit of a column's plain numbers
  * @param overcommit factors such as {@code 4}
@@ -47,6 +47,10 @@ public record InputOptions(
 
     public static InputOptions forHost(Map<String, String> host) {
         return new InputOptions(host, Map.of(), Map.of(), Map.of(), Map.of(), 0, null, ReadOptions.DEFAULT);
+    }
+
+    public InputOptions withHost(Map<String, String> newHost) {
+        return new InputOptions(newHost, columns, units, overcommit, headroom, spareHosts, decimalMark, reading);
     }
 
     public InputOptions withColumns(Map<String, String> newColumns) {

@@ -9,26 +9,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sha256 the hash of the input file, in lower-case hexadecimal
  * @param unusedColumns the headers of the columns that were not read
- * @param excludedRowCount the rows of the whole file that a filter removed
+ * @param unusedHostColumns the same for the hosts file
+ * @param excludedRowCount the rows of the whole file that are not VMs of a workload, because of a filter or their state
+ * @param pinnedExcludedRowCount the rows of the whole file that a filter pinned, because they run on a planned host
  * @param roundedResources the names of the resources whose demands were rounded up
  * @param cluster the cluster whose VMs the workload holds; null if the file names none
- * @param clusterCount the number of workloads that the file yields
+ * @param clusterCount the number of clusters that have VMs to plan, refused ones included
+ * @param skippedClusters the clusters of the input that yield no workload
  */
 public record InputSource(
         String sha256,
         InputOptions options,
         List<String> unusedColumns,
+        List<String> unusedHostColumns,
         int excludedRowCount,
+        int pinnedExcludedRowCount,
         List<String> roundedResources,
         @Nullable String cluster,
-        int clusterCount) {
+        int clusterCount,
+        List<SkippedCluster> skippedClusters) {
     public InputSource {
         unusedColumns = List.copyOf(unusedColumns);
+        unusedHostColumns = List.copyOf(unusedHostColumns);
+        skippedClusters = List.copyOf(skippedClusters);
         roundedResources = List.copyOf(roundedResources);
     }
 
     public InputSource(String sha256, InputOptions options, List<String> unusedColumns) {
-        this(sha256, options, unusedColumns, 0, List.of(), null, 1);
+        this(sha256, options, unusedColumns, List.of(), 0, 0, List.of(), null, 1, List.of());
     }
 
     /** Returns the caveat that every statement of a bound needs if demands were rounded. */
@@ -42,6 +50,19 @@ public record InputSource(
 
     public InputSource withCluster(@Nullable String newCluster, int newClusterCount) {
         return new InputSource(
-                sha256, options, unusedColumns, excludedRowCount, roundedResources, newCluster, newClusterCount);
+                sha256,
+                options,
+                unusedColumns,
+                unusedHostColumns,
+                excludedRowCount,
+                pinnedExcludedRowCount,
+                roundedResources,
+                newCluster,
+                newClusterCount,
+                skippedClusters);
+    }
+
+    public List<SkippedCluster> listRefusedClusters() {
+        return skippedClusters.stream().filter(SkippedCluster::isRefused).toList();
     }
 }

@@ -87,7 +87,8 @@ public final class Plan {
         Set<String> usedHosts = Set.copyOf(hostByVm);
         for (Host host : workload.getHosts()) {
             if (!host.acceptsVms() && usedHosts.contains(host.name())) {
-                throw new BadInputException("host " + quoteText(host.name()) + " is in maintenance but runs VMs.");
+                throw new BadInputException(
+                        "host " + quoteText(host.name()) + " is in maintenance or unavailable, but runs VMs.");
             }
         }
     }
@@ -210,5 +211,30 @@ public final class Plan {
     /** Returns the hosts that do not exist and are needed for VMs or as spares. */
     public List<String> listNewHosts() {
         return listHosts(HostAction.Kind.ADD);
+    }
+
+    /** Returns the hosts that the plan needs, if only for a time, although --hosts lists all that exist. */
+    public List<String> listMissingHosts() {
+        Set<String> existingNames = Set.copyOf(workload.getCurrentHostNames());
+        return workload.getInventory().isEmpty()
+                ? List.of()
+                : listHostActions().stream()
+                        .filter(action -> action.kind() != HostAction.Kind.UNCHANGED)
+                        .map(HostAction::hostName)
+                        .filter(name -> !existingNames.contains(name))
+                        .toList();
+    }
+
+    /** Returns what happens to each of {@link Workload#getUnplannedVms()}. */
+    public List<UnplannedAction> listUnplannedActions() {
+        return UnplannedAction.listActions(this);
+    }
+
+    /** Returns the unplanned VMs that the operator must move. */
+    public List<UnplannedVm> listVmsToRelocate() {
+        return listUnplannedActions().stream()
+                .filter(action -> action.kind() == UnplannedAction.Kind.RELOCATE)
+                .map(UnplannedAction::vm)
+                .toList();
     }
 }

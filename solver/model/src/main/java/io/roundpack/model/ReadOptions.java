@@ -1,6 +1,8 @@
 package io.roundpack.model;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param kilobyte 1000 or 1024; null to refuse every conversion that depends on it
  * @param include row filters of the form HEADER=VALUE
  * @param exclude row filters of the form HEADER=VALUE
+ * @param stopped patterns of the form HEADER=VALUE for the rows that are not running
+ * @param agents patterns of the form HEADER=VALUE for the rows that are per-host agents
  * @param blankAsZero resource names
  * @param hostsFile the path of the host inventory
  */
@@ -21,17 +25,26 @@ public record ReadOptions(
         boolean sumLists,
         List<String> include,
         List<String> exclude,
+        List<String> stopped,
+        List<String> agents,
         List<String> ignoredColumns,
         List<String> blankAsZero,
         List<String> emptyValues,
         List<String> literalValues,
-        @Nullable String hostsFile) {
+        @Nullable String hostsFile,
+        @Nullable String hostsSheet,
+        Map<String, String> hostsColumns,
+        Map<String, String> hostsUnits) {
 
     public static final ReadOptions DEFAULT = new Builder().build();
 
     public ReadOptions {
         include = List.copyOf(include);
         exclude = List.copyOf(exclude);
+        stopped = List.copyOf(stopped);
+        agents = List.copyOf(agents);
+        hostsColumns = ImmutableMap.copyOf(hostsColumns);
+        hostsUnits = ImmutableMap.copyOf(hostsUnits);
         ignoredColumns = List.copyOf(ignoredColumns);
         blankAsZero = List.copyOf(blankAsZero);
         emptyValues = List.copyOf(emptyValues);
@@ -50,11 +63,16 @@ public record ReadOptions(
                 .setSumLists(sumLists)
                 .setInclude(include)
                 .setExclude(exclude)
+                .setStopped(stopped)
+                .setAgents(agents)
                 .setIgnoredColumns(ignoredColumns)
                 .setBlankAsZero(blankAsZero)
                 .setEmptyValues(emptyValues)
                 .setLiteralValues(literalValues)
-                .setHostsFile(hostsFile);
+                .setHostsFile(hostsFile)
+                .setHostsSheet(hostsSheet)
+                .setHostsColumns(hostsColumns)
+                .setHostsUnits(hostsUnits);
     }
 
     public static final class Builder {
@@ -70,6 +88,11 @@ public record ReadOptions(
         private List<String> emptyValues = List.of();
         private List<String> literalValues = List.of();
         private @Nullable String hostsFile;
+        private List<String> stopped = List.of();
+        private List<String> agents = List.of();
+        private @Nullable String hostsSheet;
+        private Map<String, String> hostsColumns = Map.of();
+        private Map<String, String> hostsUnits = Map.of();
 
         public Builder setSheet(@Nullable String sheet) {
             this.sheet = sheet;
@@ -131,6 +154,31 @@ public record ReadOptions(
             return this;
         }
 
+        public Builder setStopped(List<String> stopped) {
+            this.stopped = stopped;
+            return this;
+        }
+
+        public Builder setAgents(List<String> agents) {
+            this.agents = agents;
+            return this;
+        }
+
+        public Builder setHostsSheet(@Nullable String hostsSheet) {
+            this.hostsSheet = hostsSheet;
+            return this;
+        }
+
+        public Builder setHostsColumns(Map<String, String> hostsColumns) {
+            this.hostsColumns = hostsColumns;
+            return this;
+        }
+
+        public Builder setHostsUnits(Map<String, String> hostsUnits) {
+            this.hostsUnits = hostsUnits;
+            return this;
+        }
+
         public ReadOptions build() {
             return new ReadOptions(
                     sheet,
@@ -140,11 +188,16 @@ public record ReadOptions(
                     sumLists,
                     include,
                     exclude,
+                    stopped,
+                    agents,
                     ignoredColumns,
                     blankAsZero,
                     emptyValues,
                     literalValues,
-                    hostsFile);
+                    hostsFile,
+                    hostsSheet,
+                    hostsColumns,
+                    hostsUnits);
         }
     }
 }

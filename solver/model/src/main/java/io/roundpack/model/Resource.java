@@ -11,6 +11,7 @@ import java.math.RoundingMode;
  * @param scale a quantity in {@code unit} times this is the integer that the solver uses; divides a power of ten
  * @param headroom the reserved fraction, in [0, 1)
  * @param reserved headroom as a quantity in {@code unit}, which is subtracted before overcommit
+ * @param agentDemand the quantity in {@code unit} that per-host agents take from every host that is on
  */
 public record Resource(
         String name,
@@ -19,9 +20,10 @@ public record Resource(
         BigDecimal hostCapacity,
         BigDecimal overcommit,
         BigDecimal headroom,
-        BigDecimal reserved) {
+        BigDecimal reserved,
+        BigDecimal agentDemand) {
 
-    /** Creates a resource without a reserved quantity. */
+    /** Creates a resource without a reserved quantity or agents. */
     public Resource(
             String name,
             String unit,
@@ -29,12 +31,16 @@ public record Resource(
             BigDecimal hostCapacity,
             BigDecimal overcommit,
             BigDecimal headroom) {
-        this(name, unit, scale, hostCapacity, overcommit, headroom, BigDecimal.ZERO);
+        this(name, unit, scale, hostCapacity, overcommit, headroom, BigDecimal.ZERO, BigDecimal.ZERO);
     }
 
-    /** Returns (hostCapacity - reserved) * overcommit * (1 - headroom), in {@code unit}. */
+    /** Returns (hostCapacity - reserved) * overcommit * (1 - headroom) - agentDemand, in {@code unit}. */
     public BigDecimal computeUsableQuantity() {
-        return hostCapacity.subtract(reserved).multiply(overcommit).multiply(BigDecimal.ONE.subtract(headroom));
+        return hostCapacity
+                .subtract(reserved)
+                .multiply(overcommit)
+                .multiply(BigDecimal.ONE.subtract(headroom))
+                .subtract(agentDemand);
     }
 
     /**
@@ -46,9 +52,9 @@ public record Resource(
         return scaleQuantity(computeUsableQuantity()).longValueExact();
     }
 
-    /** Returns hostCapacity * overcommit as a scaled integer: the load that a host may have while VMs move. */
+    /** Returns hostCapacity * overcommit - agentDemand, scaled: the load that a host may have while VMs move. */
     public BigInteger computeLoadLimit() {
-        return scaleQuantity(hostCapacity.multiply(overcommit));
+        return scaleQuantity(hostCapacity.multiply(overcommit).subtract(agentDemand));
     }
 
     /** Returns floor(quantity * scale). */
@@ -78,6 +84,20 @@ public record Resource(
     }
 
     public Resource withScale(BigInteger newScale) {
-        return new Resource(name, unit, newScale, hostCapacity, overcommit, headroom, reserved);
+        return new Resource(name, unit, newScale, hostCapacity, overcommit, headroom, reserved, agentDemand);
+    }
+
+    public Resource withHostCapacity(BigDecimal newCapacity) {
+        return new Resource(name, unit, scale, newCapacity, overcommit, headroom, reserved, agentDemand);
+    }
+
+    public Resource withAgentDemand(BigDecimal newDemand) {
+        return new Resource(
+                name, unit, scale, hostCapacity, overcommit, headroom, reserved, normalizeQuantity(newDemand));
+    }
+
+    /** Returns the one representation of {@code quantity} that has no exponent and no trailing fractional zeros. */
+    public static BigDecimal normalizeQuantity(BigDecimal quantity) {
+        return new BigDecimal(formatNumber(quantity));
     }
 }

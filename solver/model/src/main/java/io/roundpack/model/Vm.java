@@ -49,4 +49,8 @@ public record Vm(
     public String formatReference() {
         return BadInputException.quoteText(name) + " (row " + row + ")";
     }
+
+    public Vm withPin() {
+        return new Vm(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, true);
+    }
 }

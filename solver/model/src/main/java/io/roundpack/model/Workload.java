@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class Workload {
     private final List<List<Vm>> vmsByItem = new ArrayList<>();
     private final Map<String, Integer> currentHostIndexes = new LinkedHashMap<>();
     private final List<Host> inventory;
+    private final List<UnplannedVm> unplannedVms;
     private final List<Host> hosts;
     private final Instance instance;
 
@@ -38,20 +41,33 @@ public final class Workload {
         this(source, resources, vms, List.of());
     }
 
+    /** Creates a workload without unplanned VMs. */
+    public Workload(InputSource source, List<Resource> resources, List<Vm> vms, List<Host> inventory) {
+        this(source, resources, vms, inventory, List.of());
+    }
+
     /**
      * Creates a workload.
      *
-     * @param inventory all existing hosts; empty if they are the current hosts of {@code vms}
+     * @param resources the size that is planned for: no host that accepts VMs may be smaller
+     * @param inventory all existing hosts; empty if they are those on which {@code vms} and {@code unplannedVms} run
      * @throws BadInputException if there is no VM, a name is repeated, a VM contradicts {@code inventory}, or no
      *     placement exists
      */
-    public Workload(InputSource source, List<Resource> resources, List<Vm> vms, List<Host> inventory) {
+    public Workload(
+            InputSource source,
+            List<Resource> resources,
+            List<Vm> vms,
+            List<Host> inventory,
+            List<UnplannedVm> unplannedVms) {
         this.source = source;
         this.resources = List.copyOf(resources);
         this.vms = List.copyOf(vms);
         this.inventory = List.copyOf(inventory);
+        this.unplannedVms = List.copyOf(unplannedVms);
         checkNames(vms);
-        hosts = HostInventory.listHosts(vms, inventory);
+        hosts = HostInventory.listHosts(vms, inventory, unplannedVms);
+        HostInventory.checkCapacities(resources, hosts, unplannedVms);
         hosts.forEach(host -> currentHostIndexes.put(host.name(), currentHostIndexes.size()));
         itemByVm = ItemMerger.assignItems(vms);
         for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
@@ -62,6 +78,23 @@ public final class Workload {
         }
         vmsByItem.replaceAll(List::copyOf);
         instance = ItemMerger.createInstance(resources, vmsByItem);
+    }
+
+    private Workload(Workload workload, InputSource source) {
+        this.source = source;
+        resources = workload.resources;
+        vms = workload.vms;
+        itemByVm = workload.itemByVm;
+        vmsByItem.addAll(workload.vmsByItem);
+        currentHostIndexes.putAll(workload.currentHostIndexes);
+        inventory = workload.inventory;
+        unplannedVms = workload.unplannedVms;
+        hosts = workload.hosts;
+        instance = workload.instance;
+    }
+
+    public Workload withSource(InputSource newSource) {
+        return new Workload(this, newSource);
     }
 
     private static void checkNames(List<Vm> vms) {
@@ -113,7 +146,7 @@ public final class Workload {
         return resources.get(dimension).toQuantity(sumDemands(vms, dimension));
     }
 
-    static BigInteger sumDemands(List<Vm> vms, int dimension) {
+    public static BigInteger sumDemands(List<Vm> vms, int dimension) {
         BigInteger sum = BigInteger.ZERO;
         for (Vm vm : vms) {
             sum = sum.add(BigInteger.valueOf(vm.demands().get(dimension)));
@@ -129,6 +162,52 @@ public final class Workload {
     /** Returns the existing hosts by host index: those that run VMs, then the others in the order of their states. */
     public List<Host> getHosts() {
         return hosts;
+    }
+
+    /** Returns the rows that name one of {@link #getHosts()} and are not placed, in file order. */
+    public List<UnplannedVm> getUnplannedVms() {
+        return unplannedVms;
+    }
+
+    /** Returns the resources at the real size of a host. One that does not exist has the planned size. */
+    public List<Resource> getHostResources(String hostName) {
+        Integer index = currentHostIndexes.get(hostName);
+        List<BigDecimal> capacities =
+                index == null ? List.of() : hosts.get(index).capacities();
+        return capacities.isEmpty()
+                ? resources
+                : IntStream.range(0, resources.size())
+                        .mapToObj(dimension -> resources.get(dimension).withHostCapacity(capacities.get(dimension)))
+                        .toList();
+    }
+
+    /** Returns the caveat that every statement of a bound needs if some hosts have more room than is planned for. */
+    public Optional<String> describeHostSizes() {
+        List<Host> usableHosts = hosts.stream().filter(Host::acceptsVms).toList();
+        List<String> sizes = new ArrayList<>();
+        for (int dimension = 0; dimension < resources.size(); dimension++) {
+            Resource resource = resources.get(dimension);
+            Map<String, BigDecimal> agentDemands = UnplannedVm.sumAgentDemands(unplannedVms, dimension);
+            boolean hasLargerHost = false;
+            for (Host host : usableHosts) {
+                hasLargerHost |= !host.capacities().isEmpty()
+                        && host.capacities().get(dimension).compareTo(resource.hostCapacity()) > 0;
+                hasLargerHost |= host.state() == Host.State.ON
+                        && agentDemands
+                                        .getOrDefault(host.name(), BigDecimal.ZERO)
+                                        .compareTo(resource.agentDemand())
+                                < 0;
+            }
+            if (hasLargerHost) {
+                sizes.add(resource.name() + " " + resource.formatQuantity(resource.computeUsableQuantity()));
+            }
+        }
+        return sizes.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "The hosts differ in capacity or in their agents, so each is filled only up to the smallest"
+                                + " usable capacity (" + String.join(", ", sizes)
+                                + "). The lower bounds hold for that size only.");
     }
 
     /** Returns whether any host exists. It need not run a VM. */
@@ -191,11 +270,12 @@ public final class Workload {
                 && source.equals(workload.source)
                 && resources.equals(workload.resources)
                 && vms.equals(workload.vms)
-                && inventory.equals(workload.inventory);
+                && inventory.equals(workload.inventory)
+                && unplannedVms.equals(workload.unplannedVms);
     }
 
     @Override
     public int hashCode() {
-        return Objects.hash(source, resources, vms, inventory);
+        return Objects.hash(source, resources, vms, inventory, unplannedVms);
     }
 }

@@ -27,7 +27,7 @@ public final class InputOptionsMixin {
             names = "--host",
             paramLabel = "RESOURCE=CAPACITY,...",
             description =
-                    "The capacities of one host, such as cpu=64,memory=512GiB. Required for CSV and .xlsx, where each resource is a column.")
+                    "The capacities of one host, such as cpu=64,memory=512GiB. Each resource is a column of a CSV or .xlsx file. Optional if --hosts has the capacities; the lower one holds.")
     private List<String> host = new ArrayList<>();
 
     @Option(
@@ -93,7 +93,7 @@ public final class InputOptionsMixin {
     }
 
     /** Unlike picocli's map options, refuses a repeated name instead of keeping its last value. */
-    private static Map<String, String> parsePairs(String option, List<String> arguments) {
+    static Map<String, String> parsePairs(String option, List<String> arguments) {
         Map<String, String> values = new LinkedHashMap<>();
         for (String pair : splitPairs(arguments)) {
             List<String> parts = NAME_SPLITTER.splitToList(pair);

@@ -12,8 +12,27 @@ final class ReadOptionsMixin {
     @Option(
             names = "--hosts",
             paramLabel = "FILE",
-            description = "A table of all hosts: name, state (on, off or maintenance) and optionally cluster.")
+            description =
+                    "A table of all hosts: name and optionally state (on, off, maintenance or disconnected), cluster and capacities.")
     private @Nullable Path hostsFile;
+
+    @Option(
+            names = "--hosts-sheet",
+            paramLabel = "NAME",
+            description = "The sheet of the --hosts workbook. Default: the one named vHost or Hosts.")
+    private @Nullable String hostsSheet;
+
+    @Option(
+            names = "--hosts-column",
+            paramLabel = "NAME=HEADER",
+            description = "Reads a resource, name, state, maintenance or cluster from this column of --hosts.")
+    private List<String> hostsColumns = new ArrayList<>();
+
+    @Option(
+            names = "--hosts-unit",
+            paramLabel = "RESOURCE=UNIT",
+            description = "The unit of the plain numbers in a column of --hosts.")
+    private List<String> hostsUnits = new ArrayList<>();
 
     @Option(
             names = "--rvtools",
@@ -45,8 +64,24 @@ final class ReadOptionsMixin {
             description = "Reads only the rows with this value. * matches any text.")
     private List<String> include = new ArrayList<>();
 
-    @Option(names = "--exclude", paramLabel = "HEADER=VALUE", description = "Skips the rows with this value.")
+    @Option(
+            names = "--exclude",
+            paramLabel = "HEADER=VALUE",
+            description =
+                    "Does not plan the rows with this value. One that runs on a planned host stays there, and its demand counts.")
     private List<String> exclude = new ArrayList<>();
+
+    @Option(
+            names = "--stopped",
+            paramLabel = "HEADER=VALUE",
+            description = "The rows with this value are not running, and use only storage.")
+    private List<String> stopped = new ArrayList<>();
+
+    @Option(
+            names = "--agent",
+            paramLabel = "HEADER=VALUE",
+            description = "The rows with this value are per-host agents, which never move and stop with their host.")
+    private List<String> agents = new ArrayList<>();
 
     @Option(
             names = "--ignore-column",
@@ -87,10 +122,15 @@ final class ReadOptionsMixin {
                 sumLists,
                 InputOptionsMixin.splitPairs(include),
                 InputOptionsMixin.splitPairs(exclude),
+                InputOptionsMixin.splitPairs(stopped),
+                InputOptionsMixin.splitPairs(agents),
                 ignoredColumns,
                 blankAsZero,
                 emptyValues,
                 literalValues,
-                hostsFile == null ? null : hostsFile.toAbsolutePath().toString());
+                hostsFile == null ? null : hostsFile.toAbsolutePath().toString(),
+                hostsSheet,
+                InputOptionsMixin.parsePairs("--hosts-column", hostsColumns),
+                InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits));
     }
 }

@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 
 import io.roundpack.api.FleetResult;
 import io.roundpack.api.FleetRun;
+import io.roundpack.cli.Console;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
@@ -11,6 +12,7 @@ import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.output.RunResult;
+import io.roundpack.planning.InputSummary;
 import io.roundpack.planning.PlanSummary;
 import io.roundpack.report.ReportHtml;
 import java.io.IOException;
@@ -66,6 +68,8 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                 .orElse(StopReason.OPTIMAL);
         presenter.printLine((StopText.isFinal(reason) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(reason, /* deadlinePassed= */ false, directory));
+        InputSummary.describeEmptyClusters(results.get(0).plan().getWorkload().getSource())
+                .ifPresent(Console::printWarning);
         for (RunResult result : results) {
             presenter.reportProblems(result, directory, "Cluster " + quoteCluster(result.plan()) + ": ");
         }

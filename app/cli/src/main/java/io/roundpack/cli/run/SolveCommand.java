@@ -10,7 +10,7 @@ import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
-import io.roundpack.planning.PlanSummary;
+import io.roundpack.planning.InputSummary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -152,7 +152,7 @@ public final class SolveCommand implements Callable<Integer> {
                 .sum();
         presenter.printLine(vmCount + " VMs " + (workloads.size() > 1 ? "of " + workloads.size() + " clusters " : "")
                 + "in " + inputFile);
-        PlanSummary.describeWorkloads(workloads).forEach(presenter::printLine);
+        InputSummary.describeWorkloads(workloads).forEach(presenter::printLine);
         presenter.printLine("");
     }
 }

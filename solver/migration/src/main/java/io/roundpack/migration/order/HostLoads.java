@@ -5,14 +5,17 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
+import io.roundpack.migration.proto.HostSize;
 import java.util.Arrays;
 import java.util.List;
 
 /** The VMs on each host, with exact loads. A VM may be on two hosts at once. */
 final class HostLoads {
     private final int dimensionCount;
-    private final long[] usableCapacities;
-    private final long[] loadLimits;
+    /** By host. The last entry is for all hosts that do not exist. */
+    private final long[][] usableCapacities;
+
+    private final long[][] loadLimits;
     private final SetMultimap<Integer, RunningVm> groupedVms = LinkedHashMultimap.create();
     /** The low 63 bits of each load, indexed by {@code host * dimensionCount + dimension}. */
     private long[] loads = new long[0];
@@ -23,8 +26,14 @@ final class HostLoads {
 
     HostLoads(Fleet fleet) {
         dimensionCount = fleet.getInstance().getDimensionCount();
-        usableCapacities = fleet.getInstance().copyCapacities();
-        loadLimits = Longs.toArray(fleet.getRecord().getLoadLimitsList());
+        usableCapacities = new long[fleet.getHostCount() + 1][];
+        loadLimits = new long[usableCapacities.length][];
+        Arrays.fill(usableCapacities, fleet.getInstance().copyCapacities());
+        Arrays.fill(loadLimits, Longs.toArray(fleet.getRecord().getLoadLimitsList()));
+        for (HostSize size : fleet.getRecord().getLargerHostsList()) {
+            usableCapacities[size.getHost()] = Longs.toArray(size.getUsableCapacitiesList());
+            loadLimits[size.getHost()] = Longs.toArray(size.getLoadLimitsList());
+        }
     }
 
     static HostLoads createCurrentLoads(Fleet fleet) {
@@ -64,15 +73,19 @@ final class HostLoads {
         }
     }
 
-    boolean hasHeadroom() {
-        return !Arrays.equals(usableCapacities, loadLimits);
+    boolean hasHeadroom(int host) {
+        return !Arrays.equals(getLimits(host, false), getLimits(host, true));
+    }
+
+    private long[] getLimits(int host, boolean usesHeadroom) {
+        return (usesHeadroom ? loadLimits : usableCapacities)[Math.min(host, loadLimits.length - 1)];
     }
 
     /** Returns whether {@code host} can take {@code vms} in addition to its VMs. */
     boolean canReceive(int host, List<RunningVm> vms, boolean usesHeadroom) {
         checkCount++;
         includeHost(host);
-        long[] limits = usesHeadroom ? loadLimits : usableCapacities;
+        long[] limits = getLimits(host, usesHeadroom);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             int loadIndex = host * dimensionCount + dimension;
             long residual = limits[dimension] - loads[loadIndex];

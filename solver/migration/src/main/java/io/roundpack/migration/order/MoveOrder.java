@@ -65,7 +65,7 @@ public final class MoveOrder {
                 started.add(transfer);
                 for (RunningVm vm : transfer.vms()) {
                     if (transfer.usesHeadroom()
-                            && loads.hasHeadroom()
+                            && loads.hasHeadroom(target)
                             && !loads.canReceive(target, List.of(vm), false)) {
                         plan.setHeadroomMoveCount(plan.getHeadroomMoveCount() + 1);
                     }

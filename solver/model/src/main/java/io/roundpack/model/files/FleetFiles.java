@@ -3,8 +3,10 @@ package io.roundpack.model.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.jr.ob.JSON;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.SkippedCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -25,8 +27,11 @@ public final class FleetFiles {
     public static final String RESULT_FILE_NAME = "result.json";
 
     /** The tables that are joined, if the clusters have them. */
-    public static final List<String> TABLE_FILE_NAMES =
-            List.of(PlanCsv.PLACEMENT_FILE_NAME, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME);
+    public static final List<String> TABLE_FILE_NAMES = List.of(
+            PlanCsv.PLACEMENT_FILE_NAME,
+            PlanCsv.MIGRATIONS_FILE_NAME,
+            PlanCsv.HOSTS_FILE_NAME,
+            PlanCsv.UNPLANNED_FILE_NAME);
 
     private static final List<String> SUMMED_FIELDS = List.of(
             "hosts",
@@ -55,7 +60,7 @@ public final class FleetFiles {
         Map<String, byte[]> contents = new LinkedHashMap<>();
         Map<String, Object> total = sumResults(runDirectories, index);
         for (String fileName : TABLE_FILE_NAMES) {
-            if (Files.exists(runDirectories.get(0).resolve(fileName))) {
+            if (runDirectories.stream().anyMatch(run -> Files.exists(run.resolve(fileName)))) {
                 byte[] table = joinTables(runDirectories, fileName, index);
                 contents.put(fileName, table);
                 if (fileName.equals(PlanCsv.PLACEMENT_FILE_NAME)) {
@@ -74,13 +79,21 @@ public final class FleetFiles {
         List<String> header = new ArrayList<>();
         List<List<String>> rows = new ArrayList<>();
         for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
-            List<List<String>> table = PlanCsv.parseTable(
-                    Files.readAllBytes(runDirectories.get(cluster).resolve(fileName)));
+            Path file = runDirectories.get(cluster).resolve(fileName);
+            if (fileName.equals(PlanCsv.UNPLANNED_FILE_NAME) && Files.notExists(file)) {
+                continue;
+            }
+            List<List<String>> table = PlanCsv.parseTable(Files.readAllBytes(file));
             header = new ArrayList<>(table.get(0));
             for (List<String> row : table.subList(1, table.size())) {
                 List<String> extendedRow = new ArrayList<>(row);
                 extendedRow.add(index.clusterNames().get(cluster));
                 rows.add(extendedRow);
+            }
+        }
+        if (fileName.equals(PlanCsv.HOSTS_FILE_NAME)) {
+            for (SkippedCluster cluster : index.skippedClusters()) {
+                cluster.hosts().forEach(host -> rows.add(List.of(host, "unchanged", cluster.name())));
             }
         }
         int stepColumn = header.indexOf("step");
@@ -108,11 +121,20 @@ public final class FleetFiles {
         total.put("format_version", FleetIndex.FORMAT_VERSION);
         total.put(
                 "status",
-                results.stream().allMatch(result -> result.getText("status").equals("optimal"))
+                index.listRefusedClusters().isEmpty()
+                                && results.stream()
+                                        .allMatch(result ->
+                                                result.getText("status").equals("optimal"))
                         ? "optimal"
                         : "feasible");
         SUMMED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::add, total));
         MAXIMIZED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::max, total));
+        SourceJson.putUnlessDefault(
+                total,
+                "vms_to_relocate",
+                results.stream()
+                        .mapToInt(result -> result.findCount("vms_to_relocate"))
+                        .sum());
         // A stop with a cause needs attention, so it takes precedence over a limit, and that over optimality.
         JsonFields worstStop = results.stream()
                 .min(Comparator.<JsonFields, Boolean>comparing(
@@ -123,6 +145,13 @@ public final class FleetFiles {
         total.put("cause", worstStop.getText("cause"));
         putOutcome(results, total);
         total.put("clusters", clusters);
+        SourceJson.putUnlessDefault(
+                total,
+                "refused_clusters",
+                index.listRefusedClusters().stream()
+                        .map(cluster ->
+                                ImmutableMap.of("name", cluster.name(), "error", String.valueOf(cluster.error())))
+                        .toList());
         total.put("input_sha256", results.get(0).getText("input_sha256"));
         return total;
     }

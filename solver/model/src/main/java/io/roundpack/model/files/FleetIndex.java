@@ -1,21 +1,29 @@
 package io.roundpack.model.files;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.SkippedCluster;
+import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
  * The content of clusters.json. A fleet is an input with several clusters, and its output directory holds an ordinary
- * run for each.
+ * run for each that is not skipped.
+ *
+ * @param clusterNames the clusters that have a run
  */
-public record FleetIndex(List<String> clusterNames) {
+public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skippedClusters) {
     public static final String FILE_NAME = "clusters.json";
     public static final String RUNS_DIRECTORY_NAME = "clusters";
 
@@ -29,6 +37,20 @@ public record FleetIndex(List<String> clusterNames) {
 
     public FleetIndex {
         clusterNames = List.copyOf(clusterNames);
+        skippedClusters = List.copyOf(skippedClusters);
+    }
+
+    /** Creates the index of all workloads of one input. */
+    public static FleetIndex fromWorkloads(List<Workload> workloads) {
+        return new FleetIndex(
+                workloads.stream()
+                        .map(workload -> requireNonNull(workload.getSource().cluster()))
+                        .toList(),
+                workloads.get(0).getSource().skippedClusters());
+    }
+
+    public List<SkippedCluster> listRefusedClusters() {
+        return skippedClusters.stream().filter(SkippedCluster::isRefused).toList();
     }
 
     public static boolean holdsFleet(Path directory) {
@@ -48,9 +70,11 @@ public record FleetIndex(List<String> clusterNames) {
             if (version != FORMAT_VERSION) {
                 throw new BadInputException("format_version (" + version + ") must be " + FORMAT_VERSION + ".");
             }
-            FleetIndex index = new FleetIndex(fields.getObjects("clusters").stream()
-                    .map(entry -> entry.getText("name"))
-                    .toList());
+            FleetIndex index = new FleetIndex(
+                    fields.getObjects("clusters").stream()
+                            .map(entry -> entry.getText("name"))
+                            .toList(),
+                    SourceJson.parseSkippedClusters(fields));
             if (index.clusterNames.isEmpty()) {
                 throw new BadInputException("clusters is empty.");
             }
@@ -61,16 +85,16 @@ public record FleetIndex(List<String> clusterNames) {
     }
 
     public byte[] formatIndex() throws IOException {
-        return JSON.std
-                .with(JSON.Feature.PRETTY_PRINT_OUTPUT)
-                .asBytes(ImmutableMap.of(
-                        "format_version",
-                        FORMAT_VERSION,
-                        "clusters",
-                        IntStream.range(0, clusterNames.size())
-                                .mapToObj(index -> ImmutableMap.of(
-                                        "name", clusterNames.get(index), "directory", getRunPath(index)))
-                                .toList()));
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("format_version", FORMAT_VERSION);
+        fields.put(
+                "clusters",
+                IntStream.range(0, clusterNames.size())
+                        .mapToObj(index ->
+                                ImmutableMap.of("name", clusterNames.get(index), "directory", getRunPath(index)))
+                        .toList());
+        SourceJson.putSkippedClusters(fields, skippedClusters);
+        return JSON.std.with(JSON.Feature.PRETTY_PRINT_OUTPUT).asBytes(fields);
     }
 
     /** Returns the output directory of each cluster's run, given that of the fleet. */

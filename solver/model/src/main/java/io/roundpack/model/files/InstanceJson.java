@@ -1,5 +1,7 @@
 package io.roundpack.model.files;
 
+import static io.roundpack.model.files.SourceJson.putUnlessDefault;
+
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
@@ -7,6 +9,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
@@ -14,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +45,16 @@ public final class InstanceJson {
                         .map(InstanceJson::formatResource)
                         .toList());
         fields.put("vms", workload.getVms().stream().map(InstanceJson::formatVm).toList());
-        if (!workload.getInventory().isEmpty()) {
-            fields.put(
-                    "hosts",
-                    workload.getInventory().stream()
-                            .map(InstanceJson::formatHost)
-                            .toList());
-        }
+        putUnlessDefault(
+                fields,
+                "hosts",
+                workload.getInventory().stream().map(InstanceJson::formatHost).toList());
+        putUnlessDefault(
+                fields,
+                "unplanned_vms",
+                workload.getUnplannedVms().stream()
+                        .map(InstanceJson::formatUnplannedVm)
+                        .toList());
         // The remaining fields derive from those above. They spare an outside checker that derivation.
         fields.put(
                 "vm_items",
@@ -93,11 +98,12 @@ public final class InstanceJson {
                     document.getObjects("vms").stream()
                             .map(InstanceJson::parseVm)
                             .toList(),
-                    document.hasField("hosts")
-                            ? document.getObjects("hosts").stream()
-                                    .map(InstanceJson::parseHost)
-                                    .toList()
-                            : List.of());
+                    document.findObjects("hosts").stream()
+                            .map(InstanceJson::parseHost)
+                            .toList(),
+                    document.findObjects("unplanned_vms").stream()
+                            .map(InstanceJson::parseUnplannedVm)
+                            .toList());
             byte[] expected = formatWorkload(workload);
             if (!Arrays.equals(expected, content) && !CODEC.mapFrom(expected).equals(document.values())) {
                 throw new BadInputException("capacities, items or vm_items do not derive from resources and vms.");
@@ -116,9 +122,8 @@ public final class InstanceJson {
         fields.put("host_capacity", resource.hostCapacity());
         fields.put("overcommit", resource.overcommit());
         fields.put("headroom", resource.headroom());
-        if (resource.reserved().signum() != 0) {
-            fields.put("reserved", resource.reserved());
-        }
+        putUnlessDefault(fields, "reserved", resource.reserved());
+        putUnlessDefault(fields, "agent_demand", resource.agentDemand());
         return fields;
     }
 
@@ -130,7 +135,8 @@ public final class InstanceJson {
                 fields.getNumber("host_capacity"),
                 fields.getNumber("overcommit"),
                 fields.getNumber("headroom"),
-                fields.hasField("reserved") ? fields.getNumber("reserved") : BigDecimal.ZERO);
+                fields.hasField("reserved") ? fields.getNumber("reserved") : BigDecimal.ZERO,
+                fields.hasField("agent_demand") ? fields.getNumber("agent_demand") : BigDecimal.ZERO);
     }
 
     private static Map<String, @Nullable Object> formatVm(Vm vm) {
@@ -159,11 +165,35 @@ public final class InstanceJson {
     }
 
     private static Map<String, Object> formatHost(Host host) {
-        return ImmutableMap.of(
-                "name", host.name(), "state", Ascii.toLowerCase(host.state().name()));
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", host.name());
+        fields.put("state", Ascii.toLowerCase(host.state().name()));
+        putUnlessDefault(fields, "capacities", host.capacities());
+        return fields;
     }
 
     private static Host parseHost(JsonFields fields) {
-        return new Host(fields.getText("name"), Host.State.valueOf(Ascii.toUpperCase(fields.getText("state"))));
+        return new Host(
+                fields.getText("name"),
+                Host.State.valueOf(Ascii.toUpperCase(fields.getText("state"))),
+                fields.findNumbers("capacities"));
+    }
+
+    private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {
+        return ImmutableMap.of(
+                "name", vm.name(),
+                "row", vm.row(),
+                "kind", Ascii.toLowerCase(vm.kind().name()),
+                "host", vm.host(),
+                "demands", vm.demands());
+    }
+
+    private static UnplannedVm parseUnplannedVm(JsonFields fields) {
+        return new UnplannedVm(
+                fields.getText("name"),
+                fields.getNumber("row").intValueExact(),
+                UnplannedVm.Kind.valueOf(Ascii.toUpperCase(fields.getText("kind"))),
+                fields.getText("host"),
+                fields.findNumbers("demands"));
     }
 }

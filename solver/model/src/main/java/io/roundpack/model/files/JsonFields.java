@@ -47,6 +47,30 @@ record JsonFields(Map<?, ?> values) {
         return hasField(name) ? getList(name, String.class) : List.of();
     }
 
+    /** Returns 0 for a missing field. */
+    int findCount(String name) {
+        return hasField(name) ? getNumber(name).intValueExact() : 0;
+    }
+
+    /** Returns an empty list for a missing field. */
+    List<BigDecimal> findNumbers(String name) {
+        return hasField(name)
+                ? getList(name, Number.class).stream()
+                        .map(number -> new BigDecimal(number.toString()))
+                        .toList()
+                : List.of();
+    }
+
+    /** Returns an empty list for a missing field. */
+    List<JsonFields> findObjects(String name) {
+        return hasField(name) ? getObjects(name) : List.of();
+    }
+
+    /** Returns an empty map for a missing field. */
+    Map<String, String> findTextMap(String name) {
+        return hasField(name) ? getTextMap(name) : Map.of();
+    }
+
     List<JsonFields> getObjects(String name) {
         return getList(name, Map.class).stream().map(JsonFields::new).toList();
     }

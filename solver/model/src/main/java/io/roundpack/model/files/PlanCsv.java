@@ -31,6 +31,7 @@ public final class PlanCsv {
     public static final String PLACEMENT_FILE_NAME = "placement.csv";
     public static final String MIGRATIONS_FILE_NAME = "migrations.csv";
     public static final String HOSTS_FILE_NAME = "hosts.csv";
+    public static final String UNPLANNED_FILE_NAME = "unplanned.csv";
 
     private static final CSVFormat FORMAT =
             CSVFormat.DEFAULT.builder().setRecordSeparator('\n').get();
@@ -102,6 +103,19 @@ public final class PlanCsv {
                 actions.stream()
                         .map(action -> List.of(
                                 action.hostName(),
+                                Ascii.toLowerCase(action.kind().name())))
+                        .toList());
+    }
+
+    /** Lists every unplanned VM with its action. */
+    public static byte[] formatUnplannedVms(Plan plan) {
+        return formatTable(
+                List.of("name", "kind", "host", "action"),
+                plan.listUnplannedActions().stream()
+                        .map(action -> List.of(
+                                action.vm().name(),
+                                Ascii.toLowerCase(action.vm().kind().name()),
+                                action.vm().host(),
                                 Ascii.toLowerCase(action.kind().name())))
                         .toList());
     }

@@ -3,6 +3,8 @@ package io.roundpack.model.files;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.SkippedCluster;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +19,38 @@ final class SourceJson {
         fields.put("sha256", source.sha256());
         fields.put("options", formatOptions(source.options()));
         fields.put("unused_columns", source.unusedColumns());
+        putUnlessDefault(fields, "unused_host_columns", source.unusedHostColumns());
         putUnlessDefault(fields, "excluded_rows", source.excludedRowCount());
+        putUnlessDefault(fields, "pinned_excluded_rows", source.pinnedExcludedRowCount());
         putUnlessDefault(fields, "rounded_resources", source.roundedResources());
         putUnlessDefault(fields, "cluster", source.cluster());
         if (source.clusterCount() > 1) {
             fields.put("cluster_count", source.clusterCount());
         }
+        putSkippedClusters(fields, source.skippedClusters());
         return fields;
+    }
+
+    static void putSkippedClusters(Map<String, Object> fields, List<SkippedCluster> clusters) {
+        putUnlessDefault(
+                fields,
+                "skipped_clusters",
+                clusters.stream().map(SourceJson::formatCluster).toList());
+    }
+
+    private static Map<String, Object> formatCluster(SkippedCluster cluster) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", cluster.name());
+        fields.put("hosts", cluster.hosts());
+        putUnlessDefault(fields, "error", cluster.error());
+        return fields;
+    }
+
+    static List<SkippedCluster> parseSkippedClusters(JsonFields fields) {
+        return fields.findObjects("skipped_clusters").stream()
+                .map(cluster -> new SkippedCluster(
+                        cluster.getText("name"), cluster.findTexts("hosts"), cluster.findText("error")))
+                .toList();
     }
 
     private static Map<String, Object> formatOptions(InputOptions options) {
@@ -43,16 +70,22 @@ final class SourceJson {
         putUnlessDefault(fields, "sum_lists", reading.sumLists());
         putUnlessDefault(fields, "include", reading.include());
         putUnlessDefault(fields, "exclude", reading.exclude());
+        putUnlessDefault(fields, "stopped", reading.stopped());
+        putUnlessDefault(fields, "agents", reading.agents());
         putUnlessDefault(fields, "ignored_columns", reading.ignoredColumns());
         putUnlessDefault(fields, "blank_as_zero", reading.blankAsZero());
         putUnlessDefault(fields, "empty_values", reading.emptyValues());
         putUnlessDefault(fields, "literal_values", reading.literalValues());
         putUnlessDefault(fields, "hosts_file", reading.hostsFile());
+        putUnlessDefault(fields, "hosts_sheet", reading.hostsSheet());
+        putUnlessDefault(fields, "hosts_columns", reading.hostsColumns());
+        putUnlessDefault(fields, "hosts_units", reading.hostsUnits());
         return fields;
     }
 
-    private static void putUnlessDefault(Map<String, Object> fields, String name, @Nullable Object value) {
-        if (value != null && !List.of(false, 0, List.of()).contains(value)) {
+    static void putUnlessDefault(Map<String, Object> fields, String name, @Nullable Object value) {
+        if (value != null
+                && !List.of(false, 0, List.of(), Map.of(), BigDecimal.ZERO).contains(value)) {
             fields.put(name, value);
         }
     }
@@ -62,14 +95,13 @@ final class SourceJson {
                 fields.getText("sha256"),
                 parseOptions(fields.getObject("options")),
                 fields.getList("unused_columns", String.class),
-                fields.hasField("excluded_rows")
-                        ? fields.getNumber("excluded_rows").intValueExact()
-                        : 0,
+                fields.findTexts("unused_host_columns"),
+                fields.findCount("excluded_rows"),
+                fields.findCount("pinned_excluded_rows"),
                 fields.findTexts("rounded_resources"),
                 fields.findText("cluster"),
-                fields.hasField("cluster_count")
-                        ? fields.getNumber("cluster_count").intValueExact()
-                        : 1);
+                Math.max(1, fields.findCount("cluster_count")),
+                parseSkippedClusters(fields));
     }
 
     private static InputOptions parseOptions(JsonFields fields) {
@@ -92,10 +124,15 @@ final class SourceJson {
                         fields.isTrue("sum_lists"),
                         fields.findTexts("include"),
                         fields.findTexts("exclude"),
+                        fields.findTexts("stopped"),
+                        fields.findTexts("agents"),
                         fields.findTexts("ignored_columns"),
                         fields.findTexts("blank_as_zero"),
                         fields.findTexts("empty_values"),
                         fields.findTexts("literal_values"),
-                        fields.findText("hosts_file")));
+                        fields.findText("hosts_file"),
+                        fields.findText("hosts_sheet"),
+                        fields.findTextMap("hosts_columns"),
+                        fields.findTextMap("hosts_units")));
     }
 }

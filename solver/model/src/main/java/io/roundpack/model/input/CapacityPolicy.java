@@ -21,6 +21,19 @@ final class CapacityPolicy {
         kilobyte = options.reading().kilobyte();
     }
 
+    record Capacity(BigDecimal amount, Unit unit) {}
+
+    /** Parses the value that --host gives for the resource {@code name}. */
+    static Capacity parseCapacity(OptionValues host, String name) {
+        QuantityText text = QuantityText.splitQuantity(Strings.nullToEmpty(host.findValue(name)));
+        BigDecimal amount = NumberParser.parseOptionNumber(text.number());
+        Unit unit = Unit.findUnit(text.unit());
+        if (amount == null || amount.signum() == 0 || unit == null) {
+            throw host.createError(name, "must be a positive number with an optional unit. " + Unit.EXAMPLES);
+        }
+        return new Capacity(amount, unit);
+    }
+
     /** Returns a resource with scale 1. */
     Resource createResource(String name, Unit unit, BigDecimal hostCapacity) {
         BigDecimal reserved = parseReservedQuantity(name, unit);
@@ -34,7 +47,8 @@ final class CapacityPolicy {
                 hostCapacity,
                 parseOvercommit(name),
                 reserved == null ? parseHeadroom(name) : BigDecimal.ZERO,
-                reserved == null || reserved.signum() == 0 ? BigDecimal.ZERO : reserved);
+                reserved == null || reserved.signum() == 0 ? BigDecimal.ZERO : reserved,
+                BigDecimal.ZERO);
     }
 
     /** Returns the headroom in {@code hostUnit} if it is given as a quantity with a unit. */

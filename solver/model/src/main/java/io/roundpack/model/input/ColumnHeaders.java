@@ -33,10 +33,6 @@ final class ColumnHeaders {
     private final List<String> columns;
 
     ColumnHeaders(InputOptions options) {
-        if (options.host().isEmpty()) {
-            throw new BadInputException(
-                    "a CSV or .xlsx file requires --host with each resource's capacity, as in --host cpu=64,memory=512.");
-        }
         reading = options.reading();
         host = new OptionValues("--host", options.host());
         headers = new OptionValues("--column", options.columns());
@@ -49,6 +45,15 @@ final class ColumnHeaders {
                 .flatMap(names -> names.stream())
                 .distinct()
                 .toList();
+    }
+
+    /** Checks that there is a resource, and that --column names only resources and special columns. */
+    void checkOptions() {
+        if (columns.stream().noneMatch(column -> host.findValue(column) != null)) {
+            throw new BadInputException(
+                    "a CSV or .xlsx file requires --host with each resource's capacity, as in --host"
+                            + " cpu=64,memory=512, or --hosts with a column for each.");
+        }
         headers.checkNames(columns);
     }
 

@@ -58,7 +58,7 @@ final class DemandParser {
         if (LabelChecker.isEmpty(cell.text(), options)) {
             if (!readsBlankAsZero) {
                 throw cell.createError("is missing. Write 0 for no demand, pass --blank-as-zero " + resource.name()
-                        + ", or remove the row with --exclude.");
+                        + ", or remove the row with --exclude. If it is not running, pass --stopped.");
             }
             return BigDecimal.ZERO;
         }

@@ -1,7 +1,7 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
@@ -9,75 +9,102 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Parses the file of --hosts: a table of host names, states and clusters, or the vHost sheet of RVTools. */
-final class HostsFile {
-    private static final List<String> NAME_HEADERS = List.of("name", "host");
-    private static final String STATE_HEADER = "state";
-    private static final String MAINTENANCE_HEADER = "in Maintenance Mode";
-    private static final List<String> RVTOOLS_CAPACITY_HEADERS = List.of("# Cores", "# Memory");
-    private static final Map<String, Host.State> STATES = Map.of(
-            "on", Host.State.ON,
-            "poweredon", Host.State.ON,
-            "connected", Host.State.ON,
-            "off", Host.State.OFF,
-            "poweredoff", Host.State.OFF,
-            "standby", Host.State.OFF,
-            "maintenance", Host.State.MAINTENANCE);
+/**
+ * The content of --hosts: a table of hosts with their states, clusters and capacities.
+ *
+ * @param options the input's options, with a --host capacity for each resource that the file adds
+ */
+record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedColumns) {
+    static final String COLUMN_OPTION = "--hosts-column";
+    static final List<String> SPECIAL_COLUMNS =
+            List.of(ColumnHeaders.NAME, HostStates.STATE, HostStates.MAINTENANCE, ColumnHeaders.CLUSTER);
 
-    record Entry(int row, Host host, Optional<String> cluster) {}
+    private static final List<String> NAME_HEADERS = List.of(
+            "name", "host", "Host Name", "Hypervisor Hostname", "node", "Node Name", "VMHost", "ESX Host", "vHostName");
+    private static final List<String> CLUSTER_HEADERS = List.of("cluster", "Cluster Name", "Parent Cluster", "Parent");
+    /** Other sheets of an export, such as that of the snapshots, also have columns Name, Host and State. */
+    private static final Pattern HOSTS_SHEET = Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
 
-    private HostsFile() {}
+    private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand|sub) ?)?(totals?|sum|average):?");
 
-    /** Returns no entries if {@code options} name no hosts file. */
-    static List<Entry> readEntries(InputOptions options) {
-        String path = options.reading().hostsFile();
-        return path == null
-                ? List.of()
-                : InputFile.parseFile(Path.of(path), options.reading().encoding(), file -> parseEntries(file, options));
+    /** A host, and the row that lists it. Its capacities are in the order of the resources. */
+    record Entry(String origin, Host host, Clusters.Location location) {}
+
+    /** Returns no entries if {@code options} name no hosts file. {@link HostCapacities} explains the finder. */
+    static HostsFile readFile(InputOptions options, Function<InputOptions, Optional<Row>> vmHeaderFinder) {
+        ReadOptions reading = options.reading();
+        String path = reading.hostsFile();
+        if (path != null) {
+            InputFile file = InputFile.readFile(Path.of(path), reading.encoding());
+            return InputFile.prefixErrors(Path.of(path), () -> {
+                try {
+                    return parseFile(file, options, vmHeaderFinder);
+                } catch (BadInputException e) {
+                    // The readers of tables name the options of the VM file.
+                    throw new BadInputException(
+                            String.valueOf(e.getMessage()).replaceAll("--(sheet|column)\\b", "--hosts-$1"), e);
+                }
+            });
+        }
+        if (reading.hostsSheet() != null
+                || !reading.hostsColumns().isEmpty()
+                || !reading.hostsUnits().isEmpty()) {
+            throw new BadInputException("--hosts-sheet, --hosts-column and --hosts-unit require --hosts.");
+        }
+        return new HostsFile(List.of(), options, List.of());
     }
 
-    private static List<Entry> parseEntries(InputFile file, InputOptions options) {
+    private static HostsFile parseFile(
+            InputFile file, InputOptions options, Function<InputOptions, Optional<Row>> vmHeaderFinder) {
         ReadOptions reading = options.reading();
-        // The vHost sheet comes first, because other sheets of RVTools have columns Name and State.
-        HeaderMatch match = file.findHeader(null, List.of(NAME_HEADERS, List.of(MAINTENANCE_HEADER)));
+        OptionValues mappedHeaders = new OptionValues(COLUMN_OPTION, reading.hostsColumns());
+        String mappedNameHeader = mappedHeaders.findValue(ColumnHeaders.NAME);
+        List<String> nameHeaders = mappedNameHeader == null ? NAME_HEADERS : List.of(mappedNameHeader);
+        HeaderMatch match = file.findHeader(
+                reading.hostsSheet(),
+                HOSTS_SHEET,
+                Stream.concat(
+                                Stream.of(nameHeaders),
+                                reading.hostsColumns().values().stream().map(List::of))
+                        .distinct()
+                        .toList());
         if (!match.isComplete()) {
-            match = file.findHeader(null, List.of(NAME_HEADERS, List.of(STATE_HEADER)));
-        }
-        if (!match.isComplete()) {
-            throw match.createError("--hosts requires the columns name and state (on, off or maintenance).");
+            throw match.createError("Use --hosts-column NAME=HEADER to select a column with another header.");
         }
         InputErrors errors = new InputErrors();
-        Table table = new Table(match, errors);
-        RowFilter.parseFilters(reading).stream()
-                .filter(filter -> RuleColumns.isClusterHeader(filter.header()) && table.hasColumn(filter.header()))
-                .forEach(filter -> filter.applyTo(table));
-        LabelReader labels = new LabelReader(reading, errors);
-        List<Cell> nameCells = table.readColumn(
-                NAME_HEADERS.stream().filter(table::hasColumn).findFirst().orElseThrow(), "name");
-        errors.setRowNames(nameCells);
-        List<Optional<String>> names = labels.parseNames(nameCells);
-        List<Host.State> states = readStates(table, names.size(), errors);
-        String clusterHeader = Stream.of(
-                        new ColumnHeaders(options).getHeader(ColumnHeaders.CLUSTER), ColumnHeaders.CLUSTER)
-                .filter(header -> table.hasColumn(header) && !RuleColumns.isIgnored(header, reading))
-                .findFirst()
-                .orElse(null);
-        List<Optional<String>> clusters = clusterHeader == null
-                ? Collections.nCopies(names.size(), Optional.empty())
-                : labels.parseNames(table.readColumn(clusterHeader, ColumnHeaders.CLUSTER));
-        if (reading.rvtools() && clusterHeader != null) {
-            clusters = Clusters.nameStandaloneHosts(clusters, names);
+        Table table = new Table(RvTools.translateHeader(match), errors);
+        if (table.hasColumn("VM") && table.hasColumn("Powerstate")) {
+            throw new BadInputException("the table lists VMs. Of an RVTools export, --hosts requires the vHost sheet.");
         }
-        RuleColumns.checkHostColumns(table, clusters, reading, errors);
-        checkEqualCapacities(table, options, errors);
+        String nameHeader =
+                nameHeaders.stream().filter(table::hasColumn).findFirst().orElse("host");
+        String clusterHeader = findClusterHeader(table, mappedHeaders, options);
+        removeOtherRows(table, nameHeader, clusterHeader, options);
+        List<Cell> nameCells = table.readColumn(nameHeader, ColumnHeaders.NAME);
+        errors.setRowNames(nameCells);
+        List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(nameCells, names, reading, errors);
+        List<Clusters.Location> locations = Clusters.readLocations(
+                table,
+                Optional.ofNullable(clusterHeader).map(header -> table.readColumn(header, ColumnHeaders.CLUSTER)),
+                names,
+                reading,
+                errors);
+        List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, reading, errors);
+        HostCapacities capacities = new HostCapacities(table, options, states, vmHeaderFinder, errors);
+        RuleColumns.checkHostColumns(
+                table, locations.stream().map(Clusters.Location::formatKey).toList(), reading, errors);
         errors.throwIfAny();
         if (names.isEmpty()) {
             throw new BadInputException("the file has no hosts.");
@@ -85,35 +112,52 @@ final class HostsFile {
         List<Entry> entries = new ArrayList<>();
         for (int index = 0; index < names.size(); index++) {
             entries.add(new Entry(
-                    nameCells.get(index).row(),
-                    new Host(names.get(index).orElseThrow(), states.get(index)),
-                    clusters.get(index)));
+                    "row " + nameCells.get(index).row() + " of --hosts",
+                    new Host(names.get(index).orElseThrow(), states.get(index), capacities.getCapacities(index)),
+                    locations.get(index)));
         }
-        return entries;
+        return new HostsFile(entries, capacities.getCompletedOptions(), table.listUnusedHeaders());
     }
 
-    private static List<Host.State> readStates(Table table, int hostCount, InputErrors errors) {
-        List<Host.State> states = table.hasColumn(STATE_HEADER)
-                ? errors.parseCells(table.readColumn(STATE_HEADER, STATE_HEADER), HostsFile::parseState, Host.State.ON)
-                : new ArrayList<>(Collections.nCopies(hostCount, Host.State.ON));
-        if (table.hasColumn(MAINTENANCE_HEADER)) {
-            List<Boolean> flags = errors.parseCells(
-                    table.readColumn(MAINTENANCE_HEADER, MAINTENANCE_HEADER), Flags::parseFlag, false);
-            for (int index = 0; index < hostCount; index++) {
-                if (flags.get(index)) {
-                    states.set(index, Host.State.MAINTENANCE);
-                }
+    private static @Nullable String findClusterHeader(Table table, OptionValues mappedHeaders, InputOptions options) {
+        String vmHeader = new OptionValues("--column", options.columns()).findValue(ColumnHeaders.CLUSTER);
+        return Stream.concat(
+                        Stream.of(mappedHeaders.findValue(ColumnHeaders.CLUSTER), vmHeader)
+                                .filter(Objects::nonNull),
+                        CLUSTER_HEADERS.stream())
+                .filter(header -> table.hasColumn(header)
+                        && !RuleColumns.isIgnored(header, options.reading())
+                        && (vmHeader != null || !RuleColumns.isIgnored(ColumnHeaders.CLUSTER, options.reading())))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Applies the filters that select hosts or parts of the fleet, and removes the OpenStack services that run no VM. */
+    private static void removeOtherRows(
+            Table table, String nameHeader, @Nullable String clusterHeader, InputOptions options) {
+        ColumnHeaders headers = new ColumnHeaders(options);
+        for (RowFilter filter : RowFilter.parseFilters(options.reading())) {
+            String key = normalizeName(filter.header());
+            String header = RuleColumns.isClusterHeader(filter.header()) ? filter.header() : null;
+            if (key.equals(normalizeName(headers.getHeader(ColumnHeaders.CURRENT_HOST)))) {
+                header = nameHeader;
+            } else if (key.equals(normalizeName(headers.getHeader(ColumnHeaders.CLUSTER))) && clusterHeader != null) {
+                header = clusterHeader;
+            }
+            if (filter.getRole() == RowRoles.Role.EXCLUDED && header != null && table.hasColumn(header)) {
+                removeRows(table, header, filter::marksRow);
             }
         }
-        return states;
+        if (table.hasColumn("Binary")) {
+            removeRows(table, "Binary", text -> text.startsWith("nova-") && !text.equals("nova-compute"));
+        }
     }
 
-    private static Host.State parseState(Cell cell) {
-        Host.State state = STATES.get(normalizeName(cell.text()));
-        if (state == null) {
-            throw cell.createError("must be on, off or maintenance.");
-        }
-        return state;
+    private static void removeRows(Table table, String header, Predicate<String> condition) {
+        table.removeRows(table.readFilterColumn(header).stream()
+                .filter(cell -> condition.test(cell.text()))
+                .map(Cell::row)
+                .collect(toSet()));
     }
 
     private static void checkNames(
@@ -124,29 +168,12 @@ final class HostsFile {
             Cell firstUse = firstUses.putIfAbsent(names.get(index), cell);
             if (LabelChecker.isEmpty(cell.text(), reading)) {
                 errors.addError(cell.createError("is missing."));
+            } else if (TOTAL_LABEL.matcher(cell.text()).matches()
+                    && !reading.literalValues().contains(cell.text())) {
+                errors.addError(cell.createError("is not a host. Delete the row, or pass --literal-value."));
             } else if (firstUse != null && names.get(index).isPresent()) {
                 errors.addError(cell.createError("is a duplicate", ", first used in row " + firstUse.row() + "."));
             }
-        }
-    }
-
-    /** The model has one host size, so a column that shows several must not be dropped silently. */
-    private static void checkEqualCapacities(Table table, InputOptions options, InputErrors errors) {
-        List<String> capacityKeys = Stream.concat(options.host().keySet().stream(), RVTOOLS_CAPACITY_HEADERS.stream())
-                .map(name -> normalizeName(Header.parseHeader(name).name()))
-                .toList();
-        for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options.reading())
-                && capacityKeys.contains(
-                        normalizeName(Header.parseHeader(header).name())))) {
-            Cell first = cells.get(0);
-            cells.stream()
-                    .filter(cell -> !cell.text().equals(first.text()))
-                    .findFirst()
-                    .ifPresent(cell -> errors.addError(cell.createError("differs from row " + first.row() + " ("
-                            + quoteText(first.text())
-                            + "), but all hosts have the capacities of --host. Give --host the"
-                            + " smallest and pass --ignore-column " + quoteText(cell.column())
-                            + ", or solve each cluster alone with --include.")));
         }
     }
 }

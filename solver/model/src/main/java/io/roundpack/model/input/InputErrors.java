@@ -60,8 +60,12 @@ final class InputErrors {
         names.forEach(name -> namesByRow.put(name.row(), name.text()));
     }
 
+    boolean isEmpty() {
+        return columnErrors.isEmpty() && kinds.isEmpty();
+    }
+
     void throwIfAny() {
-        if (columnErrors.isEmpty() && kinds.isEmpty()) {
+        if (isEmpty()) {
             return;
         }
         List<String> lines = new ArrayList<>(columnErrors);

@@ -17,7 +17,8 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +38,24 @@ final class InputFile {
         this.encoding = encoding;
     }
 
-    /** Applies {@code parser} to the file, and starts any error message with {@code path}. */
-    static <T> T parseFile(Path path, @Nullable String encoding, Function<InputFile, T> parser) {
-        try (InputStream stream = new FileInputStream(path.toFile())) {
-            byte[] content = stream.readNBytes(SizeLimits.MAX_FILE_BYTES + 1);
-            SizeLimits.checkFileSize("the file", content.length);
-            return parser.apply(new InputFile(path, content, encoding));
+    static InputFile readFile(Path path, @Nullable String encoding) {
+        return prefixErrors(path, () -> {
+            try (InputStream stream = new FileInputStream(path.toFile())) {
+                byte[] content = stream.readNBytes(SizeLimits.MAX_FILE_BYTES + 1);
+                SizeLimits.checkFileSize("the file", content.length);
+                return new InputFile(path, content, encoding);
+            } catch (IOException e) {
+                throw new BadInputException("cannot read the file: " + e.getMessage(), e);
+            }
+        });
+    }
+
+    /** Runs {@code parser}, and starts any error message with {@code path}. */
+    static <T> T prefixErrors(Path path, Supplier<T> parser) {
+        try {
+            return parser.get();
         } catch (BadInputException e) {
             throw new BadInputException(path + ": " + e.getMessage(), e);
-        } catch (IOException e) {
-            throw new BadInputException(path + ": cannot read the file: " + e.getMessage(), e);
         }
     }
 
@@ -63,9 +72,9 @@ final class InputFile {
     }
 
     /** Finds the header of a CSV file or of a workbook's sheet. */
-    HeaderMatch findHeader(@Nullable String sheetName, List<List<String>> requiredColumns) {
+    HeaderMatch findHeader(@Nullable String sheetName, Pattern preferredSheets, List<List<String>> requiredColumns) {
         if (isWorkbook()) {
-            return XlsxRows.findHeader(content, sheetName, requiredColumns);
+            return XlsxRows.findHeader(content, sheetName, preferredSheets, requiredColumns);
         }
         if (sheetName != null) {
             throw new BadInputException("--sheet applies only to a workbook, whose name must end in .xlsx.");

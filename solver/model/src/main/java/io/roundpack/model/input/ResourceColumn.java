@@ -1,10 +1,12 @@
 package io.roundpack.model.input;
 
+import com.google.common.collect.Lists;
 import io.roundpack.model.Resource;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -13,9 +15,11 @@ import java.util.List;
  * @param resource has the smallest scale that makes the host capacity and every demand an integer, unless rounded
  * @param isRounded whether that scale would exceed 63 bits, so that the demands are rounded up instead
  */
-record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded) {
+record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded, List<Cell> cells, DemandParser parser) {
     /** A rounded resource's capacity has this many digits. It fits 31 bits, and a demand grows by under 1e-8 of it. */
     private static final int ROUNDED_CAPACITY_DIGITS = 9;
+
+    private static final BigDecimal MAX_DEMAND = BigDecimal.valueOf(Long.MAX_VALUE);
 
     static ResourceColumn parseColumn(Resource unscaled, List<Cell> cells, DemandParser parser, InputErrors errors) {
         List<BigDecimal> quantities = errors.parseCells(cells, parser::parseDemand, BigDecimal.ZERO);
@@ -32,17 +36,30 @@ record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded) 
         }
         Resource resource = unscaled.withScale(scale);
         BigDecimal factor = new BigDecimal(scale);
-        BigDecimal capacity = new BigDecimal(resource.scaleQuantity(usableQuantity));
         List<Long> demands = new ArrayList<>(quantities.size());
         for (BigDecimal quantity : quantities) {
             BigDecimal demand = quantity.multiply(factor).setScale(0, RoundingMode.CEILING);
-            if (demand.compareTo(capacity) > 0) {
+            // Any other demand is checked against the hosts of its cluster.
+            if (demand.compareTo(MAX_DEMAND) > 0) {
                 errors.addError(CapacityPolicy.createOversizeError(cells.get(demands.size()), unscaled));
             }
-            // A demand beyond the range of long has just been reported.
             demands.add(demand.longValue());
         }
-        return new ResourceColumn(resource, demands, isRounded);
+        return new ResourceColumn(resource, demands, isRounded, cells, parser);
+    }
+
+    /** Reports the demands that fit no host of any cluster. */
+    void reportOversizeDemands(InputErrors errors) {
+        long capacity = resource.computeUsableCapacity();
+        for (int index = 0; index < cells.size(); index++) {
+            if (demands.get(index) > capacity) {
+                errors.addError(CapacityPolicy.createOversizeError(cells.get(index), resource));
+            }
+        }
+    }
+
+    Cell getCell(int row) {
+        return cells.get(Collections.binarySearch(Lists.transform(cells, Cell::row), row));
     }
 
     /** Returns the least common multiple of {@code scale} and the denominator of {@code quantity}. */

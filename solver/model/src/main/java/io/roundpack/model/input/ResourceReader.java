@@ -2,13 +2,11 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.Resource;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -73,12 +71,8 @@ final class ResourceReader {
 
     private ResourceColumn readColumn(
             String name, String headerText, List<Cell> cells, NumberParser numbers, ContainerLists lists) {
-        QuantityText capacityText = QuantityText.splitQuantity(requireNonNull(host.findValue(name)));
-        BigDecimal capacity = NumberParser.parseOptionNumber(capacityText.number());
-        Unit hostUnit = Unit.findUnit(capacityText.unit());
-        if (capacity == null || capacity.signum() == 0 || hostUnit == null) {
-            throw host.createError(name, "must be a positive number with an optional unit. " + Unit.EXAMPLES);
-        }
+        CapacityPolicy.Capacity capacity = CapacityPolicy.parseCapacity(host, name);
+        Unit hostUnit = capacity.unit();
         Unit declaredUnit = Unit.findUnit(Strings.nullToEmpty(units.findValue(name)));
         if (declaredUnit == null) {
             throw units.createError(name, "is an unknown unit. " + Unit.EXAMPLES);
@@ -103,7 +97,7 @@ final class ResourceReader {
                     + ", which means no request, in every row. Check the export's field path, or remove " + name
                     + " from --host.");
         }
-        Resource resource = policy.createResource(name, hostUnit, capacity);
+        Resource resource = policy.createResource(name, hostUnit, capacity.amount());
         return ResourceColumn.parseColumn(
                 resource,
                 cells,

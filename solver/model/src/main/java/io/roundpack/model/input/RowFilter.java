@@ -13,24 +13,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/**
- * The --include or --exclude values of one column. A row passes an include filter if it matches any of them, and an
- * exclude filter if it matches none.
- */
-record RowFilter(String header, Pattern values, boolean isInclude) {
+/** The values that one option, such as --exclude, gives for one column. */
+record RowFilter(String option, String header, Pattern values) {
+    static final String INCLUDE = "--include";
+    static final String EXCLUDE = "--exclude";
+    static final String STOPPED = "--stopped";
+    static final String AGENT = "--agent";
+
     static List<RowFilter> parseFilters(ReadOptions options) {
-        List<RowFilter> filters = new ArrayList<>(parseFilters(options.include(), /* isInclude= */ true));
-        filters.addAll(parseFilters(options.exclude(), /* isInclude= */ false));
+        List<RowFilter> filters = new ArrayList<>(parseFilters(INCLUDE, options.include()));
+        filters.addAll(parseFilters(EXCLUDE, options.exclude()));
+        filters.addAll(parseFilters(STOPPED, options.stopped()));
+        filters.addAll(parseFilters(AGENT, options.agents()));
         return filters;
     }
 
-    private static List<RowFilter> parseFilters(List<String> pairs, boolean isInclude) {
+    private static List<RowFilter> parseFilters(String option, List<String> pairs) {
         Map<String, RowFilter> filters = new LinkedHashMap<>();
         for (String pair : pairs) {
             List<String> parts = Splitter.on('=').limit(2).trimResults().splitToList(pair);
             if (parts.size() != 2 || parts.get(0).isEmpty()) {
-                throw new BadInputException((isInclude ? "--include " : "--exclude ") + quoteText(pair)
-                        + " must have the form HEADER=VALUE.");
+                throw new BadInputException(option + " " + quoteText(pair) + " must have the form HEADER=VALUE.");
             }
             String regex = Splitter.on('*')
                     .splitToStream(parts.get(1))
@@ -39,16 +42,25 @@ record RowFilter(String header, Pattern values, boolean isInclude) {
             filters.compute(
                     normalizeName(parts.get(0)),
                     (key, earlier) -> new RowFilter(
+                            option,
                             parts.get(0),
                             Pattern.compile(
                                     earlier == null ? regex : earlier.values.pattern() + "|" + regex,
-                                    Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE | Pattern.DOTALL),
-                            isInclude));
+                                    Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE | Pattern.DOTALL)));
         }
         return List.copyOf(filters.values());
     }
 
-    void applyTo(Table table) {
-        table.retainRows(header, text -> values.matcher(text).matches() == isInclude);
+    RowRoles.Role getRole() {
+        return switch (option) {
+            case STOPPED -> RowRoles.Role.STOPPED;
+            case AGENT -> RowRoles.Role.AGENT;
+            default -> RowRoles.Role.EXCLUDED;
+        };
+    }
+
+    /** Returns whether a row with this text under {@code header} gets {@link #getRole()}. */
+    boolean marksRow(String text) {
+        return values.matcher(text).matches() != option.equals(INCLUDE);
     }
 }

@@ -48,10 +48,9 @@ final class RuleReader {
         antiAffinityGroups = readGroups(ColumnHeaders.ANTI_AFFINITY_GROUP);
         List<Optional<String>> noNames = Collections.nCopies(names.size(), Optional.empty());
         hosts = readNames(ColumnHeaders.CURRENT_HOST).orElse(noNames);
-        List<Optional<String>> clusterNames = readNames(ColumnHeaders.CLUSTER)
-                .map(column -> options.rvtools() ? Clusters.nameStandaloneHosts(column, hosts) : column)
-                .orElse(noNames);
-        clusters = new Clusters(names, clusterNames, hosts, inventory, errors);
+        List<Clusters.Location> locations = Clusters.readLocations(
+                table, headers.readOptionalColumn(table, ColumnHeaders.CLUSTER), hosts, options, errors);
+        clusters = new Clusters(names, locations, hosts, inventory, errors);
     }
 
     Clusters getClusters() {

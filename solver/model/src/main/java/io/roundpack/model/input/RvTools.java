@@ -3,7 +3,9 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.collect.ImmutableBiMap;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.input.RowRoles.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,10 +13,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** What --rvtools knows about the vInfo sheet. */
 final class RvTools {
-    static final String SHEET_NAME = "vInfo";
+    private static final String SHEET_NAME = "vInfo";
+    static final Pattern VM_SHEET = Pattern.compile("(?i)(tab)?" + SHEET_NAME);
 
     private static final String RULE_KINDS_HEADER = "Cluster rule(s)";
     private static final String RULE_NAMES_HEADER = "Cluster rule name(s)";
@@ -37,7 +42,35 @@ final class RvTools {
     private static final Map<String, Unit> UNITS =
             Map.of("cpu", Unit.CORES, "memory", Unit.MEBIBYTES, "disk", Unit.MEBIBYTES);
 
-    private static final Set<String> INACTIVE_POWER_STATES = Set.of("poweredoff", "suspended");
+    private record Marker(String header, Predicate<String> condition, Role role) {}
+
+    private static final List<Marker> MARKERS = List.of(
+            new Marker("Powerstate", text -> normalizeName(text).matches("poweredoff|suspended"), Role.STOPPED),
+            new Marker("Template", Flags::isTrue, Role.STOPPED),
+            new Marker("SRM Placeholder", Flags::isTrue, Role.STOPPED),
+            new Marker("Connection state", "orphaned"::equalsIgnoreCase, Role.STOPPED),
+            new Marker("Connection state", text -> normalizeName(text).matches("inaccessible|invalid"), Role.PINNED),
+            new Marker("Connection state", "disconnected"::equalsIgnoreCase, Role.DISCONNECTED),
+            new Marker("Resource pool", text -> text.endsWith("ESX Agents"), Role.AGENT));
+
+    /** Some exports have field names for headers: the sheet's name, and then the header or one of these keys. */
+    private static final Pattern FIELD_NAME = Pattern.compile("(?:vInfo|vHost)(.+)");
+
+    private static final ImmutableBiMap<String, String> HEADERS_BY_FIELD = ImmutableBiMap.<String, String>builder()
+            .put("vInfoVMName", "VM")
+            .put("vInfoObjectID", "VM ID")
+            .put("vInfoClusterRule", RULE_KINDS_HEADER)
+            .put("vInfoClusterRuleName", RULE_NAMES_HEADER)
+            .put("vInfoFaultToleranceState", "FT State")
+            .put("vInfoFTInfoRole", "FT Role")
+            .put("vInfoProvisioned", "Provisioned MiB")
+            .put("vInfoInUse", "In Use MiB")
+            .put("vHostName", "Host")
+            .put("vHostNumCpu", "# CPU")
+            .put("vHostNumCpuCores", "# Cores")
+            .put("vHostMemorySize", "# Memory")
+            .put("vHostvCPUs", "# vCPUs")
+            .build();
 
     /** The names of one VM's rules. */
     record Rules(List<String> affinity, List<String> antiAffinity) {
@@ -56,16 +89,27 @@ final class RvTools {
         return UNITS.getOrDefault(normalizeName(resourceName), Unit.NONE);
     }
 
-    /** Removes the rows that use no host capacity. Ignoring a column keeps its rows. */
-    static void removeInactiveRows(Table table, ReadOptions options) {
-        removeRows(table, "Powerstate", state -> INACTIVE_POWER_STATES.contains(normalizeName(state)), options);
-        removeRows(table, "Template", Flags::isTrue, options);
-        removeRows(table, "SRM Placeholder", Flags::isTrue, options);
+    /** Returns {@code header} and the field name that stands for it in some vInfo sheets. */
+    static List<String> listSpellings(String header) {
+        return List.of(header, HEADERS_BY_FIELD.inverse().getOrDefault(header, SHEET_NAME + header));
     }
 
-    private static void removeRows(Table table, String header, Predicate<String> isInactive, ReadOptions options) {
-        if (table.hasColumn(header) && !RuleColumns.isIgnored(header, options)) {
-            table.retainRows(header, isInactive.negate());
+    /** Replaces the field names in a header with the usual headers. */
+    static HeaderMatch translateHeader(HeaderMatch match) {
+        List<String> headers = new ArrayList<>();
+        for (String text : match.header().fields()) {
+            Matcher field = FIELD_NAME.matcher(text);
+            headers.add(HEADERS_BY_FIELD.getOrDefault(text, field.matches() ? field.group(1) : text));
+        }
+        return new HeaderMatch(match.source(), new Row(match.header().number(), headers), match.missingColumns());
+    }
+
+    /** Marks the rows that are not VMs to place. Ignoring a column marks none by it. */
+    static void markRows(Table table, RowRoles roles, ReadOptions options) {
+        for (Marker marker : MARKERS) {
+            if (table.hasColumn(marker.header) && !RuleColumns.isIgnored(marker.header, options)) {
+                roles.markRows(marker.header, marker.condition, marker.role);
+            }
         }
     }
 

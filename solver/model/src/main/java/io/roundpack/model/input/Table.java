@@ -7,6 +7,8 @@ import io.roundpack.model.BadInputException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -32,6 +34,18 @@ final class Table {
             }
             return true;
         });
+    }
+
+    private Table(Table table) {
+        header = table.header;
+        delimiter = table.delimiter;
+    }
+
+    /** Returns a table of the rows whose number passes {@code condition}, in which no column has been read. */
+    Table selectRows(IntPredicate condition) {
+        Table selected = new Table(this);
+        rows.stream().filter(row -> condition.test(row.number())).forEach(selected.rows::add);
+        return selected;
     }
 
     /** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
@@ -83,13 +97,17 @@ final class Table {
         return header.fields().get(getColumnIndex(name));
     }
 
-    /** Removes the rows whose text under the header {@code name} fails {@code condition}. */
-    void retainRows(String name, Predicate<String> condition) {
+    /** Returns the cells under the header {@code name}, which is then not listed as unused, but can still be read. */
+    List<Cell> readFilterColumn(String name) {
         int index = getColumnIndex(name);
         filteredColumns.set(index);
-        int rowCount = rows.size();
-        rows.removeIf(row -> !condition.test(row.getCell(index, name).text()));
-        excludedRowCount += rowCount - rows.size();
+        return getCells(index, name);
+    }
+
+    /** Removes the rows with these numbers, which count as excluded. */
+    void removeRows(Set<Integer> rowNumbers) {
+        rows.removeIf(row -> rowNumbers.contains(row.number()));
+        excludedRowCount += rowNumbers.size();
     }
 
     /** Returns the cells under the header {@code name}, which messages will call {@code label}. */

@@ -4,11 +4,10 @@ import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.math.LongMath;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.ReadOptions;
-import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
@@ -38,19 +37,36 @@ final class TableWorkloadParser {
         headers = new ColumnHeaders(options);
     }
 
-    static List<Workload> parseWorkloads(InputFile file, List<HostsFile.Entry> inventory, InputOptions options) {
-        return new TableWorkloadParser(options).parseFile(file, inventory);
+    /** {@code typedOptions} are those of {@code hosts} before the hosts file completed them. */
+    static List<Workload> parseWorkloads(InputFile file, HostsFile hosts, InputOptions typedOptions) {
+        return new TableWorkloadParser(hosts.options()).parseFile(file, hosts, typedOptions);
     }
 
-    private List<Workload> parseFile(InputFile file, List<HostsFile.Entry> inventory) {
+    /** Returns the header that {@link #parseWorkloads} would find, and leaves any error for that method to report. */
+    static Optional<Row> findHeaderRow(InputFile file, InputOptions options) {
+        try {
+            return Optional.of(new TableWorkloadParser(options).findHeader(file).header());
+        } catch (BadInputException e) {
+            return Optional.empty();
+        }
+    }
+
+    private List<Workload> parseFile(InputFile file, HostsFile hosts, InputOptions typedOptions) {
+        headers.checkOptions();
         ResourceReader resourceReader = new ResourceReader(options, headers, errors);
-        Table table = readTable(file);
+        Table table = new Table(findHeader(file), errors);
+        RowRoles roles = new RowRoles(table, headers, reading);
+        if (reading.rvtools()) {
+            RvTools.markRows(table, roles, reading);
+        }
+        UnplannedRows unplannedRows = new UnplannedRows(table, roles, headers, hosts.entries(), reading, errors);
         List<Cell> nameCells = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
         errors.setRowNames(nameCells);
         SizeLimits.checkWorkloadSize(
                 /* row= */ 1, /* vmCount= */ 0, options.host().size());
         List<ResourceColumn> columns = resourceReader.readColumns(table);
-        RuleReader ruleReader = new RuleReader(table, headers, nameCells, inventory, reading, errors);
+        RuleReader ruleReader =
+                new RuleReader(table, headers, nameCells, unplannedRows.listHostEntries(), reading, errors);
         List<RuleReader.RowRules> rules = ruleReader.readRules();
         List<Optional<String>> clusters = ruleReader.getClusters().getRowClusters();
         Optional<List<Cell>> countCells = headers.readOptionalColumn(table, ColumnHeaders.COUNT);
@@ -58,6 +74,11 @@ final class TableWorkloadParser {
         checkNames(nameCells, columns, /* hasOtherTotals= */ countCells.isPresent() || table.getExcludedRowCount() > 0);
         List<String> names = VmNames.assignNames(nameCells, clusters, table, headers, errors);
         RuleColumns.checkVmColumns(table, clusters, reading, errors);
+        List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns);
+        if (!errors.isEmpty()) {
+            // Alone, such a row refuses only its cluster.
+            columns.forEach(column -> column.reportOversizeDemands(errors));
+        }
         errors.throwIfAny();
 
         Map<Optional<String>, List<Vm>> vmsByCluster = new LinkedHashMap<>();
@@ -83,34 +104,31 @@ final class TableWorkloadParser {
         vmsByCluster.values().forEach(SizeLimits::checkGroupMemberships);
         InputSource source = new InputSource(
                 file.computeSha256(),
-                options,
+                typedOptions,
                 table.listUnusedHeaders(),
+                hosts.unusedColumns(),
                 table.getExcludedRowCount(),
+                0,
                 columns.stream()
                         .filter(ResourceColumn::isRounded)
                         .map(column -> column.resource().name())
                         .toList(),
                 null,
-                1);
-        return createWorkloads(
-                source,
-                columns.stream().map(ResourceColumn::resource).toList(),
-                vmsByCluster,
-                ruleReader.getClusters());
+                1,
+                List.of());
+        return new FleetBuilder(columns, ruleReader.getClusters(), roles, unplannedVms)
+                .buildWorkloads(source, vmsByCluster);
     }
 
-    private Table readTable(InputFile file) {
-        List<RowFilter> filters = RowFilter.parseFilters(reading);
-        String sheetName = reading.sheet() == null && reading.rvtools() && file.isWorkbook()
-                ? RvTools.SHEET_NAME
-                : reading.sheet();
+    private HeaderMatch findHeader(InputFile file) {
         HeaderMatch match = file.findHeader(
-                sheetName,
+                reading.sheet(),
+                RvTools.VM_SHEET,
                 Stream.concat(
                                 headers.listRequiredHeaders().stream(),
-                                filters.stream().map(RowFilter::header))
+                                RowFilter.parseFilters(reading).stream().map(RowFilter::header))
                         .distinct()
-                        .map(List::of)
+                        .map(header -> reading.rvtools() ? RvTools.listSpellings(header) : List.of(header))
                         .toList());
         if (!match.isComplete()) {
             boolean suggestsRvTools = !reading.rvtools()
@@ -121,12 +139,7 @@ final class TableWorkloadParser {
                             ? "Pass --rvtools for a vInfo sheet of RVTools."
                             : "Use --column NAME=HEADER to select a column with another header.");
         }
-        Table table = new Table(match, errors);
-        filters.forEach(filter -> filter.applyTo(table));
-        if (reading.rvtools()) {
-            RvTools.removeInactiveRows(table, reading);
-        }
-        return table;
+        return reading.rvtools() ? RvTools.translateHeader(match) : match;
     }
 
     private List<Long> parseCounts(List<Cell> names, Optional<List<Cell>> cells) {
@@ -170,44 +183,5 @@ final class TableWorkloadParser {
                 errors.addError(e);
             }
         }
-    }
-
-    private static boolean hasCurrentHost(List<Vm> vms) {
-        return vms.stream().anyMatch(vm -> vm.currentHost() != null);
-    }
-
-    private List<Workload> createWorkloads(
-            InputSource source,
-            List<Resource> resources,
-            Map<Optional<String>, List<Vm>> vmsByCluster,
-            Clusters clusters) {
-        if (vmsByCluster.isEmpty()) {
-            throw new BadInputException(
-                    source.excludedRowCount() > 0
-                            ? "the file has no VMs after the filters, which exclude " + source.excludedRowCount()
-                                    + " rows."
-                            : "the file has no VMs. Check that the export is complete.");
-        }
-        List<Workload> workloads = new ArrayList<>();
-        List<String> problems = new ArrayList<>();
-        boolean hasHosts = reading.hostsFile() != null
-                || vmsByCluster.values().stream().anyMatch(TableWorkloadParser::hasCurrentHost);
-        vmsByCluster.forEach((cluster, vms) -> {
-            List<Host> inventory = clusters.listInventory(cluster);
-            try {
-                if (hasHosts && inventory.isEmpty() && (reading.hostsFile() != null || !hasCurrentHost(vms))) {
-                    throw BadInputException.forRow(
-                            vms.get(0).row(),
-                            "cluster " + quoteText(cluster.orElse(""))
-                                    + " has no host. Check its name, and list its hosts with --hosts.");
-                }
-                workloads.add(new Workload(
-                        source.withCluster(cluster.orElse(null), vmsByCluster.size()), resources, vms, inventory));
-            } catch (BadInputException e) {
-                problems.add(String.valueOf(e.getMessage()));
-            }
-        });
-        BadInputException.checkNoProblems(problems);
-        return workloads;
     }
 }

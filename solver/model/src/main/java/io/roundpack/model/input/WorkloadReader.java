@@ -24,17 +24,31 @@ public final class WorkloadReader {
      * @throws BadInputException if the file is unreadable or invalid, or does not match {@code options}
      */
     public static List<Workload> readWorkloads(Path path, InputOptions options) {
+        List<Workload> workloads = readFleet(path, options);
+        return InputFile.prefixErrors(path, () -> {
+            FleetBuilder.checkNoRefusals(workloads.get(0).getSource());
+            return workloads;
+        });
+    }
+
+    /**
+     * As {@link #readWorkloads}, but a cluster that has no placement or contradicts its hosts is left out, and {@link
+     * InputSource#listRefusedClusters()} gives its error. At least one workload is returned.
+     *
+     * @throws BadInputException if an error is not confined to a cluster, or every cluster is refused
+     */
+    public static List<Workload> readFleet(Path path, InputOptions options) {
         if (options.spareHosts() > SizeLimits.MAX_VM_COUNT) {
             throw new BadInputException("--spare-hosts (" + options.spareHosts() + ") exceeds the limit of "
                     + SizeLimits.MAX_VM_COUNT + ".");
         }
-        List<HostsFile.Entry> inventory = HostsFile.readEntries(options);
-        return InputFile.parseFile(
+        InputFile file = InputFile.readFile(path, options.reading().encoding());
+        HostsFile hosts = HostsFile.readFile(options, completed -> TableWorkloadParser.findHeaderRow(file, completed));
+        return InputFile.prefixErrors(
                 path,
-                options.reading().encoding(),
-                file -> file.isVbp()
+                () -> file.isVbp()
                         ? List.of(VbpParser.parseWorkload(file.decodeText(), file.computeSha256(), options))
-                        : TableWorkloadParser.parseWorkloads(file, inventory, options));
+                        : TableWorkloadParser.parseWorkloads(file, hosts, options));
     }
 
     /**
@@ -59,7 +73,8 @@ public final class WorkloadReader {
     public static void warmUp() {
         byte[] table = "name,cpu,current_host,anti_affinity_group,note\na,1.5,h,g,\n".getBytes(UTF_8);
         InputFile file = new InputFile(Path.of("warm-up.csv"), table, null);
-        TableWorkloadParser.parseWorkloads(file, List.of(), InputOptions.forHost(Map.of("cpu", "2")));
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "2"));
+        TableWorkloadParser.parseWorkloads(file, new HostsFile(List.of(), options, List.of()), options);
     }
 
     /**
@@ -88,12 +103,14 @@ public final class WorkloadReader {
 
     private static boolean yieldsWorkload(Path path, Workload workload, InputOptions options) {
         InputSource source = workload.getSource();
-        return readWorkloads(path, options).stream()
+        return readFleet(path, options).stream()
                 .anyMatch(other -> Objects.equals(other.getSource().cluster(), source.cluster())
                         && other.getSource().clusterCount() == source.clusterCount()
                         && other.getSource().roundedResources().equals(source.roundedResources())
                         && other.getResources().equals(workload.getResources())
                         && other.getVms().equals(workload.getVms())
-                        && other.getInventory().equals(workload.getInventory()));
+                        && other.getInventory().equals(workload.getInventory())
+                        && other.getUnplannedVms().equals(workload.getUnplannedVms())
+                        && other.getSource().skippedClusters().equals(source.skippedClusters()));
     }
 }

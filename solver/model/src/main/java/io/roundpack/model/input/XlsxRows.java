@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.dhatim.fastexcel.reader.ExcelReaderException;
@@ -20,15 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one sheet, as a stream. Reading CSV never loads this class or the workbook library. */
 record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
-    /** Returns the match of the sheet {@code sheetName} or, if that is null, of the only sheet with the columns. */
-    static HeaderMatch findHeader(byte[] content, @Nullable String sheetName, List<List<String>> requiredColumns) {
+    /** Returns the match of the sheet {@code sheetName} or, if that is null, of the only sheet with the columns. If any name matches {@code preferredSheets}, only those sheets are candidates. */
+    static HeaderMatch findHeader(
+            byte[] content, @Nullable String sheetName, Pattern preferredSheets, List<List<String>> requiredColumns) {
         try {
             WorkbookParts parts = new WorkbookParts(content);
             try {
-                return selectSheet(parts, sheetName, requiredColumns);
+                return selectSheet(parts, sheetName, preferredSheets, requiredColumns);
             } catch (ExcelReaderException | IllegalStateException e) {
                 // The conversion rewrites every sheet, so only a workbook that the library rejects pays for it.
-                return selectSheet(parts.convertToTransitional(), sheetName, requiredColumns);
+                return selectSheet(parts.convertToTransitional(), sheetName, preferredSheets, requiredColumns);
             }
         } catch (BadInputException e) {
             throw e;
@@ -41,14 +43,21 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
     }
 
     private static HeaderMatch selectSheet(
-            WorkbookParts parts, @Nullable String sheetName, List<List<String>> requiredColumns)
+            WorkbookParts parts,
+            @Nullable String sheetName,
+            Pattern preferredSheets,
+            List<List<String>> requiredColumns)
             throws IOException, XMLStreamException {
         List<Sheet> sheets = parts.listSheets();
         XlsxCells cells = new XlsxCells(parts.classifySavedValues());
-        List<HeaderMatch> matches = sheets.stream()
-                .filter(sheet -> sheetName == null || sheet.getName().equalsIgnoreCase(sheetName))
-                .flatMap(sheet -> HeaderMatch.findHeader(new XlsxRows(sheet, cells), requiredColumns).stream())
+        List<Sheet> preferred = sheets.stream()
+                .filter(sheet -> preferredSheets.matcher(sheet.getName()).matches())
                 .toList();
+        List<HeaderMatch> matches = (sheetName == null && !preferred.isEmpty() ? preferred : sheets)
+                .stream()
+                        .filter(sheet -> sheetName == null || sheet.getName().equalsIgnoreCase(sheetName))
+                        .flatMap(sheet -> HeaderMatch.findHeader(new XlsxRows(sheet, cells), requiredColumns).stream())
+                        .toList();
         if (matches.isEmpty()) {
             throw new BadInputException(
                     "the workbook has no sheet " + (sheetName == null ? "" : quoteText(sheetName) + " ")
@@ -60,7 +69,7 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
                 .toList();
         if (completeSheets.size() > 1) {
             throw new BadInputException("the sheets " + joinNames(completeSheets)
-                    + " all have the required columns. Select one with --sheet or, for --hosts, save it alone.");
+                    + " all have the required columns. Select one with --sheet.");
         }
         HeaderMatch best = Collections.min(matches, HeaderMatch.BEST_FIRST);
         if (!best.isComplete()) {

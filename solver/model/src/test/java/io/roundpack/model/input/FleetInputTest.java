@@ -82,7 +82,6 @@ class FleetInputTest {
     @CsvSource(delimiterString = "=>", textBlock = """
             Affinity;cache;DC1 => VM Host;licence;DC1 => row 5: Cluster rule(s) "VM Host" has a rule ("licence")
             ha, near; => ha; => row 2: Cluster rule name(s) "ha" does not have one name for each rule
-            DC2;DMZ => DC2;Prod => row 8: the column "Datacenter" is not used
             """)
     void rvtoolsRulesAreNeverDropped(String original, String replacement, String expectedMessage) throws IOException {
         Path file = writeFile("vInfo.csv", V_INFO.replace(original, replacement));
@@ -133,17 +132,17 @@ class FleetInputTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
-            name/h1/h2 => hosts.csv: row 1: the header has no column "state"
+            server,state/h1,on => hosts.csv: row 1: the header has no column "name"
             name,state => hosts.csv: the file has no hosts
-            name,state/h1,on/h2,broken => hosts.csv: row 3: state "broken" must be on, off or maintenance
+            name,state/h1,on/h2,broken => hosts.csv: row 3: state "broken" must be on, off, maintenance or disconnected
             name,state/h1,on/h2,on/h1,off => hosts.csv: row 4: name "h1" is a duplicate, first used in row 2
             name,state/h1,on/,on => hosts.csv: row 3: name "" is missing
-            name,state,cpu/h1,on,8/h2,on,4 => hosts.csv: row 3: cpu "4" differs from row 2
+            name,state,cpu/h1,on,8/h2,on,four => hosts.csv: row 3: cpu "four" is not a valid number
             name,state,zone/h1,on,east/h2,on,west => hosts.csv: row 3: the column "zone" is not used
             name,state,cluster/h1,on,x/h3,on,y => host "h2" is not listed in --hosts, but runs VMs "b" (row 3)
             name,state/h1,on/h2,off => host "h2" is off according to --hosts, but runs VMs "b" (row 3)
             name,state/h1,maintenance/h2,on => must be evacuated, but has pinned VMs "a" (row 2)
-            name,state/h1,on/h2,on/h3,on => --hosts, row 4: host "h3" has no cluster
+            name,state/h1,on/h2,on/h3,on => row 4 of --hosts: host "h3" has no cluster
             name,state,cluster/h1,on,x/h2,on,x => row 3: the VM is in cluster "y", but its host "h2" is in "x" according to row 3 of --hosts
             """)
     void badHostFilesAreRefusedWithTheRows(String hosts, String expectedMessage) {

@@ -32,14 +32,19 @@ public final class FleetAudit {
         checkCondition(
                 Set.copyOf(index.clusterNames()).size() == plans.size(), "%s repeats a cluster", FleetIndex.FILE_NAME);
         InputSource firstSource = plans.get(0).getWorkload().getSource();
+        checkCondition(
+                index.skippedClusters().equals(firstSource.skippedClusters()),
+                "%s has other skipped_clusters than the runs",
+                FleetIndex.FILE_NAME);
+        int clusterCount = plans.size() + index.listRefusedClusters().size();
         Set<String> hostNames = new HashSet<>();
         for (int cluster = 0; cluster < plans.size(); cluster++) {
             String name = index.clusterNames().get(cluster);
             checkCondition(
-                    plans.get(cluster).getWorkload().getSource().equals(firstSource.withCluster(name, plans.size())),
+                    plans.get(cluster).getWorkload().getSource().equals(firstSource.withCluster(name, clusterCount)),
                     "the run of cluster %s is not one of %d clusters of one input",
                     quoteText(name),
-                    plans.size());
+                    clusterCount);
             for (HostAction action : plans.get(cluster).listHostActions()) {
                 checkCondition(
                         hostNames.add(action.hostName()), "host %s is in two clusters", quoteText(action.hostName()));
@@ -57,7 +62,7 @@ public final class FleetAudit {
         for (String fileName : FleetFiles.TABLE_FILE_NAMES) {
             checkCondition(
                     expectedFiles.containsKey(fileName) || Files.notExists(directory.resolve(fileName)),
-                    "%s exists, but the clusters have no current hosts",
+                    "%s exists, but no cluster has that file",
                     fileName);
         }
     }

@@ -32,7 +32,7 @@ public final class MigrationReplay {
 
     private final Workload workload;
     private final int maxParallelMoves;
-    private final Set<String> maintenanceHosts;
+    private final Set<String> closedHosts;
     private final Map<String, Vm> vmsByName = new HashMap<>();
     private final Map<String, String> hostByVm = new HashMap<>();
     private final Map<String, Integer> moveCountByVm = new HashMap<>();
@@ -47,8 +47,8 @@ public final class MigrationReplay {
     private MigrationReplay(Plan plan, int maxParallelMoves) {
         this.workload = plan.getWorkload();
         this.maxParallelMoves = maxParallelMoves;
-        maintenanceHosts = workload.getHosts().stream()
-                .filter(host -> host.state() == Host.State.MAINTENANCE)
+        closedHosts = workload.getHosts().stream()
+                .filter(host -> !host.acceptsVms())
                 .map(Host::name)
                 .collect(Collectors.toSet());
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
@@ -160,7 +160,7 @@ public final class MigrationReplay {
     }
 
     private void enterHost(Vm vm, String host) {
-        checkCondition(!maintenanceHosts.contains(host), "host %s is in maintenance", quoteText(host));
+        checkCondition(!closedHosts.contains(host), "host %s is in maintenance or unavailable", quoteText(host));
         Set<String> groups = Set.copyOf(vm.antiAffinityGroups());
         for (String name : groups.isEmpty() ? Set.<String>of() : groupedVms.get(host)) {
             checkCondition(
@@ -172,17 +172,16 @@ public final class MigrationReplay {
         }
         BigInteger[] load = changeLoad(vm, host, true);
         boolean usesHeadroom = false;
+        List<Resource> resources = workload.getHostResources(host);
         for (int dimension = 0; dimension < load.length; dimension++) {
-            Resource resource = workload.getResources().get(dimension);
+            Resource resource = resources.get(dimension);
             checkCondition(
                     load[dimension].compareTo(resource.computeLoadLimit()) <= 0,
                     "VM %s takes the %s of host %s above capacity x overcommit",
                     quoteText(vm.name()),
                     resource.name(),
                     quoteText(host));
-            usesHeadroom |= load[dimension].compareTo(
-                            BigInteger.valueOf(workload.getInstance().getCapacity(dimension)))
-                    > 0;
+            usesHeadroom |= load[dimension].compareTo(resource.scaleQuantity(resource.computeUsableQuantity())) > 0;
         }
         headroomMoveCount += usesHeadroom ? 1 : 0;
     }

@@ -23,7 +23,7 @@ final class MoveBoundCheck {
                 .toList();
         Map<String, List<Vm>> vmsByHost = runningVms.stream().collect(groupingBy(Vm::currentHost));
         long stayingCount = workload.getHosts().stream()
-                .filter(host -> host.state() != Host.State.MAINTENANCE)
+                .filter(Host::acceptsVms)
                 .map(host -> countStayingVms(workload.getInstance(), vmsByHost.getOrDefault(host.name(), List.of())))
                 .sorted(Comparator.reverseOrder())
                 .limit(hostCount)

@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Checks migrations.csv, hosts.csv and the fields of result.json that describe them. */
+/** Checks migrations.csv, hosts.csv, unplanned.csv and the fields of result.json that describe them. */
 final class PlanAudit {
     private static final List<String> FIELD_NAMES = List.of(
             "migrations",
@@ -25,6 +25,7 @@ final class PlanAudit {
             "headroom_moves",
             "temporary_hosts",
             "hosts_to_add",
+            "vms_to_relocate",
             "max_moves",
             "max_parallel_moves",
             "trade_offs");
@@ -56,11 +57,22 @@ final class PlanAudit {
                     .removeIf(action -> action.kind() == HostAction.Kind.ADD);
         }
         checkContent(directory, PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(actions));
+        if (plan.getWorkload().getUnplannedVms().isEmpty()) {
+            checkCondition(
+                    Files.notExists(directory.resolve(PlanCsv.UNPLANNED_FILE_NAME), LinkOption.NOFOLLOW_LINKS)
+                            && !result.hasField("vms_to_relocate"),
+                    "the input has no unplanned VMs, but there is %s or vms_to_relocate",
+                    PlanCsv.UNPLANNED_FILE_NAME);
+        } else {
+            checkContent(directory, PlanCsv.UNPLANNED_FILE_NAME, PlanCsv.formatUnplannedVms(plan));
+            result.checkField("vms_to_relocate", plan.listVmsToRelocate().size());
+        }
         return plan;
     }
 
     private static void checkNoPlan(Path directory, JsonRecord result) {
-        for (String name : List.of(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME)) {
+        for (String name :
+                List.of(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME, PlanCsv.UNPLANNED_FILE_NAME)) {
             checkCondition(
                     Files.notExists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS),
                     "%s exists, but the input has no current hosts",

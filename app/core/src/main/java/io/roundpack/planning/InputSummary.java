@@ -1,0 +1,137 @@
+package io.roundpack.planning;
+
+import static io.roundpack.model.BadInputException.joinEntries;
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.PlanCsv;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The lines of a command's summary that show how the input was read, and what of it the plan leaves alone. */
+public final class InputSummary {
+    private InputSummary() {}
+
+    /**
+     * Returns the resource table, the rows that are not placed and the unused columns.
+     *
+     * @param workloads the clusters of one input
+     */
+    public static List<String> describeWorkloads(List<Workload> workloads) {
+        List<String> lines = new ArrayList<>(PlanSummary.alignColumns(tabulateResources(workloads)));
+        InputSource source = workloads.get(0).getSource();
+        if (source.excludedRowCount() > 0) {
+            lines.add("Excluded rows: " + source.excludedRowCount());
+        }
+        Multiset<UnplannedVm.Kind> kinds = TreeMultiset.create();
+        workloads.forEach(workload -> workload.getUnplannedVms().forEach(vm -> kinds.add(vm.kind())));
+        if (!kinds.isEmpty()) {
+            lines.add("Of those, on the plan's hosts and listed in " + PlanCsv.UNPLANNED_FILE_NAME + ": "
+                    + kinds.elementSet().stream()
+                            .map(kind -> kinds.count(kind) + " " + Ascii.toLowerCase(kind.name()))
+                            .collect(joining(", ")));
+        }
+        if (source.pinnedExcludedRowCount() > 0) {
+            lines.add("Rows that a filter excludes, but that run on the plan's hosts, so they count and stay there: "
+                    + source.pinnedExcludedRowCount() + ". If they are not running, pass --stopped instead.");
+        }
+        addColumns("Unused columns: ", source.unusedColumns(), lines);
+        addColumns("Unused columns of --hosts: ", source.unusedHostColumns(), lines);
+        return lines;
+    }
+
+    /** Clusters get rows of their own only if their hosts differ. */
+    private static List<List<String>> tabulateResources(List<Workload> workloads) {
+        List<Resource> firstResources = workloads.get(0).getResources();
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(new ArrayList<>(List.of("Resource", "Unit", "Total demand", "Host capacity", "Usable capacity")));
+        if (workloads.stream().allMatch(workload -> workload.getResources().equals(firstResources))) {
+            rows.addAll(listResourceRows(workloads));
+            return rows;
+        }
+        rows.get(0).add(0, "Cluster");
+        for (Workload workload : workloads) {
+            for (List<String> row : listResourceRows(List.of(workload))) {
+                row.add(0, quoteText(String.valueOf(workload.getSource().cluster())));
+                rows.add(row);
+            }
+        }
+        return rows;
+    }
+
+    private static List<List<String>> listResourceRows(List<Workload> workloads) {
+        List<List<String>> rows = new ArrayList<>();
+        for (Resource resource : workloads.get(0).getResources()) {
+            int dimension = rows.size();
+            BigDecimal demand = workloads.stream()
+                    .map(workload -> workload.computeTotalDemand(dimension))
+                    .reduce(BigDecimal.ZERO, BigDecimal::add);
+            rows.add(new ArrayList<>(List.of(
+                    resource.name(),
+                    resource.unit().isEmpty() ? "none" : resource.unit(),
+                    Resource.formatNumber(Resource.roundTotal(demand)),
+                    Resource.formatNumber(resource.hostCapacity()),
+                    Resource.formatNumber(resource.computeUsableQuantity()))));
+        }
+        return rows;
+    }
+
+    private static void addColumns(String label, List<String> headers, List<String> lines) {
+        if (!headers.isEmpty()) {
+            lines.add(label + headers.stream().map(BadInputException::quoteText).collect(joining(", ")));
+        }
+    }
+
+    /** Returns the warning, for the whole input, about clusters that have hosts but no VM to plan. */
+    public static Optional<String> describeEmptyClusters(InputSource source) {
+        List<String> names = source.skippedClusters().stream()
+                .filter(cluster -> !cluster.isRefused())
+                .map(cluster -> quoteText(cluster.name()))
+                .toList();
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of("Clusters without a VM to plan: " + joinEntries(names) + ". Check that the export is"
+                        + " complete. " + PlanCsv.HOSTS_FILE_NAME + " lists their hosts with the action unchanged.");
+    }
+
+    /** Returns the warnings about the hosts and rows that {@code plan} does not plan for as they are. */
+    static List<String> listWarnings(Plan plan) {
+        Workload workload = plan.getWorkload();
+        List<String> warnings = new ArrayList<>();
+        workload.describeHostSizes().ifPresent(warnings::add);
+        if (workload.getSource().clusterCount() == 1) {
+            describeEmptyClusters(workload.getSource()).ifPresent(warnings::add);
+        }
+        List<String> unavailableHosts = workload.getHosts().stream()
+                .filter(host -> host.state() == Host.State.UNAVAILABLE)
+                .map(host -> quoteText(host.name()))
+                .toList();
+        if (!unavailableHosts.isEmpty()) {
+            warnings.add("Hosts that are disconnected or filled by excluded rows: " + joinEntries(unavailableHosts)
+                    + ". They stay as they are, and neither they nor the VMs left on them are counted.");
+        }
+        List<String> vms = plan.listVmsToRelocate().stream()
+                .map(vm -> quoteText(vm.name()) + " on " + quoteText(vm.host()))
+                .toList();
+        if (!vms.isEmpty()) {
+            warnings.add(
+                    "Stopped VMs, templates and other unplanned VMs that must leave a host which is emptied or has no"
+                            + " storage for them: " + vms.size() + " (" + joinEntries(vms) + "). "
+                            + PlanCsv.UNPLANNED_FILE_NAME
+                            + " lists them with the action relocate. Move them before the plan runs.");
+        }
+        return warnings;
+    }
+}

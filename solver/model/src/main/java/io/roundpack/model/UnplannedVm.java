@@ -1,0 +1,39 @@
+package io.roundpack.model;
+
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A row that names a host of the workload, but is not part of the placement.
+ *
+ * @param demands what it takes from its host, in each resource's unit
+ */
+public record UnplannedVm(String name, int row, Kind kind, String host, List<BigDecimal> demands) {
+    public enum Kind {
+        /** A VM that is not running, or a template. Its only demand is storage. */
+        STOPPED,
+        /** A job or an agent that has ended, and holds nothing. */
+        FINISHED,
+        /** Runs on each host that is on, so {@link Resource#agentDemand} reserves its demand. */
+        AGENT,
+        /** Runs on a host that accepts no VMs, and the plan cannot move it. */
+        IMMOVABLE
+    }
+
+    public UnplannedVm {
+        demands = demands.stream().map(Resource::normalizeQuantity).toList();
+    }
+
+    /** Returns the total demand of each host's agents for one resource. */
+    public static Map<String, BigDecimal> sumAgentDemands(List<UnplannedVm> vms, int dimension) {
+        Map<String, BigDecimal> demands = new HashMap<>();
+        for (UnplannedVm vm : vms) {
+            if (vm.kind == Kind.AGENT) {
+                demands.merge(vm.host, vm.demands.get(dimension), BigDecimal::add);
+            }
+        }
+        return demands;
+    }
+}

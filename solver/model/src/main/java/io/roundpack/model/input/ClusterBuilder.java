@@ -1,0 +1,157 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Chooses the host size that one cluster is planned for, and builds its workload. */
+final class ClusterBuilder {
+    private final List<ResourceColumn> columns;
+    private final List<Vm> vms;
+    private final List<Host> inventory;
+    private final List<UnplannedVm> unplannedVms;
+
+    ClusterBuilder(List<ResourceColumn> columns, List<Vm> vms, List<Host> inventory, List<UnplannedVm> unplannedVms) {
+        this.columns = columns;
+        this.vms = new ArrayList<>(vms);
+        this.inventory = new ArrayList<>(inventory);
+        this.unplannedVms = new ArrayList<>(unplannedVms);
+    }
+
+    /**
+     * Builds the workload.
+     *
+     * @throws BadInputException if the cluster has no placement
+     */
+    Workload buildWorkload(InputSource source, RowRoles roles) {
+        removeFilledHosts(roles);
+        vms.replaceAll(vm -> vm.currentHost() != null && roles.isPinned(vm.row()) ? vm.withPin() : vm);
+        List<Resource> resources = selectResources();
+        checkDemands(resources);
+        return new Workload(
+                source,
+                resources,
+                vms,
+                inventory.stream().map(host -> limitCapacities(host, resources)).toList(),
+                unplannedVms);
+    }
+
+    /** A host whose excluded rows alone exceed the planned size has no room for any other VM. */
+    private void removeFilledHosts(RowRoles roles) {
+        Map<String, List<Vm>> excludedVms = new LinkedHashMap<>();
+        for (Vm vm : vms) {
+            if (vm.currentHost() != null && roles.isExcluded(vm.row())) {
+                excludedVms
+                        .computeIfAbsent(vm.currentHost(), host -> new ArrayList<>())
+                        .add(vm);
+            }
+        }
+        List<Resource> resources = selectResources();
+        excludedVms
+                .values()
+                .removeIf(hostVms -> IntStream.range(0, resources.size())
+                        .allMatch(dimension ->
+                                Workload.sumDemands(hostVms, dimension).compareTo(getCapacity(resources.get(dimension)))
+                                        <= 0));
+        List<BigDecimal> noDemands = Collections.nCopies(columns.size(), BigDecimal.ZERO);
+        excludedVms.forEach((host, hostVms) -> hostVms.forEach(vm ->
+                unplannedVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands))));
+        unplannedVms.sort(Comparator.comparingInt(UnplannedVm::row));
+        vms.removeIf(vm -> roles.isExcluded(vm.row()) && excludedVms.containsKey(vm.currentHost()));
+        inventory.replaceAll(
+                host -> excludedVms.containsKey(host.name()) ? host.withState(Host.State.UNAVAILABLE) : host);
+    }
+
+    /** Returns for each resource the smallest capacity of a usable host, and the largest demand of one host's agents. */
+    private List<Resource> selectResources() {
+        List<Resource> resources = new ArrayList<>();
+        for (ResourceColumn column : columns) {
+            int dimension = resources.size();
+            Map<String, BigDecimal> agentDemands = UnplannedVm.sumAgentDemands(unplannedVms, dimension);
+            inventory.stream().filter(host -> !host.acceptsVms()).forEach(host -> agentDemands.remove(host.name()));
+            Resource largest = column.resource()
+                    .withAgentDemand(agentDemands.values().stream().reduce(BigDecimal.ZERO, BigDecimal::max));
+            Resource smallest = inventory.stream()
+                    .filter(host -> host.acceptsVms() && !host.capacities().isEmpty())
+                    .map(host -> host.capacities().get(dimension))
+                    .min(Comparator.naturalOrder())
+                    .map(largest::withHostCapacity)
+                    .orElse(largest);
+            // An instance needs a positive capacity, even of a GPU that no VM of this cluster uses.
+            boolean isAbsent = getCapacity(smallest).signum() <= 0
+                    && Workload.sumDemands(vms, dimension).signum() == 0;
+            resources.add(isAbsent ? largest : smallest);
+        }
+        return resources;
+    }
+
+    private static BigInteger getCapacity(Resource resource) {
+        return resource.scaleQuantity(resource.computeUsableQuantity());
+    }
+
+    private void checkDemands(List<Resource> resources) {
+        InputErrors errors = new InputErrors();
+        Map<Integer, Cell> oversizeNames = new HashMap<>();
+        for (int dimension = 0; dimension < resources.size(); dimension++) {
+            Resource resource = resources.get(dimension);
+            if (getCapacity(resource).signum() <= 0) {
+                errors.addColumnError("the smallest host has " + resource.formatQuantity(resource.hostCapacity())
+                        + " of "
+                        + quoteText(resource.name()) + ", which leaves room for no VM after headroom and agents."
+                        + " Put hosts of another kind in a cluster of their own.");
+                continue;
+            }
+            long capacity = resource.computeUsableCapacity();
+            for (Vm vm : vms) {
+                if (vm.demands().get(dimension) > capacity) {
+                    errors.addError(createOversizeError(vm, resource, dimension));
+                    oversizeNames.put(vm.row(), new Cell(vm.row(), ColumnHeaders.NAME, vm.name(), false));
+                }
+            }
+        }
+        errors.setRowNames(List.copyOf(oversizeNames.values()));
+        errors.throwIfAny();
+    }
+
+    private RowException createOversizeError(Vm vm, Resource resource, int dimension) {
+        Cell cell = columns.get(dimension).getCell(vm.row());
+        boolean hasLargerHost = inventory.stream()
+                .anyMatch(host -> host.acceptsVms()
+                        && !host.capacities().isEmpty()
+                        && host.capacities().get(dimension).compareTo(resource.hostCapacity()) > 0);
+        return hasLargerHost
+                ? cell.createError(
+                        "exceeds the usable capacity (" + resource.formatQuantity(resource.computeUsableQuantity())
+                                + ") of the smallest host, which the cluster is planned for. Put hosts of another size in a"
+                                + " cluster of their own, or pass --exclude for the VM.")
+                : CapacityPolicy.createOversizeError(cell, resource);
+    }
+
+    /** Keeps the capacities only of a usable host that is larger than the planned size. */
+    private static Host limitCapacities(Host host, List<Resource> resources) {
+        List<BigDecimal> capacities = new ArrayList<>();
+        boolean isLarger = false;
+        for (BigDecimal capacity : host.capacities()) {
+            BigDecimal plannedCapacity = resources.get(capacities.size()).hostCapacity();
+            isLarger |= capacity.compareTo(plannedCapacity) > 0;
+            capacities.add(capacity.max(plannedCapacity));
+        }
+        return new Host(host.name(), host.state(), isLarger && host.acceptsVms() ? capacities : List.of());
+    }
+}

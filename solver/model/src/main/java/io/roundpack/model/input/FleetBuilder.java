@@ -1,0 +1,118 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.InputSource;
+import io.roundpack.model.SkippedCluster;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/** Builds the workload of each cluster of a table. An error that is confined to one cluster skips only that one. */
+record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles roles, List<UnplannedVm> unplannedVms) {
+
+    /**
+     * Returns the valid workloads in file order.
+     *
+     * @param source describes the file. Its clusters and the counts of excluded rows are completed here.
+     * @throws BadInputException if there is none
+     */
+    List<Workload> buildWorkloads(InputSource source, Map<Optional<String>, List<Vm>> vmsByCluster) {
+        boolean hasInventory = source.options().reading().hostsFile() != null;
+        boolean hasHosts = hasInventory
+                || vmsByCluster.values().stream().flatMap(List::stream).anyMatch(vm -> vm.currentHost() != null);
+        Set<Optional<String>> names = new LinkedHashSet<>(vmsByCluster.keySet());
+        names.addAll(clusters.listHostClusters());
+        Map<Optional<String>, Workload> workloads = new LinkedHashMap<>();
+        List<SkippedCluster> skippedClusters = new ArrayList<>();
+        for (Optional<String> cluster : names) {
+            List<Vm> vms = vmsByCluster.getOrDefault(cluster, List.of());
+            List<Host> hosts = clusters.listHosts(cluster);
+            Set<String> hostNames = new LinkedHashSet<>();
+            hosts.forEach(host -> hostNames.add(host.name()));
+            vms.stream().map(Vm::currentHost).filter(Objects::nonNull).forEach(hostNames::add);
+            if (vms.stream().allMatch(vm -> roles.isExcluded(vm.row()))) {
+                skippedClusters.add(new SkippedCluster(cluster.orElse(""), List.copyOf(hostNames), null));
+                continue;
+            }
+            try {
+                if (hasInventory ? hosts.isEmpty() : hasHosts && hostNames.isEmpty()) {
+                    throw BadInputException.forRow(
+                            vms.get(0).row(),
+                            "cluster " + quoteText(cluster.orElse(""))
+                                    + " has no host. Check its name, and list its hosts with --hosts.");
+                }
+                List<UnplannedVm> hostVms = unplannedVms.stream()
+                        .filter(vm -> hostNames.contains(vm.host()))
+                        .toList();
+                workloads.put(
+                        cluster,
+                        new ClusterBuilder(columns, vms, hasInventory ? hosts : List.of(), hostVms)
+                                .buildWorkload(source, roles));
+            } catch (BadInputException e) {
+                skippedClusters.add(
+                        new SkippedCluster(cluster.orElse(""), List.copyOf(hostNames), String.valueOf(e.getMessage())));
+            }
+        }
+        InputSource fleetSource =
+                completeSource(source, vmsByCluster, List.copyOf(workloads.values()), skippedClusters);
+        if (workloads.isEmpty()) {
+            checkNoRefusals(fleetSource);
+            throw new BadInputException(
+                    fleetSource.excludedRowCount() > 0
+                            ? "the file has no VMs after the filters and states, which exclude "
+                                    + fleetSource.excludedRowCount() + " rows."
+                            : "the file has no VMs. Check that the export is complete.");
+        }
+        int clusterCount = workloads.size() + fleetSource.listRefusedClusters().size();
+        return workloads.entrySet().stream()
+                .map(entry -> entry.getValue()
+                        .withSource(fleetSource.withCluster(entry.getKey().orElse(null), clusterCount)))
+                .toList();
+    }
+
+    private InputSource completeSource(
+            InputSource source,
+            Map<Optional<String>, List<Vm>> vmsByCluster,
+            List<Workload> workloads,
+            List<SkippedCluster> skippedClusters) {
+        int pinnedCount =
+                countExcludedRows(workloads.stream().map(Workload::getVms).toList());
+        return new InputSource(
+                source.sha256(),
+                source.options(),
+                source.unusedColumns(),
+                source.unusedHostColumns(),
+                source.excludedRowCount() + countExcludedRows(List.copyOf(vmsByCluster.values())) - pinnedCount,
+                pinnedCount,
+                source.roundedResources(),
+                null,
+                1,
+                skippedClusters);
+    }
+
+    private int countExcludedRows(List<List<Vm>> vms) {
+        return (int) vms.stream()
+                .flatMap(List::stream)
+                .mapToInt(Vm::row)
+                .filter(roles::isExcluded)
+                .distinct()
+                .count();
+    }
+
+    static void checkNoRefusals(InputSource source) {
+        BadInputException.checkNoProblems(source.listRefusedClusters().stream()
+                .map(cluster -> String.valueOf(cluster.error()))
+                .toList());
+    }
+}

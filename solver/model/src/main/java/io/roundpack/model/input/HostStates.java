@@ -1,0 +1,191 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.input.OptionValues.normalizeName;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
+import io.roundpack.model.Host.State;
+import io.roundpack.model.ReadOptions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the state of each host from all columns that describe it. The most restrictive one holds. */
+final class HostStates {
+    static final String STATE = "state";
+    static final String MAINTENANCE = "maintenance";
+
+    /** As in "Ready,SchedulingDisabled" and "Connected (Maintenance Mode)". */
+    private static final Splitter WORD_SPLITTER =
+            Splitter.on(CharMatcher.anyOf(",;()/+")).trimResults().omitEmptyStrings();
+
+    private static final Map<State, Pattern> WORDS = Map.of(
+            State.ON,
+            Pattern.compile(
+                    "(powered|power)?on|connected|up|enabled|ready|online|active|running|eligible|available"
+                            + "|operational|inservice|notinmaintenance|normal|ok|healthy|green|yellow|red|warning|alert|critical"),
+            State.OFF,
+            Pattern.compile("(powered|power)?off|standby(mode)?"),
+            State.MAINTENANCE,
+            Pattern.compile("(in|entering|prepar(e|ing)for)?maint(enance)?(mode)?|drain(ed|ing)?|cordon(ed)?|paused"
+                    + "|(scheduling)?disabled|ineligible|unschedulable|(in)?quarantine(d|mode)?|evacuat(e|ed|ing)"),
+            State.UNAVAILABLE,
+            Pattern.compile("disconnected|not?responding|nonresponsive|nonoperational|down|offline|notready|unknown"
+                    + "|unreachable|unavailable|inactive|error|failed|decommissioned|retired"));
+
+    private static final Pattern STATE_HEADER = Pattern.compile(
+            "(host|node|connection|power|resource|service)?(state|status)|availability|(scheduling)?eligibility");
+    private static final Pattern MAINTENANCE_HEADER = Pattern.compile(
+            "(is)?(in)?(maint(enance)?|quarantined?)(mode|state|status)?|(is)?(drain(ed|ing)?|cordon(ed)?|unschedulable|disabled|evacuate)");
+    private static final Pattern MAINTENANCE_HINT = Pattern.compile(".*(maint|drain|cordon|evacuat).*");
+
+    /** The state of a host whose flag, under a header that matches, has {@code value}. */
+    private record Flag(Pattern header, boolean value, State state) {}
+
+    private static final Flag MAINTENANCE_FLAG = new Flag(MAINTENANCE_HEADER, true, State.MAINTENANCE);
+    private static final List<Flag> FLAGS = List.of(
+            MAINTENANCE_FLAG,
+            new Flag(Pattern.compile("(is)?(enabled|schedulable|eligible)"), false, State.MAINTENANCE),
+            new Flag(Pattern.compile("(is)?(forceddown|disconnected)"), true, State.UNAVAILABLE),
+            new Flag(Pattern.compile("(is)?(connected|online|reachable|ready)"), false, State.UNAVAILABLE),
+            new Flag(Pattern.compile("(is)?poweredon"), false, State.OFF));
+
+    /** A Kubernetes node with such a role or taint does not take ordinary pods. */
+    private static final Pattern RESERVATION_HEADER = Pattern.compile("roles?|taints?");
+
+    private static final Pattern RESERVATION = Pattern.compile("control-plane|master|(?<!Prefer)NoSchedule|NoExecute");
+
+    private final Table table;
+    private final ReadOptions options;
+    private final InputErrors errors;
+    private final List<State> states;
+    private final BitSet standbyIndexes = new BitSet();
+    private final BitSet unresponsiveIndexes = new BitSet();
+
+    private HostStates(Table table, int hostCount, ReadOptions options, InputErrors errors) {
+        this.table = table;
+        this.options = options;
+        this.errors = errors;
+        states = new ArrayList<>(Collections.nCopies(hostCount, State.ON));
+    }
+
+    /** Returns the state of each row. {@code mappedHeaders} holds --hosts-column. */
+    static List<State> readStates(
+            Table table, int hostCount, OptionValues mappedHeaders, ReadOptions options, InputErrors errors) {
+        HostStates reader = new HostStates(table, hostCount, options, errors);
+        String stateHeader = mappedHeaders.findValue(STATE);
+        if (stateHeader != null) {
+            reader.readColumn(stateHeader, reader::parseState);
+        }
+        String maintenanceHeader = mappedHeaders.findValue(MAINTENANCE);
+        if (maintenanceHeader != null) {
+            reader.readColumn(maintenanceHeader, cell -> reader.parseFlag(cell, MAINTENANCE_FLAG));
+        }
+        for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
+            reader.readUnmappedColumn(cells);
+        }
+        // vSphere also reports a host in standby as not responding.
+        reader.unresponsiveIndexes.andNot(reader.standbyIndexes);
+        reader.unresponsiveIndexes.stream().forEach(index -> reader.states.set(index, State.UNAVAILABLE));
+        return reader.states;
+    }
+
+    private void readUnmappedColumn(List<Cell> cells) {
+        String header = cells.get(0).column();
+        String key = normalizeName(header);
+        Flag flag = FLAGS.stream()
+                .filter(candidate -> candidate.header.matcher(key).matches())
+                .findFirst()
+                .orElse(null);
+        if (STATE_HEADER.matcher(key).matches()) {
+            readColumn(header, this::parseState);
+        } else if (flag != null) {
+            readColumn(header, cell -> parseFlag(cell, flag));
+        } else {
+            cells.stream()
+                    .filter(cell -> restrictsHost(key, cell.text()))
+                    .findFirst()
+                    .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column " + quoteText(header)
+                            + " is not used, but " + quoteText(cell.text())
+                            + " may keep VMs off the host. Select it with"
+                            + " --hosts-column " + quoteText("state=" + header) + " or "
+                            + quoteText("maintenance=" + header)
+                            + ", remove such hosts from the file, or pass --ignore-column " + quoteText(header) + "."));
+        }
+    }
+
+    /** Words such as "off" and "disabled" also describe features, so only those that are about a host count. */
+    private static boolean restrictsHost(String headerKey, String text) {
+        String word = normalizeName(text);
+        State state = findState(text);
+        return (MAINTENANCE_HINT.matcher(headerKey).matches() && Flags.isTrue(text))
+                || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).matches())
+                || word.matches("disconnected|notresponding|standby|poweredoff")
+                || (RESERVATION_HEADER.matcher(headerKey).matches()
+                        && RESERVATION.matcher(text).find());
+    }
+
+    private void readColumn(String header, Function<Cell, State> parser) {
+        List<Cell> cells = table.readColumn(header, header);
+        List<State> columnStates = errors.parseCells(cells, parser, State.ON);
+        for (int index = 0; index < states.size(); index++) {
+            String word = normalizeName(cells.get(index).text());
+            standbyIndexes.set(index, standbyIndexes.get(index) || word.startsWith("standby"));
+            if (word.equals("notresponding")) {
+                unresponsiveIndexes.set(index);
+            } else {
+                states.set(index, Comparators.max(states.get(index), columnStates.get(index)));
+            }
+        }
+    }
+
+    private State parseState(Cell cell) {
+        State state = findState(cell.text());
+        if (state == null
+                && !(LabelChecker.isEmpty(cell.text(), options)
+                        && !normalizeName(cell.column()).equals(STATE))) {
+            throw cell.createError("must be on, off, maintenance or disconnected. If the column is not about the host's"
+                    + " state, pass --ignore-column with its header.");
+        }
+        return state == null ? State.ON : state;
+    }
+
+    private static @Nullable State findState(String text) {
+        List<State> found = new ArrayList<>();
+        for (String word : WORD_SPLITTER.split(text)) {
+            State state = WORDS.entrySet().stream()
+                    .filter(entry ->
+                            entry.getValue().matcher(normalizeName(word)).matches())
+                    .map(Map.Entry::getKey)
+                    .findAny()
+                    .orElse(null);
+            if (state == null) {
+                return null;
+            }
+            found.add(state);
+        }
+        return found.stream().max(Comparator.naturalOrder()).orElse(null);
+    }
+
+    private State parseFlag(Cell cell, Flag flag) {
+        String word = normalizeName(cell.text());
+        if (LabelChecker.isEmpty(cell.text(), options)) {
+            return State.ON;
+        }
+        if (word.matches("on|off|enabled|disabled")) {
+            return word.matches("on|enabled") == flag.value ? flag.state : State.ON;
+        }
+        if (word.matches("(not)?inmaintenance|maintenance|drain(ed|ing)")) {
+            return parseState(cell);
+        }
+        return Flags.parseFlag(cell) == flag.value ? flag.state : State.ON;
+    }
+}

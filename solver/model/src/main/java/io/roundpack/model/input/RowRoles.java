@@ -1,0 +1,85 @@
+package io.roundpack.model.input;
+
+import io.roundpack.model.ReadOptions;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** What options, names and state columns say about the rows of a VM table. A row without a role is a VM to place. */
+final class RowRoles {
+    /** The system VMs that vSphere, NSX, vSAN and Zerto run on a host and stop with it. */
+    private static final Pattern AGENT_NAME =
+            Pattern.compile("vCLS([- ].*)?|Z-VRAH?-.+|(Guest Introspection|vSAN File Service Node) \\(.+\\)");
+
+    /** The storage controllers of Nutanix, HyperFlex and SimpliVity. Each serves its host's disks to the cluster. */
+    private static final Pattern CONTROLLER_NAME =
+            Pattern.compile("NTNX-.+-CVM|stCtlVM-.+|OmniStackVC-.+", Pattern.CASE_INSENSITIVE);
+
+    enum Role {
+        /** Not running, or a template. It keeps its storage, and can be started again. */
+        STOPPED,
+        /** A job that has ended, and holds nothing. */
+        FINISHED,
+        /** Runs on each host that is on, and never moves. */
+        AGENT,
+        /** Never moves, and keeps its host on. */
+        PINNED,
+        /** Its host cannot be reached, so no VM moves to or from that host. */
+        DISCONNECTED,
+        /** Fails --include or --exclude. */
+        EXCLUDED
+    }
+
+    private final Table table;
+    private final Map<Role, BitSet> rowsByRole = new EnumMap<>(Role.class);
+
+    /** Marks the rows of {@code table} that the options or their names give a role. */
+    RowRoles(Table table, ColumnHeaders headers, ReadOptions options) {
+        this.table = table;
+        for (RowFilter filter : RowFilter.parseFilters(options)) {
+            markRows(filter.header(), filter::marksRow, filter.getRole());
+        }
+        if (table.hasColumn(headers.getHeader(ColumnHeaders.CURRENT_HOST))) {
+            String header = headers.getHeader(ColumnHeaders.NAME);
+            Predicate<String> isLiteral = options.literalValues()::contains;
+            markRows(header, AGENT_NAME.asMatchPredicate().and(isLiteral.negate()), Role.AGENT);
+            markRows(header, CONTROLLER_NAME.asMatchPredicate().and(isLiteral.negate()), Role.PINNED);
+        }
+    }
+
+    /** Gives {@code role} to the rows whose text under {@code header} passes {@code condition}. */
+    void markRows(String header, Predicate<String> condition, Role role) {
+        for (Cell cell : table.readFilterColumn(header)) {
+            if (condition.test(cell.text())) {
+                markRow(cell.row(), role);
+            }
+        }
+    }
+
+    void markRow(int row, Role role) {
+        getRows(role).set(row);
+    }
+
+    boolean hasRole(int row, Role role) {
+        return getRows(role).get(row);
+    }
+
+    boolean isExcluded(int row) {
+        return hasRole(row, Role.EXCLUDED);
+    }
+
+    boolean isRunning(int row) {
+        return !hasRole(row, Role.STOPPED) && !hasRole(row, Role.FINISHED);
+    }
+
+    /** Returns whether the row, if it is running, must stay on its host. */
+    boolean isPinned(int row) {
+        return isExcluded(row) || hasRole(row, Role.PINNED);
+    }
+
+    private BitSet getRows(Role role) {
+        return rowsByRole.computeIfAbsent(role, unused -> new BitSet());
+    }
+}

@@ -1,0 +1,213 @@
+package io.roundpack.model.input;
+
+import io.roundpack.model.Host;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.UnplannedVm.Kind;
+import io.roundpack.model.input.RowRoles.Role;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the rows that are not placed out of a VM table, and keeps those that name a planned host. A host is planned if
+ * --hosts lists it, or a row that is not excluded runs on it. An excluded row that runs there stays in the table.
+ */
+final class UnplannedRows {
+    private static final Pattern STORAGE_NAME =
+            Pattern.compile("(?!.*(iops|read|write)).*(disk|storage).*", Pattern.CASE_INSENSITIVE);
+
+    private final ColumnHeaders headers;
+    private final ReadOptions options;
+    private final InputErrors errors;
+    private final RowRoles roles;
+    private final Table allRows;
+    private final List<Cell> names;
+    /** The key of each row's host, which is empty if it has none. */
+    private final List<String> hostKeys = new ArrayList<>();
+
+    private final Map<String, Host> plannedHosts = new HashMap<>();
+    /** Without demands, by row. */
+    private final Map<Integer, UnplannedVm> vms = new LinkedHashMap<>();
+
+    private final List<HostsFile.Entry> entries = new ArrayList<>();
+
+    /** Removes the rows from {@code table}. */
+    UnplannedRows(
+            Table table,
+            RowRoles roles,
+            ColumnHeaders headers,
+            List<HostsFile.Entry> inventory,
+            ReadOptions options,
+            InputErrors errors) {
+        this.headers = headers;
+        this.options = options;
+        this.errors = errors;
+        this.roles = roles;
+        allRows = table.selectRows(row -> true);
+        names = allRows.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
+        Optional<List<Cell>> hostCells = headers.readOptionalColumn(allRows, ColumnHeaders.CURRENT_HOST);
+        findPlannedHosts(hostCells, inventory);
+        Set<Integer> removedRows = findRepeatedRows();
+        for (int index = 0; index < names.size(); index++) {
+            Cell name = names.get(index);
+            int row = name.row();
+            Host host = plannedHosts.get(hostKeys.get(index));
+            Kind kind = findKind(row, host);
+            if (kind == Kind.AGENT && hostCells.isEmpty() && !roles.isExcluded(row)) {
+                errors.addError(
+                        name.createError(
+                                "is a per-host agent, but the file has no current_host to show what one"
+                                        + " host needs. Remove such rows with --exclude, and reserve their demand with --headroom."));
+            }
+            if (kind != null && host != null && !removedRows.contains(row)) {
+                vms.put(row, new UnplannedVm(name.text(), row, kind, host.name(), List.of()));
+            }
+            if (kind != null || (host == null && roles.isExcluded(row))) {
+                removedRows.add(row);
+            }
+        }
+        table.removeRows(removedRows);
+        collectEntries(inventory);
+    }
+
+    private static String getKey(String hostName) {
+        return hostName.toLowerCase(Locale.ROOT);
+    }
+
+    private void findPlannedHosts(Optional<List<Cell>> hostCells, List<HostsFile.Entry> inventory) {
+        inventory.forEach(entry -> plannedHosts.put(getKey(entry.host().name()), entry.host()));
+        Set<String> disconnectedKeys = new HashSet<>();
+        for (int index = 0; index < names.size(); index++) {
+            int row = names.get(index).row();
+            String text = hostCells.isPresent() ? hostCells.get().get(index).text() : "";
+            String key = LabelChecker.isEmpty(text, options) ? "" : getKey(text);
+            hostKeys.add(key);
+            if (!key.isEmpty() && roles.isRunning(row) && !roles.isExcluded(row)) {
+                plannedHosts.computeIfAbsent(key, unused -> new Host(text, Host.State.ON));
+            }
+            if (roles.hasRole(row, Role.DISCONNECTED)) {
+                disconnectedKeys.add(key);
+            }
+        }
+        plannedHosts.replaceAll(
+                (key, host) -> disconnectedKeys.contains(key) ? host.withState(Host.State.UNAVAILABLE) : host);
+    }
+
+    /** Returns the excluded rows that are another record of an included VM, such as an older sample. */
+    private Set<Integer> findRepeatedRows() {
+        Set<Integer> rows = new HashSet<>();
+        if (options.include().isEmpty() && options.exclude().isEmpty()) {
+            return rows;
+        }
+        List<Cell> namespaces =
+                headers.readOptionalColumn(allRows, ColumnHeaders.NAMESPACE).orElse(names);
+        List<List<String>> identities = new ArrayList<>();
+        Set<List<String>> includedIdentities = new HashSet<>();
+        for (int index = 0; index < names.size(); index++) {
+            identities.add(
+                    List.of(names.get(index).text(), namespaces.get(index).text(), hostKeys.get(index)));
+            int row = names.get(index).row();
+            if (!roles.isExcluded(row) && roles.isRunning(row)) {
+                includedIdentities.add(identities.get(index));
+            }
+        }
+        for (int index = 0; index < names.size(); index++) {
+            int row = names.get(index).row();
+            if (roles.isExcluded(row) && includedIdentities.contains(identities.get(index))) {
+                rows.add(row);
+            }
+        }
+        return rows;
+    }
+
+    private @Nullable Kind findKind(int row, @Nullable Host host) {
+        boolean isAgent = roles.hasRole(row, Role.AGENT);
+        if (!roles.isRunning(row)) {
+            return isAgent || roles.hasRole(row, Role.FINISHED) ? Kind.FINISHED : Kind.STOPPED;
+        }
+        if (host != null && host.state() == Host.State.UNAVAILABLE) {
+            return Kind.IMMOVABLE;
+        }
+        if (isAgent) {
+            return Kind.AGENT;
+        }
+        return host != null && !host.acceptsVms() && roles.isPinned(row) ? Kind.IMMOVABLE : null;
+    }
+
+    private void collectEntries(List<HostsFile.Entry> inventory) {
+        Set<String> hostNames = new HashSet<>();
+        for (HostsFile.Entry entry : inventory) {
+            hostNames.add(entry.host().name());
+            entries.add(new HostsFile.Entry(
+                    entry.origin(),
+                    plannedHosts.getOrDefault(getKey(entry.host().name()), entry.host()),
+                    entry.location()));
+        }
+        Map<Integer, UnplannedVm> firstVms = new LinkedHashMap<>();
+        for (UnplannedVm vm : vms.values()) {
+            if ((vm.kind() == Kind.IMMOVABLE || (vm.kind() == Kind.AGENT && inventory.isEmpty()))
+                    && hostNames.add(vm.host())) {
+                firstVms.put(vm.row(), vm);
+            }
+        }
+        Table rows = allRows.selectRows(firstVms::containsKey);
+        List<Clusters.Location> locations = Clusters.readLocations(
+                rows,
+                headers.readOptionalColumn(rows, ColumnHeaders.CLUSTER),
+                firstVms.values().stream().map(vm -> Optional.of(vm.host())).toList(),
+                options,
+                errors);
+        int index = 0;
+        for (UnplannedVm vm : firstVms.values()) {
+            Host host = new Host(vm.host(), vm.kind() == Kind.AGENT ? Host.State.ON : Host.State.UNAVAILABLE);
+            entries.add(new HostsFile.Entry("row " + vm.row(), host, locations.get(index++)));
+        }
+    }
+
+    /** Returns the listed hosts, in the state that the rows show, and then the hosts that the removed rows add. */
+    List<HostsFile.Entry> listHostEntries() {
+        return entries;
+    }
+
+    /** Returns the VMs in file order. An agent's demands must be valid; a stopped VM's storage counts if it is. */
+    List<UnplannedVm> readVms(List<ResourceColumn> columns) {
+        Table rows = allRows.selectRows(vms::containsKey);
+        List<UnplannedVm> rowVms = List.copyOf(vms.values());
+        List<List<BigDecimal>> demands = new ArrayList<>();
+        rowVms.forEach(vm -> demands.add(new ArrayList<>(Collections.nCopies(columns.size(), BigDecimal.ZERO))));
+        for (int dimension = 0; dimension < columns.size(); dimension++) {
+            ResourceColumn column = columns.get(dimension);
+            String name = column.resource().name();
+            boolean isStorage = STORAGE_NAME.matcher(name).matches();
+            List<Cell> cells = rows.readColumn(headers.getHeader(name), name);
+            for (int index = 0; index < cells.size(); index++) {
+                Kind kind = rowVms.get(index).kind();
+                try {
+                    if (kind == Kind.AGENT || (kind == Kind.STOPPED && isStorage)) {
+                        demands.get(index).set(dimension, column.parser().parseDemand(cells.get(index)));
+                    }
+                } catch (RowException e) {
+                    if (kind == Kind.AGENT) {
+                        errors.addError(e);
+                    }
+                }
+            }
+        }
+        List<UnplannedVm> result = new ArrayList<>();
+        for (UnplannedVm vm : rowVms) {
+            result.add(new UnplannedVm(vm.name(), vm.row(), vm.kind(), vm.host(), demands.get(result.size())));
+        }
+        return result;
+    }
+}

@@ -1,0 +1,162 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static io.roundpack.model.WorkloadFixture.listVmNames;
+import static io.roundpack.model.WorkloadFixture.readCsv;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.Host;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
+import io.roundpack.model.files.PlanCsv;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** No host is filled or powered off in ignorance of a row that names it. */
+class UnplannedRowsTest {
+    private static final InputOptions EXCLUDE_OTHERS =
+            createOptions("cpu=10", reading -> reading.setExclude(List.of("team=other")));
+    private static final InputOptions RVTOOLS =
+            createOptions("cpu=16,disk=100MiB", reading -> reading.setRvtools(true));
+    private static final String V_INFO = "VM,Powerstate,Template,Connection state,CPUs,Provisioned MiB,Host/";
+
+    private static Workload readRows(String rows, InputOptions options) {
+        Workload workload = readCsv(rows.replace('/', '\n'), options);
+        assertThat(InstanceJson.parseWorkload(InstanceJson.formatWorkload(workload)))
+                .isEqualTo(workload);
+        return workload;
+    }
+
+    /** Returns the rows of hosts.csv and unplanned.csv for a placement. */
+    private static List<String> listActions(Workload workload, String... hostByVm) {
+        Plan plan = new Plan(workload, List.of(hostByVm));
+        return List.of(PlanCsv.formatHosts(plan), PlanCsv.formatUnplannedVms(plan)).stream()
+                .flatMap(table -> new String(table, UTF_8).lines().skip(1))
+                .toList();
+    }
+
+    @Test
+    void excludedRowOnAPlannedHostStaysThereWithItsDemandAndGroups() {
+        Workload workload = readRows(
+                "name,cpu,current_host,team,anti_affinity_group/a,2,h1,us,g/b,5,h1,us,/c,1,h2,us,/proxy,6,h2,other,g"
+                        + "/far,junk,h9,other,/new,1,,other,",
+                EXCLUDE_OTHERS);
+
+        assertThat(listVmNames(workload)).containsExactly("a", "b", "c", "proxy");
+        assertThat(workload.getSource().excludedRowCount()).isEqualTo(2);
+        assertThat(workload.getSource().pinnedExcludedRowCount()).isEqualTo(1);
+        assertThat(listActions(workload, "h1", "h1", "h2", "h2")).containsExactly("h1,keep", "h2,keep");
+        assertThatThrownBy(() -> listActions(workload, "h1", "h1", "h1", "h1")).hasMessageContaining("is pinned");
+        assertThatThrownBy(() -> listActions(workload, "h1", "h2", "h1", "h2")).hasMessageContaining("overloaded");
+        assertThatThrownBy(() -> listActions(workload, "h2", "h1", "h1", "h2")).hasMessageContaining("anti_affinity");
+    }
+
+    @Test
+    void hostThatExcludedRowsOverloadTakesNoVmAndStaysOn() {
+        Workload workload =
+                readRows("name,cpu,current_host,team/a,2,h1,us/b,2,h2,us/large,40,h2,other", EXCLUDE_OTHERS);
+
+        assertThat(listActions(workload, "h1", "h1"))
+                .containsExactly("h1,keep", "h2,unchanged", "large,immovable,h2,stay");
+        assertThatThrownBy(() -> listActions(workload, "h2", "h2")).hasMessageContaining("unavailable");
+    }
+
+    @Test
+    void excludedRowNeedsADemandUnlessItIsStopped() {
+        String rows = "name,cpu,current_host,team/a,2,h1,us/b,,h1,other";
+
+        assertThatThrownBy(() -> readRows(rows, EXCLUDE_OTHERS)).hasMessageContainingAll("row 3", "--stopped");
+        assertThat(listActions(
+                        readRows(rows, createOptions("cpu=10", reading -> reading.setStopped(List.of("team=other")))),
+                        "h1"))
+                .containsExactly("h1,keep", "b,stopped,h1,stay");
+    }
+
+    @Test
+    void otherSamplesOfAnIncludedVmAreNotCountedAgain() {
+        Workload workload = readRows(
+                "name,cpu,current_host,hour/a,2,h1,1/a,3,h1,2",
+                createOptions("cpu=10", reading -> reading.setInclude(List.of("hour=2"))));
+
+        assertThat(workload.computeTotalDemand(0)).isEqualByComparingTo("3");
+    }
+
+    @Test
+    void agentsReduceEveryHostAndStopWithTheirs() {
+        InputOptions options = createOptions("cpu=10", reading -> reading.setAgents(List.of("job=log*")));
+        String rows = "name,cpu,current_host,job/log,1.5,h1,logs/log,1.5,h2,logs/log,1.5,h3,logs/a,4,h1,web/b,4,h2,web";
+        Workload workload = readRows(rows, options);
+
+        assertThat(workload.getInstance().getCapacity(0)).isEqualTo(8);
+        assertThat(workload.describeHostSizes()).isEmpty();
+        assertThat(listActions(workload, "h1", "h1"))
+                .containsExactly(
+                        "h1,keep",
+                        "h2,power_off",
+                        "h3,power_off",
+                        "log,agent,h1,stay",
+                        "log,agent,h2,stop",
+                        "log,agent,h3,stop");
+        Workload unequal = readRows(rows + "/scan,1,h3,logscan", options);
+        assertThat(unequal.getInstance().getCapacity(0)).isEqualTo(7);
+        assertThat(unequal.describeHostSizes()).get().asString().contains("cpu 7.5", "that size only");
+        assertThatThrownBy(() -> readRows("name,cpu,job/log,1,logs/a,1,web", options))
+                .hasMessageContaining("row 2: name \"log\" is a per-host agent, but the file has no current_host");
+    }
+
+    @Test
+    void systemVmsNeverMoveAndStorageControllersKeepTheirHostOn() {
+        Workload workload = readRows(
+                V_INFO + "vCLS (7),poweredOn,,,1,2,e1/vCLS-9f,poweredOff,,,1,2,e2/NTNX-b7-A-CVM,poweredOn,,,8,1,e2"
+                        + "/vCLSmonitor,poweredOn,,,1,1,e1",
+                RVTOOLS);
+
+        assertThat(workload.getVms()).extracting(Vm::pinned).containsExactly(true, false);
+        assertThat(listActions(workload, "e2", "e2"))
+                .containsExactly("e2,keep", "e1,power_off", "vCLS (7),agent,e1,stop", "vCLS-9f,finished,e2,stay");
+    }
+
+    @Test
+    void stoppedVmsMustLeaveAHostThatIsPoweredOffOrOutOfStorage() {
+        Workload workload = readRows(
+                V_INFO
+                        + "a,poweredOn,,,8,30,e1/b,poweredOn,,,8,30,e2/small,poweredOff,,,8,40,e1/large,suspended,,,,1,e1"
+                        + "/gold,poweredOff,True,,,,e2/lost,poweredOn,,orphaned,,,e2",
+                RVTOOLS);
+
+        assertThat(listActions(workload, "e1", "e1"))
+                .containsExactly(
+                        "e1,keep",
+                        "e2,power_off",
+                        "small,stopped,e1,stay",
+                        "large,stopped,e1,relocate",
+                        "gold,stopped,e2,relocate",
+                        "lost,stopped,e2,relocate");
+    }
+
+    @Test
+    void disconnectedHostAndAllItsVmsAreLeftAlone() {
+        Workload workload = readRows(
+                V_INFO + "a,poweredOn,,connected,1,1,e1/b,poweredOn,,,,,e2/c,poweredOff,,disconnected,1,1,e2", RVTOOLS);
+
+        assertThat(workload.getHosts())
+                .containsExactly(new Host("e1", Host.State.ON), new Host("e2", Host.State.UNAVAILABLE));
+        assertThat(listActions(workload, "e1"))
+                .containsExactly("e1,keep", "e2,unchanged", "b,immovable,e2,stay", "c,stopped,e2,stay");
+    }
+
+    @Test
+    void storedInstanceMustReserveWhatItsAgentsNeed() {
+        Workload workload = readRows(V_INFO + "vCLS,poweredOn,,,1,0,e1/a,poweredOn,,,1,1,e1", RVTOOLS);
+        String json = new String(InstanceJson.formatWorkload(workload), UTF_8);
+
+        assertThatThrownBy(() -> InstanceJson.parseWorkload(
+                        json.replace("\"demands\":[1,0]", "\"demands\":[2,0]").getBytes(UTF_8)))
+                .hasMessageContaining("agents that need more than is reserved");
+    }
+}
