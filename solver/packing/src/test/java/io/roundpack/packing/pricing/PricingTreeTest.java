@@ -79,7 +79,7 @@ class PricingTreeTest {
     }
 
     /** A pattern at a node that was split counts toward the descendants that repeat its last position. */
-    private static boolean containsPattern(Subtree subtree, int[] positions) {
+    static boolean containsPattern(Subtree subtree, int[] positions) {
         int last = subtree.path().size() - 1;
         return IntStream.rangeClosed(0, last).allMatch(index -> {
             int offset = positions[Math.min(index, positions.length - 1)]

@@ -54,6 +54,36 @@ class PoolTreeSearchTest {
         assertThat(cutCertificateCount).isGreaterThan(10);
     }
 
+    /** The pool is for fewer hosts than the incumbent's less one, so its certificates would be too weak. */
+    @Test
+    void bothChildrenOfASiblingRangeAreClosedAgainstTheIncumbent() {
+        for (int seed = 0; seed < 30; seed++) {
+            SeededRandom random = new SeededRandom(seed);
+            PackingNode root = new RootTypes(createInstance(random)).getNode();
+            int optimum = computeOptimum(root);
+            WarmStart start = WarmStart.createCold(root);
+            PoolRootPart part = PoolRootPart.newBuilder()
+                    .setTarget(optimum - 2)
+                    .setPartCount(1)
+                    .build();
+            PoolTreeRecord tree = PoolRoot.solveRoot(root, start, part, random, new WorkBudget(Long.MAX_VALUE / 4));
+            Incumbent incumbent = new Incumbent(Collections.nCopies(optimum, Pattern.of(0)), 1);
+            TypePair pair = BranchingRule.findCompatiblePair(root).orElseThrow();
+            OpenSubtree input = new OpenSubtree(new Subtree(List.of(pair.toStep(0)), 2), 0);
+
+            MainTreeResult result = new PackingTreeSearch(
+                            TreeNode.createRoot(root), () -> start, () -> tree, incumbent, random, false)
+                    .search(input, new WorkBudget(Long.MAX_VALUE / 4), (path, bound, bytes) -> {});
+
+            assertThat(result.closed()).allMatch(closed -> closed.bound() >= optimum);
+            assertThat(result.closed()).allMatch(closed -> closed.subtree().siblingCount() == 1);
+            assertThat(result.closed().stream()
+                            .map(closed -> closed.subtree().path().get(0).childIndex())
+                            .distinct())
+                    .containsExactlyInAnyOrder(0, 1);
+        }
+    }
+
     /** Takes random steps, also on composites and on types with several copies, which have no marker. */
     private static TreeNode selectNode(PackingNode root, SeededRandom random) {
         TreeNode node = TreeNode.createRoot(root);

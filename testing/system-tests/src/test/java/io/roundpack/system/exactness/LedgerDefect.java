@@ -35,6 +35,11 @@ enum LedgerDefect {
     RAISED_LOWER_BOUND("lower_bound is|recorded as finished"),
     RAISED_INITIAL_BOUND("does not follow"),
     OVERLOADED_HOST("incumbent is infeasible"),
+    WRONG_FORMAT_VERSION("format_version"),
+    LOWERED_HOST_COUNT("incumbent_objective"),
+    /** Tree id 0 prunes the root, whichever node the initial bound is for. */
+    INITIAL_BOUND_OF_A_CHILD("depth of initial_bound"),
+    ROOT_PRUNED_BY_A_WEAK_BOUND("below incumbent_objective"),
     RAISED_CLOSED_BOUND("prove only"),
     RAISED_PRICING_TREE_BOUND("prices are refuted"),
     UNSEARCHED_SUBTREES_DECLARED_CLOSED("prove only");
@@ -120,6 +125,30 @@ enum LedgerDefect {
                 boolean wasOptimal = manifest.getLowerBound() > lastHost;
                 manifest.setIncumbentObjective(lastHost).setLowerBound(lastHost);
                 yield wasOptimal;
+            }
+            case WRONG_FORMAT_VERSION -> {
+                manifest.setFormatVersion(3);
+                yield true;
+            }
+            case LOWERED_HOST_COUNT -> {
+                boolean hasGap = manifest.getLowerBound() < manifest.getIncumbentObjective();
+                manifest.setIncumbentObjective(manifest.getIncumbentObjective() - 1);
+                yield hasGap;
+            }
+            case INITIAL_BOUND_OF_A_CHILD -> {
+                run.getRound(0)
+                        .ledger()
+                        .getInitialBoundBuilder()
+                        .addNodeBuilder()
+                        .setChildCount(2);
+                yield true;
+            }
+            case ROOT_PRUNED_BY_A_WEAK_BOUND -> {
+                boolean hasGap = manifest.getLowerBound() < manifest.getIncumbentObjective();
+                round.ledger().addPruningTreeIds(0);
+                round.frontier().removeIf(open -> open.getTreeId() == 0);
+                manifest.setLowerBound(manifest.getIncumbentObjective());
+                yield hasGap;
             }
             case RAISED_CLOSED_BOUND ->
                 editFirst(streamClosingTasks(round), task -> task.setClosedBounds(0, FALSE_BOUND));

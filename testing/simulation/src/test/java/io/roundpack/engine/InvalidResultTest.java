@@ -1,0 +1,62 @@
+package io.roundpack.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.JobResult;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.proto.CoverList;
+import io.roundpack.engine.proto.TaskResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A task result that would break the ledger fails the run before its round is committed. */
+class InvalidResultTest {
+    enum Defect {
+        RESULT_OF_ANOTHER_TASK("another task"),
+        DROPPED_SUBTREE("is invalid"),
+        CLOSED_BELOW_THE_INCUMBENT("below the incumbent");
+
+        final String expectedMessage;
+
+        Defect(String expectedMessage) {
+            this.expectedMessage = expectedMessage;
+        }
+
+        void plantDefect(TaskResult.Builder result) {
+            CoverList.Builder covers = result.getCoversBuilder();
+            switch (this) {
+                case RESULT_OF_ANOTHER_TASK -> result.setTaskId(ByteString.EMPTY);
+                case DROPPED_SUBTREE -> {
+                    int last = covers.getOpenCountsCount() - 1;
+                    covers.setOpenCounts(last, Math.max(0, covers.getOpenCounts(last) - 1));
+                }
+                case CLOSED_BELOW_THE_INCUMBENT -> covers.setBounds(0, 0);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void defectFailsTheRunAndCommitsNothing(Defect defect) throws Exception {
+        TestRun run = TestRun.createEndless(1, PlanningOptions.DEFAULT.withBudgetRange(100_000, 100_000));
+        RunDriver driver = run.createDriver(1, (backend, job) -> {
+            JobResult clean = backend.runJob(job);
+            TaskResult.Builder result =
+                    TaskResult.parseFrom(clean.results().get(0).orElseThrow()).toBuilder();
+            defect.plantDefect(result);
+            List<Optional<ByteString>> results = new ArrayList<>(clean.results());
+            results.set(0, Optional.of(result.build().toByteString()));
+            return new JobResult(clean.status(), results, clean.summaries(), clean.attempts(), clean.elapsed());
+        });
+
+        assertThatThrownBy(() -> driver.startRun(run.options, RunLimits.NONE.withMaxRound(1), report -> {}))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining(defect.expectedMessage);
+        assertThat(run.store.countCommits()).isEqualTo(1);
+    }
+}
