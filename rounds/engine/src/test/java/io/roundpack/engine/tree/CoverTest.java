@@ -38,6 +38,12 @@ class CoverTest {
     }
 
     @Test
+    void rejectsASubtreeAfterACompleteCover() {
+        assertRejected(List.of(createRange(2, 1), createRange(1, 3)), List.of());
+        assertRejected(List.of(createRange(2, 1)), List.of(createRange(1, 3)));
+    }
+
+    @Test
     void rejectsASiblingOutsideTheInput() {
         assertRejected(List.of(createRange(3, 1)), List.of());
     }

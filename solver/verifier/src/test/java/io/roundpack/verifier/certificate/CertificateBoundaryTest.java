@@ -46,6 +46,7 @@ class CertificateBoundaryTest {
             root       | bound:2 prices {prices:1 order:0 projected_dimensions:1}        | projected_dimensions
             root       | bound:2 prices {prices:1 order:0 projected_dimensions:-1} | projected_dimensions
             root       | bound:2 prices {prices:1 order:0 multipliers {values:[1,1]}}    | refuted
+            apart(1,0) | bound:1 volume {}                                               | infeasible pair
             apart(0,1) | bound:1 volume {}                                               | infeasible pair
             """)
     void rejectsABoundOfTwoForOneFullHost(String path, String certificate, String expectedMessage) {
