@@ -1,6 +1,7 @@
 package io.roundpack.api;
 
 import io.roundpack.model.Outcome;
+import io.roundpack.model.SkippedCluster;
 import io.roundpack.output.RunResult;
 import java.util.List;
 import java.util.OptionalInt;
@@ -20,6 +21,11 @@ public record FleetResult(List<RunResult> clusterResults) {
         return clusterResults.stream().mapToInt(RunResult::getLowerBound).sum();
     }
 
+    /** Returns the clusters of the input that have no result, with their errors. No total includes them. */
+    public List<SkippedCluster> listRefusedClusters() {
+        return clusterResults.get(0).plan().getWorkload().getSource().listRefusedClusters();
+    }
+
     /** Returns the limit on the total gap. A cluster without a gap may still report an earlier limit. */
     public OptionalInt getMaxGap() {
         return clusterResults.stream()
@@ -31,7 +37,10 @@ public record FleetResult(List<RunResult> clusterResults) {
     /** Returns whether the plans of all clusters may be executed, and otherwise why not. */
     public Outcome getOutcome() {
         return Outcome.combineClusters(
-                clusterResults.stream().map(RunResult::getOutcome).toList(), getGap(), getMaxGap(), false);
+                clusterResults.stream().map(RunResult::getOutcome).toList(),
+                getGap(),
+                getMaxGap(),
+                !listRefusedClusters().isEmpty());
     }
 
     public int getGap() {

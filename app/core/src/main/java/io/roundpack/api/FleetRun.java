@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 
@@ -72,19 +73,17 @@ public final class FleetRun implements Closeable {
     /**
      * Creates a run for each workload under {@code outputDirectory}.
      *
-     * @param workloads all the clusters of one input, from {@code WorkloadReader.readWorkloads}
+     * @param workloads all the clusters of one input, from {@code WorkloadReader.readFleet}
      * @throws BadInputException if the directory already holds a run, or an option applies only to one cluster
      */
     public static FleetRun create(List<Workload> workloads, Path outputDirectory, SolveOptions options)
             throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
-        if (workloads.size() < 2) {
-            throw new IllegalArgumentException(
-                    "workloads.size() (" + workloads.size() + ") must be at least 2. Use Run.");
-        }
+        int clusterCount = workloads.get(0).getSource().clusterCount();
+        checkArgument(clusterCount > 1, "The input's cluster count (%s) must be at least 2. Use Run.", clusterCount);
         if (options.maxHosts.isPresent() || options.moveLimits.maxMoves().isPresent()) {
             throw new BadInputException((options.maxHosts.isPresent() ? "--max-hosts" : "--max-moves")
-                    + " applies to one cluster, but the input has " + workloads.size()
+                    + " applies to one cluster, but the input has " + clusterCount
                     + ". Select one with --include cluster=NAME.");
         }
         FleetRun fleet = new FleetRun(FleetDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads)));

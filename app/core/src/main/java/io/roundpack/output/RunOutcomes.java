@@ -2,13 +2,9 @@ package io.roundpack.output;
 
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
-import io.roundpack.model.Host;
-import io.roundpack.model.HostAction;
 import io.roundpack.model.Outcome;
-import io.roundpack.model.Plan;
 import io.roundpack.output.RunResult.Answer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 
 /** The condition of each {@link Outcome} for one run. */
@@ -53,17 +49,9 @@ final class RunOutcomes {
             case MAX_GAP_EXCEEDED -> result.getGap() > result.maxGap().orElse(Integer.MAX_VALUE);
             case MAX_HOSTS_INSUFFICIENT -> answer.equals(Optional.of(Answer.NO));
             case MAX_HOSTS_UNKNOWN -> answer.equals(Optional.of(Answer.UNKNOWN));
-            case HOSTS_MISSING -> needsUnlistedHost(result.plan());
+            case HOSTS_MISSING -> !result.plan().listMissingHosts().isEmpty();
             case CLUSTERS_REFUSED -> false;
             case EXECUTABLE -> true;
         };
-    }
-
-    private static boolean needsUnlistedHost(Plan plan) {
-        List<String> listedHosts =
-                plan.getWorkload().getInventory().stream().map(Host::name).toList();
-        return !listedHosts.isEmpty()
-                && !(plan.listNewHosts().isEmpty()
-                        && listedHosts.containsAll(plan.listHosts(HostAction.Kind.TEMPORARY)));
     }
 }

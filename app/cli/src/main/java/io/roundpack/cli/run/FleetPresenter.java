@@ -8,6 +8,7 @@ import io.roundpack.cli.Console;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
+import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.PlanCsv;
@@ -73,8 +74,14 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         for (RunResult result : results) {
             presenter.reportProblems(result, directory, "Cluster " + quoteCluster(result.plan()) + ": ");
         }
+        reportRefusals(fleet.listRefusedClusters());
         presenter.reportExcessGap(fleet.getGap(), fleet.getMaxGap(), directory);
         return presenter.reportOutcome(fleet.getOutcome());
+    }
+
+    static void reportRefusals(List<SkippedCluster> refusedClusters) {
+        refusedClusters.forEach(cluster ->
+                Console.printError("Cluster " + quoteText(cluster.name()) + " gets no plan: " + cluster.error()));
     }
 
     private static List<String> formatTable(List<RunResult> results, boolean hasCurrentHosts) {

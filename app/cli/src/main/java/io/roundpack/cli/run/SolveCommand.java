@@ -114,8 +114,10 @@ public final class SolveCommand implements Callable<Integer> {
         if (workerCount != null) {
             options.setWorkerCount(workerCount);
         }
-        List<Workload> workloads = WorkloadReader.readWorkloads(inputFile, inputOptions.toInputOptions());
-        return workloads.size() == 1 ? solveWorkload(workloads.get(0), options) : solveFleet(workloads, options);
+        List<Workload> workloads = WorkloadReader.readFleet(inputFile, inputOptions.toInputOptions());
+        return workloads.get(0).getSource().clusterCount() == 1
+                ? solveWorkload(workloads.get(0), options)
+                : solveFleet(workloads, options);
     }
 
     private int solveWorkload(Workload workload, SolveOptions options) throws IOException, InterruptedException {
@@ -139,6 +141,8 @@ public final class SolveCommand implements Callable<Integer> {
             if (detach) {
                 fleet.submit();
                 fleet.listRunIds().forEach(Console::printLine);
+                // The result has the exit status, but the user should not have to wait for it to learn of these.
+                FleetPresenter.reportRefusals(workloads.get(0).getSource().listRefusedClusters());
                 return ExitCode.OK;
             }
             printInput(workloads);

@@ -143,7 +143,7 @@ public final class FleetFiles {
                 .orElseThrow();
         total.put("stop_reason", worstStop.getText("stop_reason"));
         total.put("cause", worstStop.getText("cause"));
-        putOutcome(results, total);
+        putOutcome(results, index, total);
         total.put("clusters", clusters);
         SourceJson.putUnlessDefault(
                 total,
@@ -157,7 +157,7 @@ public final class FleetFiles {
     }
 
     /** A result of a release before 0.3.0 has no outcome. One without a gap keeps an earlier max_gap. */
-    private static void putOutcome(List<JsonFields> results, Map<String, Object> total) {
+    private static void putOutcome(List<JsonFields> results, FleetIndex index, Map<String, Object> total) {
         if (results.stream().allMatch(result -> result.hasField("outcome"))) {
             OptionalInt maxGap = results.stream()
                     .filter(result -> result.getNumber("gap").signum() > 0 && result.hasField("max_gap"))
@@ -169,7 +169,7 @@ public final class FleetFiles {
                             .toList(),
                     new JsonFields(total).getNumber("gap").intValueExact(),
                     maxGap,
-                    false);
+                    !index.listRefusedClusters().isEmpty());
             total.put("outcome", outcome.formatName());
         }
     }

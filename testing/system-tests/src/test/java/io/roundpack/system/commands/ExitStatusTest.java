@@ -62,6 +62,23 @@ class ExitStatusTest extends CommandTestBase {
         assertOutcome(harness.startCommand("resume", output), expectedStatus, expectedOutcome);
     }
 
+    @Test
+    void anInfeasibleClusterLeavesTheOthersTheirPlans() throws IOException {
+        Path input = Files.writeString(
+                harness.resolvePath("vms.csv"),
+                "name,cpu,cluster,current_host,pinned\na,6,full,h1,yes\nb,7,full,h1,yes\nc,1,idle,h2,\nd,2,idle,h3,\n");
+
+        RoundpackProcess solve = startSmallSolve(input, "--host=cpu=10");
+
+        assertOutcome(solve, 8, "clusters_refused");
+        assertThat(solve.readStderr()).contains("Cluster \"full\" gets no plan");
+        assertThat(output.readResult().at("/clusters/0/outcome").textValue()).isEqualTo("executable");
+        assertThat(output.readResult().get("migrations").intValue()).isOne();
+        assertOutcome(harness.startCommand("resume", output), 8, "clusters_refused");
+        harness.runCommand("verify", output, "--input", input);
+        harness.startStandaloneChecker(output).expectExit(0);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "10, --max-gap=0, 5, not_searched",
