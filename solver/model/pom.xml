@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-records</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.jr</groupId>
       <artifactId>jackson-jr-objects</artifactId>
     </dependency>

@@ -9,11 +9,11 @@ import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MoveRecord;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.HeadroomBalancer;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
-import io.roundpack.packing.PackingRecords;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.Solution;
@@ -44,11 +44,11 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
             return new MigrationProblem(completeRecord(workload, stored))
                     .computeFallback(incumbent, content, maxBudget);
         }
-        int[] hosts = PackingRecords.toHosts(incumbent);
+        int[] hosts = PackingRecords.toHosts(incumbent.content());
         HeadroomBalancer.balanceHosts(new Fleet(stored), hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));
         if (new Placement(hosts).findViolation(workload.getInstance()).isPresent()) {
             // The balancer's arithmetic is exact only up to 2^53.
-            hosts = PackingRecords.toHosts(incumbent);
+            hosts = PackingRecords.toHosts(incumbent.content());
         }
         return MigrationState.newBuilder()
                 .addPlans(PlanRecord.newBuilder().addAllHosts(Ints.asList(hosts)))

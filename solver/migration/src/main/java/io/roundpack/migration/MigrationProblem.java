@@ -9,7 +9,7 @@ import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.PlanRecord;
-import io.roundpack.packing.PackingRecords;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.HeuristicTask;
@@ -164,7 +164,7 @@ public final class MigrationProblem implements Refinement {
                 fleet,
                 bound,
                 parsePlans(state.hints()),
-                PackingRecords.toHosts(state.incumbent()),
+                PackingRecords.toHosts(state.incumbent().content()),
                 new SeededRandom(seed));
     }
 

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
-import io.roundpack.packing.PackingRecords;
+import io.roundpack.model.PackingRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

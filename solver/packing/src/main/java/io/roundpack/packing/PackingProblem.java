@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.Instance;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Placement;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskSummary;
@@ -19,6 +20,7 @@ import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.InitialState;
@@ -64,14 +66,14 @@ public final class PackingProblem implements SearchProblem {
         BoundCertificate certificate = ConflictGroupBound.createCertificate(instance)
                 .filter(group -> group.getBound() > volume.getBound())
                 .orElse(volume);
-        Solution solution = PackingRecords.toSolution(rootTypes.assignItems(hosts));
+        Solution solution = toSolution(rootTypes.assignItems(hosts));
         return new InitialState(
                 new SearchState(solution, certificate.getBound(), ByteString.EMPTY), certificate.toByteString());
     }
 
     @Override
     public void checkSolution(Solution solution) {
-        Placement placement = new Placement(PackingRecords.toHosts(solution));
+        Placement placement = new Placement(PackingRecords.toHosts(solution.content()));
         placement.findViolation(instance).ifPresent(violation -> {
             throw new IllegalArgumentException("The placement is infeasible: " + violation + ".");
         });
@@ -91,8 +93,8 @@ public final class PackingProblem implements SearchProblem {
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
-        Incumbent incumbent =
-                new Incumbent(rootTypes.groupItems(PackingRecords.toHosts(state.incumbent())), state.lowerBound());
+        Incumbent incumbent = new Incumbent(
+                rootTypes.groupItems(PackingRecords.toHosts(state.incumbent().content())), state.lowerBound());
         TaskContext context = new TaskContext(
                 rootTypes.getNode(),
                 record.getParameters(),
@@ -112,6 +114,11 @@ public final class PackingProblem implements SearchProblem {
     @Override
     public RoundConclusion concludeRound(SearchState state, FrontierSummary frontier, ByteString summary) {
         return strategy.concludeRound(state, parseHints(state), frontier, parseSummary(summary));
+    }
+
+    static Solution toSolution(int[] hostByItem) {
+        PlacementRecord.Builder record = PlacementRecord.newBuilder().addAllHosts(Ints.asList(hostByItem));
+        return new Solution(Ints.max(hostByItem) + 1, record.build().toByteString());
     }
 
     private static SearchHints parseHints(SearchState state) {

@@ -1,6 +1,7 @@
 package io.roundpack.packing;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.node.Incumbent;
@@ -78,7 +79,7 @@ final class PackingTask implements SearchTask {
     @Override
     public Optional<Solution> getImprovedSolution() {
         return incumbent.getHostCount() < initialHostCount
-                ? Optional.of(PackingRecords.toSolution(rootTypes.assignItems(incumbent.getHosts())))
+                ? Optional.of(PackingProblem.toSolution(rootTypes.assignItems(incumbent.getHosts())))
                 : Optional.empty();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.roundpack.model.Instance;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.node.RandomInstances;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.CertificateSink;
@@ -37,7 +38,7 @@ class PackingProblemTest {
     void overloadedSolutionIsRefused() {
         PackingProblem problem = new PackingProblem(PackingRecords.toRecord(PAIRS));
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> problem.checkSolution(PackingRecords.toSolution(new int[] {0, 0, 0, 1, 1})))
+                .isThrownBy(() -> problem.checkSolution(PackingProblem.toSolution(new int[] {0, 0, 0, 1, 1})))
                 .withMessageContaining("infeasible");
     }
 

@@ -3,7 +3,7 @@ package io.roundpack.migration.fleet;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.model.Instance;
-import io.roundpack.packing.PackingRecords;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.records.packing.ProblemRecord;
 import java.util.Arrays;
 import java.util.BitSet;

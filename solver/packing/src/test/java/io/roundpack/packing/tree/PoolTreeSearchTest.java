@@ -3,7 +3,7 @@ package io.roundpack.packing.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.model.Instance;
-import io.roundpack.packing.PackingRecords;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.hints.PoolRootPart;
 import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.lp.ColumnGeneration;

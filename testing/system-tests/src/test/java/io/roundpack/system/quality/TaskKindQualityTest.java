@@ -8,7 +8,7 @@ import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.model.Instance;
-import io.roundpack.packing.PackingRecords;
+import io.roundpack.model.PackingRecords;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.TaskCode;

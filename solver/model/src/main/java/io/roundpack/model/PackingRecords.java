@@ -1,15 +1,13 @@
-package io.roundpack.packing;
+package io.roundpack.model;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import io.roundpack.model.Instance;
 import io.roundpack.records.packing.ItemRecord;
 import io.roundpack.records.packing.PlacementRecord;
 import io.roundpack.records.packing.ProblemRecord;
-import io.roundpack.search.Solution;
 import java.util.Arrays;
 
 /** Converts instances and placements to and from their stored form. */
@@ -38,18 +36,9 @@ public final class PackingRecords {
                         .toArray(int[][]::new));
     }
 
-    /** Returns the host of each item. */
-    public static int[] toHosts(Solution solution) {
-        return Ints.toArray(
-                parseMessage(PlacementRecord.parser(), solution.content()).getHostsList());
-    }
-
-    static Solution toSolution(int[] hostByItem) {
-        PlacementRecord.Builder record = PlacementRecord.newBuilder();
-        Arrays.stream(hostByItem).forEach(record::addHosts);
-        return new Solution(
-                Arrays.stream(hostByItem).max().orElseThrow() + 1,
-                record.build().toByteString());
+    /** Returns the host of each item in a serialized {@link PlacementRecord}. */
+    public static int[] toHosts(ByteString placement) {
+        return Ints.toArray(parseMessage(PlacementRecord.parser(), placement).getHostsList());
     }
 
     public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
