@@ -70,6 +70,11 @@ final class ColumnHeaders {
                 .toList();
     }
 
+    /** Returns whether a table may lack names, which no option asks for. */
+    boolean allowsMissingNames() {
+        return !reading.rvtools() && !isMapped(NAME);
+    }
+
     String getHeader(String column) {
         return requireNonNullElse(headers.findValue(column), reading.rvtools() ? RvTools.getHeader(column) : column);
     }

@@ -8,7 +8,7 @@ record Header(String name, Unit unit) {
     private static final Pattern NAME_AND_UNIT = Pattern.compile("(?s)(.{1,200})[\\s\\h_(\\[]([A-Za-z/]{2,10})[)\\]]?");
 
     static Header parseHeader(String text) {
-        Matcher matcher = NAME_AND_UNIT.matcher(text);
+        Matcher matcher = NAME_AND_UNIT.matcher(FullWidth.convertToAscii(text));
         Unit unit = matcher.matches() ? Unit.findUnit(matcher.group(2)) : null;
         return unit == null ? new Header(text, Unit.NONE) : new Header(matcher.group(1), unit);
     }

@@ -3,7 +3,6 @@ package io.roundpack.model.input;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,23 +32,18 @@ final class MergedCells {
 
     /** Returns {@code row} with the value of each merged cell that covers it. Call it in row order. */
     Row fillRow(Row row) {
-        if (firstRows.isEmpty()) {
-            return row;
-        }
-        List<String> fields = new ArrayList<>(row.fields());
-        firstRows.forEach((column, ranges) -> {
-            Integer firstRow = ranges.get(row.number());
+        Row filled = row;
+        for (Map.Entry<Integer, RangeMap<Integer, Integer>> entry : firstRows.entrySet()) {
+            int column = entry.getKey();
+            Integer firstRow = entry.getValue().get(row.number());
             Cell firstCell = firstCells.get(column);
             if (firstRow != null && firstRow == row.number()) {
                 firstCells.put(column, row.getCell(column, ""));
             } else if (firstRow != null && firstCell != null && firstCell.row() == firstRow) {
-                while (fields.size() <= column) {
-                    fields.add("");
-                }
-                fields.set(column, firstCell.text());
-                row.numericFields().set(column, firstCell.isNumeric());
+                filled = filled.withField(column, firstCell.text());
+                filled.numericFields().set(column, firstCell.isNumeric());
             }
-        });
-        return new Row(row.number(), fields, row.numericFields(), row.formulas());
+        }
+        return filled;
     }
 }

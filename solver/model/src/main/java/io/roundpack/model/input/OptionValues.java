@@ -30,7 +30,7 @@ final class OptionValues {
     }
 
     static String normalizeName(String name) {
-        return WORD_SEPARATORS.removeFrom(name).toLowerCase(Locale.ROOT);
+        return WORD_SEPARATORS.removeFrom(FullWidth.convertToAscii(name)).toLowerCase(Locale.ROOT);
     }
 
     static boolean containsName(List<String> names, String name) {

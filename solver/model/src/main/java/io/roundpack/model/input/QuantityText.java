@@ -6,7 +6,15 @@ import com.google.common.base.CharMatcher;
 record QuantityText(String number, String unit) {
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
-    static QuantityText splitQuantity(String text) {
+    /** Returns whether {@code text} is a number with at most a unit or a percent sign. */
+    static boolean isQuantity(String text) {
+        QuantityText quantity = splitQuantity(text);
+        return quantity.number.matches("[\\d.,]+")
+                && (Unit.findUnit(quantity.unit) != null || quantity.unit.equals("%"));
+    }
+
+    static QuantityText splitQuantity(String quantity) {
+        String text = FullWidth.convertToAscii(quantity);
         int unitStart = DIGITS.lastIndexIn(text) + 1;
         return new QuantityText(
                 text.substring(0, unitStart), CharMatcher.whitespace().trimFrom(text.substring(unitStart)));

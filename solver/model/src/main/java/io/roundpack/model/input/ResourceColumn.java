@@ -71,12 +71,4 @@ record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded, 
         return scale.multiply(
                 denominator.divide(denominator.gcd(quantity.unscaledValue().multiply(scale))));
     }
-
-    boolean isSumOfOtherRows(int index) {
-        BigInteger demand = BigInteger.valueOf(demands.get(index));
-        return demands.stream()
-                .map(BigInteger::valueOf)
-                .reduce(demand.negate(), BigInteger::add)
-                .equals(demand);
-    }
 }

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,15 @@ record Row(int number, List<String> fields, BitSet numericFields, Map<Integer, S
 
     String getField(int index) {
         return index < fields.size() ? fields.get(index) : "";
+    }
+
+    Row withField(int index, String text) {
+        List<String> newFields = new ArrayList<>(fields);
+        while (newFields.size() <= index) {
+            newFields.add("");
+        }
+        newFields.set(index, text);
+        return new Row(number, newFields, numericFields, formulas);
     }
 
     Cell getCell(int index, String column) {

@@ -5,29 +5,31 @@ import static io.roundpack.model.BadInputException.quoteText;
 import com.google.common.base.CharMatcher;
 import io.roundpack.model.ReadOptions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Refuses an unused column whose header suggests a rule or a count and whose values would change the result. */
+/** Refuses an unused column whose header or values suggest a rule, a state or a count that would change the result. */
 final class RuleColumns {
-    private static final String INACTIVE_STATE =
-            "(vm|powerstate)?(off|(power|powered|shut|turned)(off|down)|stopped.*|halted|suspended|saved|deallocated"
-                    + "|shelved.*|deleted|terminated|decommissioned|retired|offline|orphaned|succeeded|completed|failed"
-                    + "|evicted)";
+    private static final Pattern NOTES_HEADER = Pattern.compile(".*(note|comment|remark)s?|.*(annotation|description)");
+
+    /** A column with more values than this holds identifiers, dates or quantities, unless it holds notes. */
+    private static final int MAX_SETTING_COUNT = 30;
 
     /** The kinds of column. {@code HEADER} and {@code VALUE} in a remedy stand for the offending cell's. */
     private enum Kind {
         PIN(
                 "(is)?pin(ned)?(to)?(host|node)?|(host|node)(pin(ned|ning)?|affinity|selector|group)|fixed(host|node)?"
-                        + "|(required|dedicated|locked)(host|node)|locked|immovable|(no|donot|dont)(move|migrate|migration|evict)",
+                        + "|(required|dedicated|locked)(host|node)|locked|immovable|(no|donot|dont)(move|migrate|migration|evict)|"
+                        + RuleTags.PROTECTION,
                 "restricts a VM's host",
                 "--column 'pinned=HEADER' keeps the VMs with true, or with their current host's name, where they are"),
         MOBILITY(
-                "(is|can|allow)?(move|movable|moveable|migrate|migratable|migration|safetoevict)(allowed)?",
+                "(is|can|allow)?(move|movable|moveable|migrate|migratable|migration)(allowed)?|" + RuleTags.MOBILITY,
                 "forbids moving a VM",
                 "A column named pinned keeps a VM on its current host"),
         GROUP(
@@ -38,27 +40,15 @@ final class RuleColumns {
                 "--column 'anti_affinity_group=HEADER' separates the VMs with one value, --column"
                         + " 'affinity_group=HEADER' joins them, --rvtools reads the rules of RVTools"),
         CLUSTER(
-                "(k8s|kubernetes|vmware|host|compute|esx|drs)?cluster(name|id)?|(.*availability|security|network)?zone|az"
-                        + "|region|site|datacent(er|re)|(node|host)pool|nodegroup|(host)?aggregate|vcenter|visdkserver",
+                HostDividers.CLUSTER_HEADER + "|(.*availability|security|network)?zone|az|region|site"
+                        + "|(parent)?(datacent(er|re)|vcenter)|(node|host)pool|nodegroup|(host)?aggregate|visdkserver",
                 "differs from row ROW, and VMs may be unable to move between them",
                 "--column 'cluster=HEADER' confines each VM, --include 'HEADER=VALUE' selects one part"),
-        STATE(
-                ".*power(state|status)|power|(vm|instance|connection|pod|status)?(state|status|phase)",
-                "marks a VM that is not running",
-                "--exclude 'HEADER=VALUE' removes such rows"),
-        TEMPLATE(
-                "(is)?template|srmplaceholder",
-                "marks a VM that cannot run",
-                "--exclude 'HEADER=VALUE' removes such rows"),
         COUNT(
                 "(vm|instance|replica|pod|item)?(count|copies|quantity|qty)|multiplicity|demand|anzahl"
                         + "|(num|numberof|noof|desired)?(replicas|instances|vms|copies)",
                 "may be a number of copies",
-                "--column 'count=HEADER' repeats each row that often"),
-        OWNER(
-                ".*(owner|kind|controll|createdby).*|(workload)?type|workload",
-                "marks a DaemonSet pod, which runs on every host and never moves",
-                "--exclude 'HEADER=DaemonSet*' removes such rows, --headroom with a quantity reserves their demand");
+                "--column 'count=HEADER' repeats each row that often");
 
         private final Pattern header;
         private final String problem;
@@ -73,15 +63,35 @@ final class RuleColumns {
 
     private RuleColumns() {}
 
-    /** Checks the unused columns of a table of VMs, given the cluster of each row. */
-    static void checkVmColumns(Table table, List<Optional<String>> clusters, ReadOptions options, InputErrors errors) {
-        checkColumns(table, header -> findKind(header).isPresent(), clusters, options, errors);
+    /** Checks the unused columns of a table of VMs, given the current host and the cluster of each row. */
+    static void checkVmColumns(
+            Table table,
+            List<Optional<String>> hosts,
+            List<Optional<String>> clusters,
+            ReadOptions options,
+            InputErrors errors) {
+        boolean lacksStateColumn = !StateColumns.hasStateColumn(table);
+        for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options))) {
+            checkHeader(cells, clusters, options)
+                    .or(() -> StateColumns.findDoubtfulCell(cells, hosts, lacksStateColumn, options)
+                            .map(cell -> describeColumn(
+                                    "may mark a VM that is not running",
+                                    "--stopped 'HEADER=VALUE' plans without such rows",
+                                    cell,
+                                    cell)))
+                    .or(() -> checkDivision(cells, hosts, clusters, options))
+                    .or(() -> checkText(cells, options))
+                    .ifPresent(errors::addColumnError);
+        }
     }
 
     /** Checks the unused columns of a table of hosts, given the cluster of each row. */
     static void checkHostColumns(
             Table table, List<Optional<String>> clusters, ReadOptions options, InputErrors errors) {
-        checkColumns(table, RuleColumns::isClusterHeader, clusters, options, errors);
+        for (List<Cell> cells :
+                table.listUnusedColumns(header -> isClusterHeader(header) && !isIgnored(header, options))) {
+            checkHeader(cells, clusters, options).ifPresent(errors::addColumnError);
+        }
     }
 
     /** Returns whether a column with this header may divide a fleet, as a cluster or a zone does. */
@@ -89,32 +99,74 @@ final class RuleColumns {
         return findKind(header).equals(Optional.of(Kind.CLUSTER));
     }
 
+    /** Returns the unused columns that are not ignored and whose normalized header matches {@code headerPattern}. */
+    static List<List<Cell>> listCheckedColumns(Table table, Pattern headerPattern, ReadOptions options) {
+        return table.listUnusedColumns(
+                header -> headerPattern.matcher(normalizeText(header)).matches() && !isIgnored(header, options));
+    }
+
     static boolean isIgnored(String header, ReadOptions options) {
         return OptionValues.containsName(options.ignoredColumns(), header);
     }
 
-    private static void checkColumns(
-            Table table,
-            Predicate<String> isChecked,
-            List<Optional<String>> clusters,
-            ReadOptions options,
-            InputErrors errors) {
-        for (List<Cell> cells :
-                table.listUnusedColumns(header -> isChecked.test(header) && !isIgnored(header, options))) {
-            Kind kind = findKind(cells.get(0).column()).orElseThrow();
-            Map<Optional<String>, Cell> firstCellByCluster = new HashMap<>();
-            for (int index = 0; index < cells.size(); index++) {
-                Cell cell = cells.get(index);
-                if (LabelChecker.isEmpty(cell.text(), options)) {
-                    continue;
-                }
-                Cell firstCell = firstCellByCluster.computeIfAbsent(clusters.get(index), key -> cell);
-                if (affectsResult(kind, cell.text(), firstCell.text())) {
-                    errors.addColumnError(describeColumn(kind, cell, firstCell));
-                    break;
-                }
+    /** Describes the first value that would change the result, if the header suggests a rule. */
+    private static Optional<String> checkHeader(
+            List<Cell> cells, List<Optional<String>> clusters, ReadOptions options) {
+        Optional<Kind> kind = findKind(cells.get(0).column());
+        Map<Optional<String>, Cell> firstCellByCluster = new HashMap<>();
+        for (int index = 0; kind.isPresent() && index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            if (LabelChecker.isEmpty(cell.text(), options)) {
+                continue;
+            }
+            Cell firstCell = firstCellByCluster.computeIfAbsent(clusters.get(index), key -> cell);
+            if (affectsResult(kind.get(), cell.text(), firstCell.text())) {
+                return Optional.of(describeColumn(kind.get().problem, kind.get().remedy, cell, firstCell));
             }
         }
+        return Optional.empty();
+    }
+
+    private static Optional<String> checkDivision(
+            List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, ReadOptions options) {
+        return HostDividers.findDivision(cells, hosts, clusters, options)
+                .map(division -> describeColumn(
+                        "differs from row ROW and no host has two values, so VMs may be unable to move between them",
+                        Kind.CLUSTER.remedy,
+                        division.cell(),
+                        division.firstCell()));
+    }
+
+    /** Describes the first note or setting that mentions a rule. */
+    private static Optional<String> checkText(List<Cell> cells, ReadOptions options) {
+        String key = normalizeText(cells.get(0).column());
+        boolean holdsNotes = NOTES_HEADER.matcher(key).matches();
+        // The settings of RVTools are known, and tags have been parsed.
+        if (!holdsNotes
+                && (options.rvtools() || ImplicitRules.TAGS_HEADER.matcher(key).matches())) {
+            return Optional.empty();
+        }
+        Set<String> texts = new HashSet<>();
+        for (int index = 0; index < cells.size() && (holdsNotes || texts.size() <= MAX_SETTING_COUNT); index++) {
+            Cell cell = cells.get(index);
+            if (cell.text().startsWith("DaemonSet")) {
+                return Optional.of(describeColumn(
+                        "may mark a pod that runs on every host",
+                        "--agent 'HEADER=DaemonSet*' keeps such rows on their hosts",
+                        cell,
+                        cell));
+            }
+            if ((holdsNotes || texts.add(cell.text()))
+                    && RuleTags.mentionsRule(cell.text())
+                    && !LabelChecker.isEmpty(cell.text(), options)) {
+                return Optional.of(describeColumn(
+                        Kind.GROUP.problem,
+                        "A column pinned, anti_affinity_group or affinity_group states the rule",
+                        cell,
+                        cell));
+            }
+        }
+        return Optional.empty();
     }
 
     private static Optional<Kind> findKind(String header) {
@@ -132,27 +184,23 @@ final class RuleColumns {
             case PIN, GROUP -> Flags.isTrue(text) || !(Flags.isFalse(text) || LabelChecker.isPlaceholder(text));
             case MOBILITY -> Flags.isFalse(text);
             case CLUSTER -> !text.equals(firstTextOfCluster);
-            case STATE -> normalizeText(text).matches(INACTIVE_STATE);
-            case TEMPLATE -> Flags.isTrue(text);
             case COUNT -> Character.isDigit(text.charAt(0)) && !text.matches("1([.,]0{1,2})?");
-            case OWNER -> normalizeText(text).startsWith("daemonset");
         };
     }
 
-    private static String describeColumn(Kind kind, Cell cell, Cell firstCell) {
+    private static String describeColumn(String problem, String remedy, Cell cell, Cell firstCell) {
         String header = CharMatcher.javaIsoControl().replaceFrom(cell.column(), ' ');
         String value = quoteText(cell.text());
         return "row " + cell.row() + ": the column " + quoteText(header) + " is not used, but " + value + " "
-                + kind.problem.replace("ROW", Integer.toString(firstCell.row())) + ". "
-                + kind.remedy
-                        .replace("VALUE", value.substring(1, value.length() - 1))
+                + problem.replace("ROW", Integer.toString(firstCell.row())) + ". "
+                + remedy.replace("VALUE", value.substring(1, value.length() - 1))
                         .replace("HEADER", header)
                 + ", and --ignore-column '" + header + "' ignores the column.";
     }
 
-    private static String normalizeText(String text) {
+    static String normalizeText(String text) {
         return CharMatcher.forPredicate(Character::isLetterOrDigit)
-                .retainFrom(text)
+                .retainFrom(FullWidth.convertToAscii(text))
                 .toLowerCase(Locale.ROOT);
     }
 }

@@ -53,6 +53,10 @@ final class RuleReader {
         clusters = new Clusters(names, locations, hosts, inventory, errors);
     }
 
+    List<Optional<String>> getHosts() {
+        return hosts;
+    }
+
     Clusters getClusters() {
         return clusters;
     }
@@ -65,21 +69,26 @@ final class RuleReader {
                 .orElse(Collections.nCopies(names.size(), RvTools.Rules.NONE));
         List<Boolean> flagPins = readPins(ColumnHeaders.PINNED);
         List<Boolean> hostPins = readPins(ColumnHeaders.PINNED_HOST);
+        ImplicitRules implicitRules = new ImplicitRules(table, names, hosts, options, errors);
         List<RowRules> rules = new ArrayList<>();
         for (int index = 0; index < names.size(); index++) {
             List<String> affinity = joinGroups(
-                    affinityGroups.get(index), clusterRules.get(index).affinity());
+                    joinGroups(
+                            affinityGroups.get(index), clusterRules.get(index).affinity()),
+                    implicitRules.getAffinityGroups(index));
             if (affinity.size() > 1) {
-                errors.addError(
-                        names.get(index).createError("has both an affinity_group and an Affinity rule. Keep one."));
+                errors.addError(names.get(index)
+                        .createError("has several affinity groups, in its affinity_group, rules or tags. Keep one."));
             }
             rules.add(new RowRules(
                     Iterables.getFirst(affinity, null),
                     joinGroups(
-                            antiAffinityGroups.get(index),
-                            clusterRules.get(index).antiAffinity()),
+                            joinGroups(
+                                    antiAffinityGroups.get(index),
+                                    clusterRules.get(index).antiAffinity()),
+                            implicitRules.getAntiAffinityGroups(index)),
                     hosts.get(index).orElse(null),
-                    flagPins.get(index) || hostPins.get(index)));
+                    flagPins.get(index) || hostPins.get(index) || implicitRules.isPinned(index)));
         }
         return rules;
     }

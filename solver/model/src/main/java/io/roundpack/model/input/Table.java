@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.Lists;
 import io.roundpack.model.BadInputException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** The header and data rows of a CSV file or a sheet. It records which columns were read. */
 final class Table {
-    private final Row header;
+    private Row header;
     private final char delimiter;
     private final List<Row> rows = new ArrayList<>();
     private final BitSet usedColumns = new BitSet();
@@ -110,6 +111,35 @@ final class Table {
         excludedRowCount += rowNumbers.size();
     }
 
+    List<Row> getRows() {
+        return rows;
+    }
+
+    String getHeaderText(int index) {
+        return header.getField(index);
+    }
+
+    /** Records that the column with exactly this header was read. */
+    void markUsed(String headerText) {
+        usedColumns.set(header.fields().indexOf(headerText));
+    }
+
+    /** Records that the column selected rows, so that it is not listed as unused. */
+    void markFiltered(String headerText) {
+        filteredColumns.set(header.fields().indexOf(headerText));
+    }
+
+    void renameColumn(String headerText, String name) {
+        header = header.withField(header.fields().indexOf(headerText), name);
+    }
+
+    /** Appends a column that has {@code prefix} and the row's number. */
+    void addRowNumbers(String name, String prefix) {
+        int index = header.fields().size();
+        header = header.withField(index, name);
+        rows.replaceAll(row -> row.withField(index, prefix + row.number()));
+    }
+
     /** Returns the cells under the header {@code name}, which messages will call {@code label}. */
     List<Cell> readColumn(String name, String label) {
         int index = getColumnIndex(name);
@@ -121,7 +151,7 @@ final class Table {
         return rows.stream().map(row -> row.getCell(index, label)).toList();
     }
 
-    private int getColumnIndex(String name) {
+    int getColumnIndex(String name) {
         List<Integer> indexes = header.findColumns(name);
         if (indexes.size() > 1) {
             List<String> matches = indexes.stream()
@@ -142,12 +172,13 @@ final class Table {
                 .toList();
     }
 
-    /** Returns the cells of each unused column whose header passes {@code condition}, labelled with that header. */
+    /** Returns the cells, until rows are removed, of each unused column whose header passes {@code condition}, labelled with that header. */
     List<List<Cell>> listUnusedColumns(Predicate<String> condition) {
         return streamUnusedIndexes()
                 .filter(index ->
                         !rows.isEmpty() && condition.test(header.fields().get(index)))
-                .mapToObj(index -> getCells(index, header.fields().get(index)))
+                // A view, because most tests of a column end after its first rows.
+                .mapToObj(index -> Lists.transform(rows, row -> row.getCell(index, header.getField(index))))
                 .toList();
     }
 

@@ -1,7 +1,5 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
-
 import com.google.common.math.LongMath;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
@@ -22,8 +20,6 @@ import java.util.stream.Stream;
 
 /** Builds one workload for each cluster from the columns of a CSV file or sheet that the options select. */
 final class TableWorkloadParser {
-    private static final Pattern TOTAL_LABEL = Pattern.compile(
-            "(grand )?(totals?|totale|totaal|sum|summe|somme|suma|gesamt|ergebnis):?", Pattern.CASE_INSENSITIVE);
     private static final Pattern COUNT = Pattern.compile("\\d{1,18}([.,]0{1,2})?");
 
     private final InputOptions options;
@@ -55,12 +51,11 @@ final class TableWorkloadParser {
         headers.checkOptions();
         ResourceReader resourceReader = new ResourceReader(options, headers, errors);
         Table table = new Table(findHeader(file), errors);
-        RowRoles roles = new RowRoles(table, headers, reading);
-        if (reading.rvtools()) {
-            RvTools.markRows(table, roles, reading);
-        }
+        String nameHeader = headers.getHeader(ColumnHeaders.NAME);
+        boolean hasNames = table.hasColumn(nameHeader);
+        RowRoles roles = new TablePreparer(table, headers, options, errors).prepareTable(hosts.entries());
         UnplannedRows unplannedRows = new UnplannedRows(table, roles, headers, hosts.entries(), reading, errors);
-        List<Cell> nameCells = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
+        List<Cell> nameCells = table.readColumn(nameHeader, ColumnHeaders.NAME);
         errors.setRowNames(nameCells);
         SizeLimits.checkWorkloadSize(
                 /* row= */ 1, /* vmCount= */ 0, options.host().size());
@@ -71,9 +66,14 @@ final class TableWorkloadParser {
         List<Optional<String>> clusters = ruleReader.getClusters().getRowClusters();
         Optional<List<Cell>> countCells = headers.readOptionalColumn(table, ColumnHeaders.COUNT);
         List<Long> counts = parseCounts(nameCells, countCells);
-        checkNames(nameCells, columns, /* hasOtherTotals= */ countCells.isPresent() || table.getExcludedRowCount() > 0);
+        checkNames(nameCells);
+        if (!hasNames) {
+            VmNames.checkNoNameColumn(table, reading, errors);
+        }
+        UnlabelledTotals.checkRows(
+                nameCells, hasNames ? nameHeader : null, columns, ruleReader.getHosts(), reading, errors);
         List<String> names = VmNames.assignNames(nameCells, clusters, table, headers, errors);
-        RuleColumns.checkVmColumns(table, clusters, reading, errors);
+        RuleColumns.checkVmColumns(table, ruleReader.getHosts(), clusters, reading, errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns);
         if (!errors.isEmpty()) {
             // Alone, such a row refuses only its cluster.
@@ -121,19 +121,25 @@ final class TableWorkloadParser {
     }
 
     private HeaderMatch findHeader(InputFile file) {
-        HeaderMatch match = file.findHeader(
-                reading.sheet(),
-                RvTools.VM_SHEET,
-                Stream.concat(
-                                headers.listRequiredHeaders().stream(),
-                                RowFilter.parseFilters(reading).stream().map(RowFilter::header))
-                        .distinct()
-                        .map(header -> reading.rvtools() ? RvTools.listSpellings(header) : List.of(header))
-                        .toList());
+        List<String> filterHeaders =
+                RowFilter.parseFilters(reading).stream().map(RowFilter::header).toList();
+        List<List<String>> requiredColumns = Stream.concat(
+                        headers.listRequiredHeaders().stream(), filterHeaders.stream())
+                .distinct()
+                .map(header -> reading.rvtools() ? RvTools.listSpellings(header) : List.of(header))
+                .toList();
+        HeaderMatch match = file.findHeader(reading.sheet(), RvTools.VM_SHEET, requiredColumns);
+        boolean suggestsRvTools = !reading.rvtools()
+                && match.header().hasColumn("VM")
+                && match.header().hasColumn("Powerstate");
+        if (match.missingColumns().equals(List.of(List.of(ColumnHeaders.NAME)))
+                && headers.allowsMissingNames()
+                && !suggestsRvTools
+                && !OptionValues.containsName(filterHeaders, ColumnHeaders.NAME)) {
+            match = file.findHeader(
+                    reading.sheet(), RvTools.VM_SHEET, requiredColumns.subList(1, requiredColumns.size()));
+        }
         if (!match.isComplete()) {
-            boolean suggestsRvTools = !reading.rvtools()
-                    && match.header().hasColumn("VM")
-                    && match.header().hasColumn("Powerstate");
             throw match.createError(
                     suggestsRvTools
                             ? "Pass --rvtools for a vInfo sheet of RVTools."
@@ -163,21 +169,12 @@ final class TableWorkloadParser {
         return new BigDecimal(cell.text().replace(',', '.')).longValueExact();
     }
 
-    /** With {@code hasOtherTotals}, a total row need not equal the sum of the rows that were read. */
-    private void checkNames(List<Cell> names, List<ResourceColumn> columns, boolean hasOtherTotals) {
-        for (int index = 0; index < names.size(); index++) {
-            Cell name = names.get(index);
-            int rowIndex = index;
+    private void checkNames(List<Cell> names) {
+        for (Cell name : names) {
             try {
                 if (LabelReader.checkLength(name).text().isEmpty()
                         || name.text().equals(Cell.UNCALCULATED)) {
                     throw name.createError("is missing.");
-                }
-                if (TOTAL_LABEL.matcher(name.text()).matches()
-                        && !reading.literalValues().contains(name.text())
-                        && (hasOtherTotals || columns.stream().anyMatch(column -> column.isSumOfOtherRows(rowIndex)))) {
-                    throw name.createError("is the sum of the other rows, not a VM. Delete the row, or pass --exclude "
-                            + quoteText(headers.getHeader(ColumnHeaders.NAME) + "=" + name.text()) + ".");
                 }
             } catch (RowException e) {
                 errors.addError(e);

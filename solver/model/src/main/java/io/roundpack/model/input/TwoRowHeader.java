@@ -31,20 +31,22 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
         return new Row(lower.header().number(), fields);
     }
 
-    /** The second row of a header has no name of a VM or host, no number, and a unit or a merged cell. */
+    /** The second row of a header has no name of a VM or host, no number, and a unit, a symbol or a merged cell. */
     private boolean continuesHeader() {
         List<String> fields = lower.header().fields();
         return requiredColumns.get(0).stream()
                         .flatMap(name -> upper.header().findColumns(name).stream())
                         .allMatch(index -> getLowerText(index).isEmpty() || isRepeated(index))
                 && fields.stream().noneMatch(DIGITS::matchesAnyOf)
-                && IntStream.range(0, fields.size()).anyMatch(index -> isUnit(fields.get(index)) || isRepeated(index));
+                && IntStream.range(0, fields.size())
+                        .anyMatch(
+                                index -> isUnit(fields.get(index)) || isSymbol(fields.get(index)) || isRepeated(index));
     }
 
     private String nameColumn(int index, String heading) {
         String upperText = getUpperText(index);
         String lowerText = getLowerText(index);
-        if (lowerText.isEmpty()) {
+        if (lowerText.isEmpty() || (isSymbol(lowerText) && !lower.isComplete())) {
             return upperText;
         }
         // Above a complete header, the upper row may be a title.
@@ -62,7 +64,7 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
         }
         boolean spansColumns =
                 getUpperText(index + 1).isEmpty() && !getLowerText(index + 1).isEmpty();
-        return isKnown(upperText) && !spansColumns ? upperText : lowerText;
+        return (upper.isComplete() || isKnown(upperText)) && !spansColumns ? upperText : lowerText;
     }
 
     private boolean isKnown(String header) {
@@ -73,6 +75,11 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
 
     private boolean isRepeated(int index) {
         return !getLowerText(index).isEmpty() && getLowerText(index).equals(getUpperText(index));
+    }
+
+    /** Such as # or - in place of a unit. */
+    private static boolean isSymbol(String text) {
+        return !text.isEmpty() && text.chars().noneMatch(Character::isLetterOrDigit);
     }
 
     private static boolean isUnit(String text) {

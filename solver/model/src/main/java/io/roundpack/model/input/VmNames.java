@@ -3,17 +3,27 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
+import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Gives each row a name that is unique within its cluster. */
 final class VmNames {
+    private static final Pattern TIME_HEADER =
+            Pattern.compile(".*(time|timestamp|date|sample|interval)(utc|ms|s)?|ts|day|hour");
+    private static final Pattern NAME_HEADER = Pattern.compile(".*(name|id)|vm|server|item");
+
     private record ClusterName(Optional<String> cluster, String name) {}
 
     private VmNames() {}
@@ -32,7 +42,7 @@ final class VmNames {
             return texts;
         }
         Optional<List<Cell>> namespaces = headers.readOptionalColumn(table, ColumnHeaders.NAMESPACE);
-        String remedy = describeRemedy(table);
+        Supplier<String> remedy = Suppliers.memoize(() -> describeRemedy(table, cells));
         Map<ClusterName, Cell> firstUses = new HashMap<>();
         List<String> names = new ArrayList<>();
         for (int index = 0; index < cells.size(); index++) {
@@ -46,20 +56,65 @@ final class VmNames {
                 errors.addError(new RowException(
                         cell.row(),
                         "duplicate name",
-                        "duplicate name " + quoteText(name) + ", first used in row " + firstUse.row() + ". " + remedy));
+                        "duplicate name " + quoteText(name) + ", first used in row " + firstUse.row() + ". "
+                                + remedy.get()));
             }
             names.add(name);
         }
         return names;
     }
 
-    private static String describeRemedy(Table table) {
+    private static String describeRemedy(Table table, List<Cell> names) {
+        for (List<Cell> times : table.listUnusedColumns(header -> true)) {
+            if (isSampleTime(times, names)) {
+                Cell latest = times.get(times.size() - 1);
+                return "The rows look like samples of each VM over " + quoteText(latest.column())
+                        + ". Export one row for each VM with its peak or a percentile, or select one sample with --include "
+                        + quoteText(latest.column() + "=" + latest.text()) + ".";
+            }
+        }
         String header = table.listUnusedColumns(text -> normalizeName(text).endsWith("id")).stream()
-                .filter(cells -> cells.stream().map(Cell::text).distinct().count() == cells.size())
+                .filter(cells -> countTexts(cells) == cells.size())
                 .map(cells -> cells.get(0).column())
                 .findFirst()
                 .orElse("HEADER");
-        return "Pass --column " + quoteText("name=" + header) + " to name all VMs by a unique column, or --column "
-                + quoteText("namespace=" + header) + " to qualify only the repeated names.";
+        return "If the rows are different VMs, pass --column " + quoteText("name=" + header)
+                + " to name all VMs by a unique column, or --column " + quoteText("namespace=" + header)
+                + " to qualify only the repeated names. If they are samples, disks or containers of one VM, combine"
+                + " them into one row.";
+    }
+
+    /** In a time series most names repeat, each time at another time. Namesakes with creation dates are few. */
+    private static boolean isSampleTime(List<Cell> times, List<Cell> names) {
+        String header = RuleColumns.normalizeText(times.get(0).column());
+        return (TIME_HEADER.matcher(header).matches()
+                        || Dates.isDateOrTime(times.get(0).text()))
+                && !header.contains("creat")
+                && 3 * countTexts(names) <= 2 * names.size()
+                && Streams.zip(names.stream(), times.stream(), (name, time) -> List.of(name.text(), time.text()))
+                                .distinct()
+                                .count()
+                        == names.size();
+    }
+
+    private static long countTexts(List<Cell> cells) {
+        return cells.stream().map(Cell::text).distinct().count();
+    }
+
+    /** Refuses a table without names if an unused column may hold them under another header. */
+    static void checkNoNameColumn(Table table, ReadOptions options, InputErrors errors) {
+        table
+                .listUnusedColumns(header ->
+                        !RuleColumns.isIgnored(header, options) && !RuleColumns.isIgnored(ColumnHeaders.NAME, options))
+                .stream()
+                .filter(cells -> NAME_HEADER
+                                .matcher(RuleColumns.normalizeText(cells.get(0).column()))
+                                .matches()
+                        || cells.stream()
+                                .anyMatch(cell -> !cell.text().isEmpty() && !QuantityText.isQuantity(cell.text())))
+                .max(Comparator.comparingLong(VmNames::countTexts))
+                .ifPresent(cells -> errors.addColumnError("the header has no column \"name\". Pass --column "
+                        + quoteText("name=" + cells.get(0).column()) + " or another column with the VMs' names, or"
+                        + " --ignore-column name to name them by their row numbers."));
     }
 }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.dhatim.fastexcel.reader.CellType;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of a sheet to text. */
@@ -60,7 +59,8 @@ final class XlsxCells {
                 fields.add("");
                 continue;
             }
-            boolean isFormula = cell.getType() == CellType.FORMULA;
+            // The library gives the type FORMULA to some plain strings too.
+            boolean isFormula = cell.getFormula() != null;
             if (isFormula) {
                 formulas.put(fields.size(), cell.getFormula());
             }

@@ -38,6 +38,8 @@ class CsvDialectTest {
                 "name\tnote\tcpu\tmemory\na\t\t1.5\t2,048\nb\t\t2\t5.12E+02\n",
                 "VM export, January\n,,\nNAME, Cpu ,Memory\n\na , 1.5, 2048\n,,\nb,2,512\n\n",
                 "memory,note,name,cpu,\n2048,\"two\nlines\",a,1.5,\n512,,b,2\n",
+                "name,cpu,memory\n,#,-\na,1.5,2048\nb,2,512\n",
+                "name,\uFF43\uFF50\uFF55,memory\na,\uFF11\uFF0E\uFF15,2048\nb,\uFF12,512\n",
                 "name|cpu|memory\ra|1.5|2048|\rb|2|512|\r",
             })
     void spreadsheetDialectsGiveTheSameInstance(String text) {
@@ -61,7 +63,7 @@ class CsvDialectTest {
             a,1,1/b,1 => row 3: "b,1" has 2 fields, but the header has 3
             a,1,5,1 => row 2: "a,1,5,1" has 4 fields, but the header has 3
             a,1,1/"b,1 => row 3: a quoted field is malformed or truncated
-            a,1,1/b,2,2/Total,3,3 => row 4: name "Total" is the sum of the other rows
+            a,1,1/b,2,2/Total,4,3 => row 4: "Total" may be a total
             / => the file has no VMs
             """)
     void badRowsAreRefusedByFileRowAndValue(String rows, String expectedMessage) {

@@ -32,11 +32,7 @@ class RuleColumnTest {
             nodeSelector         | <none>     | disk=ssd    | pinned=nodeSelector
             Do not move          | no         | yes         | pinned=Do not move
             Movable              | yes        | no          | A column named pinned
-            Powerstate           | poweredOn  | poweredOff  | Powerstate=poweredOff
-            Status               | ACTIVE     | SHUTOFF     | Status=SHUTOFF
-            Template             | False      | True        | Template=True
             COPIES               | 1          | 6           | count=COPIES
-            Controlled By        | ReplicaSet | DaemonSet/x | Controlled By=DaemonSet*
             """)
     void ruleColumnMustBeUsedOrIgnoredByNameOnlyIfItsValuesMatter(
             String header, String harmlessValue, String ruleValue, String expectedRemedy) {
@@ -136,8 +132,7 @@ class RuleColumnTest {
 
         assertThat(listVmNames(workload)).containsExactly("a", "b");
         assertThat(workload.getSource().excludedRowCount()).isEqualTo(3);
-        assertThatThrownBy(() -> readCsv(text + "Total,7,east,\n", options))
-                .hasMessageContaining("sum of the other rows");
+        assertThat(listVmNames(readCsv(text + "Total,102,east,\n", options))).containsExactly("a", "b");
         assertThatThrownBy(() ->
                         readCsv(text, createOptions(HOST, reading -> reading.setExclude(List.of("Sight=west")))))
                 .hasMessageContaining("no column \"Sight\"");

@@ -1,0 +1,141 @@
+package io.roundpack.model.input;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.math.DoubleMath;
+import io.roundpack.model.ReadOptions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Finds the unused columns that are constant on each host and divide the hosts, as a cluster does. */
+final class HostDividers {
+    /** Values that are unrelated to the hosts must be this unlikely to be constant on each. */
+    private static final double MIN_BITS = 8;
+
+    /** Up to this many hosts may each have a value of their own. With more, the column identifies the host. */
+    private static final int MAX_SINGLE_HOST_PART_COUNT = 3;
+
+    static final Pattern CLUSTER_HEADER = Pattern.compile(
+            "(parent|k8s|kubernetes|vmware|vsphere|vcenter|host|node|compute|esxi?|drs|hyperv|failover)*cluster(name|id)?");
+    private static final Pattern BOUNDARY_HEADER = Pattern.compile(
+            ".*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host)(pool|group)|faultdomain)s?(name|id)?");
+    private static final Pattern BOUNDARY_VALUE = Pattern.compile("(?i)cluster|dmz");
+
+    /** VMs move freely between hosts that differ in these. */
+    private static final Pattern HOST_DETAIL_HEADER = Pattern.compile(
+            ".*(rack|chassis|enclosure|model|vendor|version|build|serial|uptime|state|status|ip|address|fqdn).*"
+                    + "|.*(host|node|hypervisor|esxi?)(name|id|uuid|ref)?");
+
+    /** These describe the VM, and follow the hosts wherever a deployment's VMs were placed together. */
+    private static final Pattern VM_DETAIL_HEADER = Pattern.compile(
+            "(guest)?os(name|type)?|.*(owner|team|app|application|service|flavor|image|namespace|folder|created.*)(name)?");
+
+    /** The first cell of a host, and the number of its rows. */
+    private static final class HostValue {
+        private final Cell cell;
+        private final Optional<String> cluster;
+        private int rowCount;
+
+        HostValue(Cell cell, Optional<String> cluster) {
+            this.cell = cell;
+            this.cluster = cluster;
+        }
+    }
+
+    /** The cells of two hosts in different parts. */
+    record Division(Cell firstCell, Cell cell) {}
+
+    private HostDividers() {}
+
+    /** Returns the header of a column that is named as a cluster and has the values of one, such as Parent Cluster. */
+    static Optional<String> findClusterHeader(Table table, List<Optional<String>> hosts, ReadOptions options) {
+        List<Optional<String>> noClusters = Collections.nCopies(hosts.size(), Optional.empty());
+        return RuleColumns.listCheckedColumns(table, CLUSTER_HEADER, options).stream()
+                .filter(cells -> groupByCluster(cells, hosts, noClusters, /* skipsEmptyCells= */ false).stream()
+                        .anyMatch(
+                                values -> countRowsByValue(values).elementSet().size() > 1))
+                .map(cells -> cells.get(0).column())
+                .findFirst();
+    }
+
+    /** Returns the first division of a cluster by the column {@code cells}. */
+    static Optional<Division> findDivision(
+            List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, ReadOptions options) {
+        String key = RuleColumns.normalizeText(cells.get(0).column());
+        boolean namesBoundary = BOUNDARY_HEADER.matcher(key).matches();
+        boolean namesDetail = HOST_DETAIL_HEADER.matcher(key).matches()
+                || VM_DETAIL_HEADER.matcher(key).matches();
+        // The many columns of RVTools are known, and some, such as the datastore, often follow the host.
+        if (options.rvtools() || (namesDetail && !namesBoundary)) {
+            return Optional.empty();
+        }
+        for (List<HostValue> values : groupByCluster(cells, hosts, clusters, /* skipsEmptyCells= */ !namesBoundary)) {
+            Cell first = values.get(0).cell;
+            for (HostValue value : values) {
+                if (!value.cell.text().equals(first.text())) {
+                    if (namesBoundary || isUnlikelyCoincidence(values)) {
+                        return Optional.of(new Division(first, value.cell));
+                    }
+                    break;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the value of each host, by cluster; nothing if a host has two values. */
+    private static Collection<List<HostValue>> groupByCluster(
+            List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, boolean skipsEmptyCells) {
+        Map<String, HostValue> valuesByHost = new LinkedHashMap<>();
+        for (int index = 0; index < cells.size(); index++) {
+            if (hosts.get(index).isEmpty()) {
+                continue;
+            }
+            Cell cell = cells.get(index);
+            if (!skipsEmptyCells || !cell.text().isEmpty()) {
+                Optional<String> cluster = clusters.get(index);
+                HostValue value =
+                        valuesByHost.computeIfAbsent(hosts.get(index).get(), host -> new HostValue(cell, cluster));
+                if (!value.cell.text().equals(cell.text())) {
+                    return List.of();
+                }
+                value.rowCount++;
+            }
+        }
+        Map<Optional<String>, List<HostValue>> valuesByCluster = new LinkedHashMap<>();
+        for (HostValue value : valuesByHost.values()) {
+            valuesByCluster
+                    .computeIfAbsent(value.cluster, key -> new ArrayList<>())
+                    .add(value);
+        }
+        return valuesByCluster.values();
+    }
+
+    private static Multiset<String> countRowsByValue(List<HostValue> values) {
+        Multiset<String> rowCounts = HashMultiset.create();
+        values.forEach(value -> rowCounts.add(value.cell.text(), value.rowCount));
+        return rowCounts;
+    }
+
+    private static boolean isUnlikelyCoincidence(List<HostValue> values) {
+        Multiset<String> rowCounts = countRowsByValue(values);
+        int partCount = rowCounts.elementSet().size();
+        // Numbers are quantities, which a packing groups by itself.
+        if ((partCount == values.size() && partCount > MAX_SINGLE_HOST_PART_COUNT)
+                || rowCounts.elementSet().stream().allMatch(QuantityText::isQuantity)) {
+            return false;
+        }
+        double bits = 0;
+        for (HostValue value : values) {
+            bits += (value.rowCount - 1)
+                    * DoubleMath.log2((double) rowCounts.size() / rowCounts.count(value.cell.text()));
+        }
+        return bits >= MIN_BITS || (bits > 0 && rowCounts.elementSet().stream().anyMatch(BOUNDARY_VALUE.asPredicate()));
+    }
+}

@@ -1,0 +1,84 @@
+package io.roundpack.model.input;
+
+import io.roundpack.model.ReadOptions;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Recognizes the columns that say whether a VM runs, by their headers or by their values. */
+final class StateColumns {
+    static final Pattern POWER_HEADER = Pattern.compile(".*power(state|status)|power|(pod|status)?phase|clientstatus");
+    static final Pattern STATE_HEADER = Pattern.compile(
+            POWER_HEADER
+                    + "|(osextsts)?(vm|instance|server|connection|pod|run|runtime|current)?(state|status)|zustand|estado|\u00E9tat|statut|stato");
+
+    /** The state of something inside or beside the VM, which may be stopped while the VM runs. */
+    private static final Pattern COMPONENT_HEADER = Pattern.compile(
+            ".*(guest|tools|agent|service|backup|replica|heartbeat|monitor|health|ping|link|job|task|antivirus|firewall"
+                    + "|desired|action|policy|response|last|previous).*");
+
+    /** A column with more values than this holds no states. */
+    private static final int MAX_STATE_COUNT = 30;
+
+    private StateColumns() {}
+
+    static boolean hasStateColumn(Table table) {
+        return !table.listUnusedColumns(header ->
+                        STATE_HEADER.matcher(RuleColumns.normalizeText(header)).matches())
+                .isEmpty();
+    }
+
+    /**
+     * Returns a cell whose VM may not be running. Beside running VMs, that is any state which is not known to use capacity.
+     *
+     * @param testsAnyHeader whether the values alone may show that the column holds states
+     */
+    static Optional<Cell> findDoubtfulCell(
+            List<Cell> cells, List<Optional<String>> hosts, boolean testsAnyHeader, ReadOptions options) {
+        String key = RuleColumns.normalizeText(cells.get(0).column());
+        boolean hasStateHeader = STATE_HEADER.matcher(key).matches();
+        if (!hasStateHeader && (!testsAnyHeader || COMPONENT_HEADER.matcher(key).matches())) {
+            return Optional.empty();
+        }
+        Map<String, Cell> firstCells = new LinkedHashMap<>();
+        for (Cell cell : cells) {
+            firstCells.putIfAbsent(cell.text(), cell);
+            if (!hasStateHeader && firstCells.size() > MAX_STATE_COUNT) {
+                return Optional.empty();
+            }
+        }
+        firstCells.keySet().removeIf(text -> LabelChecker.isEmpty(text, options));
+        Map<String, VmState> states = new HashMap<>();
+        firstCells.keySet().forEach(text -> states.put(text, VmState.parseState(text)));
+        boolean holdsStates = hasStateHeader
+                ? hasRunningState(states.values())
+                        || (states.size() > 1 && POWER_HEADER.matcher(key).matches())
+                : states.containsValue(VmState.RUNNING);
+        return firstCells.values().stream()
+                .filter(cell -> switch (states.getOrDefault(cell.text(), VmState.UNKNOWN)) {
+                    case RUNNING, ACTIVE, OCCUPYING -> false;
+                    case STOPPED -> true;
+                    case OFF, FINISHED, UNREACHABLE, RETIRED -> hasStateHeader || holdsStates;
+                    case UNKNOWN ->
+                        holdsStates || (hasStateHeader && states.size() > 1 && marksHostlessRows(cell, cells, hosts));
+                })
+                // Of unknown words, the last to occur is the least likely to mean running.
+                .reduce((first, second) -> states.get(first.text()) == VmState.UNKNOWN ? second : first);
+    }
+
+    private static boolean hasRunningState(Collection<VmState> states) {
+        return states.stream().anyMatch(VmState::isRunning);
+    }
+
+    /** A hypervisor shows no host for a stopped VM, in any language. */
+    private static boolean marksHostlessRows(Cell cell, List<Cell> cells, List<Optional<String>> hosts) {
+        return IntStream.range(0, cells.size())
+                .allMatch(index -> cells.get(index).text().equals(cell.text())
+                        == hosts.get(index).isEmpty());
+    }
+}
