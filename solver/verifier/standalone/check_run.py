@@ -146,7 +146,9 @@ def check_unplanned_vms(directory, instance, result, actions):
     rows = read_rows(directory / "unplanned.csv")
     is_complete = [row[:3] for row in rows] == [[vm["name"], vm["kind"], vm["host"]] for vm in vms]
     check_condition(is_complete, "unplanned.csv must list each unplanned VM once")
-    for name, kind, host, action in rows:
+    for name, kind, host, action, target in rows:
+        is_on = not target or actions.get(target) in ("keep", "power_on", "add")
+        check_condition(is_on, f"unplanned.csv relocates {name!r} to a host that runs no VM")
         if kind == "immovable":
             check_condition(actions[host] in ("unchanged", "maintenance"), f"hosts.csv changes the host of {name!r}")
         if actions[host] in ("power_off", "maintenance"):

@@ -119,7 +119,8 @@ public final class InputSummary {
                 .map(host -> quoteText(host.name()))
                 .toList();
         if (!unavailableHosts.isEmpty()) {
-            warnings.add("Hosts that are disconnected or filled by excluded rows: " + joinEntries(unavailableHosts)
+            warnings.add("Hosts that are disconnected, filled by excluded rows, or report VMs that the input lacks: "
+                    + joinEntries(unavailableHosts)
                     + ". They stay as they are, and neither they nor the VMs left on them are counted.");
         }
         List<String> vms = plan.listVmsToRelocate().stream()
@@ -130,7 +131,7 @@ public final class InputSummary {
                     "Stopped VMs, templates and other unplanned VMs that must leave a host which is emptied or has no"
                             + " storage for them: " + vms.size() + " (" + joinEntries(vms) + "). "
                             + PlanCsv.UNPLANNED_FILE_NAME
-                            + " lists them with the action relocate. Move them before the plan runs.");
+                            + " lists them with the action relocate and, where one has room, a target host.");
         }
         return warnings;
     }

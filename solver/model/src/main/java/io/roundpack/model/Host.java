@@ -16,7 +16,7 @@ public record Host(String name, State state, List<BigDecimal> capacities) {
         OFF,
         /** Must be evacuated, and is the target of no move. */
         MAINTENANCE,
-        /** Disconnected, or filled by unplanned VMs. It holds no VM of the placement, and is not powered off. */
+        /** Disconnected, or running VMs that the plan cannot account for. It holds no VM of the placement, and is not powered off. */
         UNAVAILABLE
     }
 

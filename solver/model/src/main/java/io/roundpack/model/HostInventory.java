@@ -40,8 +40,6 @@ final class HostInventory {
             for (UnplannedVm vm : unplannedVms) {
                 if (vm.kind() == UnplannedVm.Kind.IMMOVABLE) {
                     idleHosts.put(vm.host(), new Host(vm.host(), Host.State.UNAVAILABLE));
-                } else if (vm.kind() == UnplannedVm.Kind.AGENT) {
-                    idleHosts.putIfAbsent(vm.host(), new Host(vm.host(), Host.State.ON));
                 }
             }
         }

@@ -50,7 +50,7 @@ public final class Workload {
      * Creates a workload.
      *
      * @param resources the size that is planned for: no host that accepts VMs may be smaller
-     * @param inventory all existing hosts; empty if they are those on which {@code vms} and {@code unplannedVms} run
+     * @param inventory all existing hosts; empty if they are the hosts of {@code vms} and of the immovable VMs
      * @throws BadInputException if there is no VM, a name is repeated, a VM contradicts {@code inventory}, or no
      *     placement exists
      */

@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
@@ -110,13 +111,14 @@ public final class PlanCsv {
     /** Lists every unplanned VM with its action. */
     public static byte[] formatUnplannedVms(Plan plan) {
         return formatTable(
-                List.of("name", "kind", "host", "action"),
+                List.of("name", "kind", "host", "action", "to_host"),
                 plan.listUnplannedActions().stream()
                         .map(action -> List.of(
                                 action.vm().name(),
                                 Ascii.toLowerCase(action.vm().kind().name()),
                                 action.vm().host(),
-                                Ascii.toLowerCase(action.kind().name())))
+                                Ascii.toLowerCase(action.kind().name()),
+                                Strings.nullToEmpty(action.targetHost())))
                         .toList());
     }
 

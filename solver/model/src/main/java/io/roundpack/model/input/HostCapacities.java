@@ -28,7 +28,9 @@ final class HostCapacities {
     /** Units differ by a factor of at least 1,000, so two capacities within this factor have the same one. */
     private static final BigDecimal MAX_SIZE_RATIO = BigDecimal.valueOf(100);
 
-    private static final Pattern NO_RESOURCE = Pattern.compile("(?i:.*[ _]id|id|count|row|index)|.*[a-z]I[dD]");
+    private static final Pattern OTHER_RESOURCE =
+            Pattern.compile("(max|local|ephemeral)?(disk|storage|iops|net(work)?|bandwidth|v?gpus?|pods|cpu|mem)");
+    private static final Pattern IDENTIFIER = Pattern.compile("(?i:.*[ _]id|id|row|index)|.*[a-z]I[dD]");
 
     /** A resource that most inventories have, with the names that it goes by and its headers in a hosts file. */
     private record CommonResource(String name, Pattern names, List<String> headers) {}
@@ -98,6 +100,7 @@ final class HostCapacities {
             if (largestHost.keySet().stream()
                             .noneMatch(name ->
                                     common.names.matcher(normalizeName(name)).matches())
+                    && !isUsage(common.name)
                     && findHeader(common.name, Unit.NONE) != null
                     && (requiresCommonResources
                             || vmHeader.get()
@@ -140,18 +143,31 @@ final class HostCapacities {
         }
     }
 
-    /** Without --host, each column of numbers that both tables have is a resource. */
+    /** Without --host, a column of numbers that both tables have is a resource if its name says so, and else refused. */
     private void addSharedColumns(Supplier<Optional<Row>> vmHeader) {
-        for (List<Cell> cells :
-                table.listUnusedColumns(header -> !NO_RESOURCE.matcher(header).matches())) {
+        for (List<Cell> cells : table.listUnusedColumns(
+                header -> !IDENTIFIER.matcher(header).matches() && !RuleColumns.isIgnored(header, reading))) {
             String name = Header.parseHeader(cells.get(0).column()).name();
             if (!ColumnHeaders.isSpecialColumn(name)
+                    && !isUsage(name)
                     && cells.stream().anyMatch(cell -> !cell.text().isEmpty())
                     && cells.stream().allMatch(cell -> cell.text().isEmpty() || isQuantity(cell.text()))
                     && vmHeader.get().filter(row -> row.hasColumn(name)).isPresent()) {
-                addResource(name);
+                if (OTHER_RESOURCE.matcher(normalizeName(name)).matches()) {
+                    addResource(name);
+                } else {
+                    String header = cells.get(0).column();
+                    errors.addColumnError("both files have a column " + quoteText(name)
+                            + " of numbers. Pass --hosts-column " + quoteText(name + "=" + header)
+                            + " if it is a resource, or else --ignore-column " + quoteText(header) + ".");
+                }
             }
         }
+    }
+
+    /** Proxmox has the capacities in maxcpu and maxmem, and the current usage in cpu and mem. */
+    private boolean isUsage(String name) {
+        return table.hasColumn("max" + name);
     }
 
     private static boolean isQuantity(String text) {

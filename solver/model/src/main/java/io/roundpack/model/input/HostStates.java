@@ -118,7 +118,8 @@ final class HostStates {
                             + " may keep VMs off the host. Select it with"
                             + " --hosts-column " + quoteText("state=" + header) + " or "
                             + quoteText("maintenance=" + header)
-                            + ", remove such hosts from the file, or pass --ignore-column " + quoteText(header) + "."));
+                            + ", leave such hosts out with --exclude, or pass --ignore-column " + quoteText(header)
+                            + "."));
         }
     }
 

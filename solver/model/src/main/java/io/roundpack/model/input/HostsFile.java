@@ -33,13 +33,20 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
     private static final List<String> NAME_HEADERS = List.of(
             "name", "host", "Host Name", "Hypervisor Hostname", "node", "Node Name", "VMHost", "ESX Host", "vHostName");
     private static final List<String> CLUSTER_HEADERS = List.of("cluster", "Cluster Name", "Parent Cluster", "Parent");
+    private static final List<String> VM_COUNT_HEADERS = List.of("# VMs", "Running VMs", "VM Count", "Guest VM Count");
+
     /** Other sheets of an export, such as that of the snapshots, also have columns Name, Host and State. */
     private static final Pattern HOSTS_SHEET = Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
 
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand|sub) ?)?(totals?|sum|average):?");
 
-    /** A host, and the row that lists it. Its capacities are in the order of the resources. */
-    record Entry(String origin, Host host, Clusters.Location location) {}
+    /**
+     * A host, with its capacities in the order of the resources.
+     *
+     * @param origin the row that lists it, for messages
+     * @param runsVms whether that row counts running VMs
+     */
+    record Entry(String origin, Host host, Clusters.Location location, boolean runsVms) {}
 
     /** Returns no entries if {@code options} name no hosts file. {@link HostCapacities} explains the finder. */
     static HostsFile readFile(InputOptions options, Function<InputOptions, Optional<Row>> vmHeaderFinder) {
@@ -102,6 +109,10 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
                 reading,
                 errors);
         List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, reading, errors);
+        Optional<List<Cell>> vmCounts = VM_COUNT_HEADERS.stream()
+                .filter(header -> table.hasColumn(header) && !RuleColumns.isIgnored(header, reading))
+                .findFirst()
+                .map(table::readFilterColumn);
         HostCapacities capacities = new HostCapacities(table, options, states, vmHeaderFinder, errors);
         RuleColumns.checkHostColumns(
                 table, locations.stream().map(Clusters.Location::formatKey).toList(), reading, errors);
@@ -114,7 +125,8 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
             entries.add(new Entry(
                     "row " + nameCells.get(index).row() + " of --hosts",
                     new Host(names.get(index).orElseThrow(), states.get(index), capacities.getCapacities(index)),
-                    locations.get(index)));
+                    locations.get(index),
+                    vmCounts.isPresent() && vmCounts.get().get(index).text().matches("[1-9]\\d*")));
         }
         return new HostsFile(entries, capacities.getCompletedOptions(), table.listUnusedHeaders());
     }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the rows that are not placed out of a VM table, and keeps those that name a planned host. A host is planned if
- * --hosts lists it, or a row that is not excluded runs on it. An excluded row that runs there stays in the table.
+ * --hosts lists it, or a VM to place runs on it: one with only agents may be drained. An excluded row that runs on a
+ * planned host stays in the table.
  */
 final class UnplannedRows {
     private static final Pattern STORAGE_NAME =
@@ -87,21 +88,28 @@ final class UnplannedRows {
 
     private void findPlannedHosts(Optional<List<Cell>> hostCells, List<HostsFile.Entry> inventory) {
         inventory.forEach(entry -> plannedHosts.put(getKey(entry.host().name()), entry.host()));
-        Set<String> disconnectedKeys = new HashSet<>();
+        Set<String> unavailableKeys = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {
             int row = names.get(index).row();
             String text = hostCells.isPresent() ? hostCells.get().get(index).text() : "";
             String key = LabelChecker.isEmpty(text, options) ? "" : getKey(text);
             hostKeys.add(key);
-            if (!key.isEmpty() && roles.isRunning(row) && !roles.isExcluded(row)) {
+            if (!key.isEmpty() && roles.isRunning(row) && !roles.isExcluded(row) && !roles.hasRole(row, Role.AGENT)) {
                 plannedHosts.computeIfAbsent(key, unused -> new Host(text, Host.State.ON));
             }
             if (roles.hasRole(row, Role.DISCONNECTED)) {
-                disconnectedKeys.add(key);
+                unavailableKeys.add(key);
             }
         }
+        // The VM table is truncated or filtered if it has no row for a host that reports VMs.
+        Set<String> namedKeys = Set.copyOf(hostKeys);
+        inventory.stream()
+                .filter(entry -> entry.runsVms() && hostCells.isPresent())
+                .map(entry -> getKey(entry.host().name()))
+                .filter(key -> !namedKeys.contains(key))
+                .forEach(unavailableKeys::add);
         plannedHosts.replaceAll(
-                (key, host) -> disconnectedKeys.contains(key) ? host.withState(Host.State.UNAVAILABLE) : host);
+                (key, host) -> unavailableKeys.contains(key) ? host.withState(Host.State.UNAVAILABLE) : host);
     }
 
     /** Returns the excluded rows that are another record of an included VM, such as an older sample. */
@@ -152,12 +160,12 @@ final class UnplannedRows {
             entries.add(new HostsFile.Entry(
                     entry.origin(),
                     plannedHosts.getOrDefault(getKey(entry.host().name()), entry.host()),
-                    entry.location()));
+                    entry.location(),
+                    entry.runsVms()));
         }
         Map<Integer, UnplannedVm> firstVms = new LinkedHashMap<>();
         for (UnplannedVm vm : vms.values()) {
-            if ((vm.kind() == Kind.IMMOVABLE || (vm.kind() == Kind.AGENT && inventory.isEmpty()))
-                    && hostNames.add(vm.host())) {
+            if (vm.kind() == Kind.IMMOVABLE && hostNames.add(vm.host())) {
                 firstVms.put(vm.row(), vm);
             }
         }
@@ -170,8 +178,8 @@ final class UnplannedRows {
                 errors);
         int index = 0;
         for (UnplannedVm vm : firstVms.values()) {
-            Host host = new Host(vm.host(), vm.kind() == Kind.AGENT ? Host.State.ON : Host.State.UNAVAILABLE);
-            entries.add(new HostsFile.Entry("row " + vm.row(), host, locations.get(index++)));
+            Host host = new Host(vm.host(), Host.State.UNAVAILABLE);
+            entries.add(new HostsFile.Entry("row " + vm.row(), host, locations.get(index++), true));
         }
     }
 

@@ -78,6 +78,8 @@ class HostsFileTest {
             Hypervisor Hostname,State/h1,up/h2,down => UNAVAILABLE
             NAME;STATUS;ROLES/h1;Ready;<none>/h2;Ready,SchedulingDisabled;<none> => MAINTENANCE
             Name,Drain,Eligibility,Status/h1,false,eligible,ready/h2,false,ineligible,ready => MAINTENANCE
+            Host,# VMs/h1,1/h2,3 => UNAVAILABLE
+            Host,# VMs/h1,2/h2,0 => ON
             Host,in Quarantine Mode/h1,False/h2,True => MAINTENANCE
             """)
     void everyStateColumnCountsAndTheMostRestrictiveHolds(String hosts, Host.State expected) throws IOException {
@@ -131,6 +133,17 @@ class HostsFileTest {
         assertThat(workloads.get(0).describeHostSizes()).get().asString().contains("(cpu 8)", "that size only");
         assertThat(workloads.get(1).describeHostSizes()).isEmpty();
         assertThat(workloads.get(0).getSource().unusedHostColumns()).containsExactly("rack id", "vendor");
+    }
+
+    @Test
+    void sharedColumnIsAResourceOnlyIfItsNameSaysSo() throws IOException {
+        String vms = "name,cpu,maxcpu,mem,maxmem,uptime,current_host/a,0.1,2,3,4,5,h1";
+
+        assertThat(describeSize(readFleet(vms, "node,cpu,maxcpu,mem,maxmem/h1,0.2,8,9,64", null)
+                        .get(0)))
+                .isEqualTo("maxcpu 8, maxmem 64");
+        assertThatThrownBy(() -> readFleet(vms, "node,maxcpu,uptime/h1,8,900", null))
+                .hasMessageContainingAll("--hosts-column \"uptime=uptime\"", "--ignore-column \"uptime\"");
     }
 
     @Test
@@ -207,7 +220,7 @@ class HostsFileTest {
                 .get(0);
 
         assertThat(new String(PlanCsv.formatUnplannedVms(new Plan(byName, List.of("h2", "h2"))), UTF_8))
-                .endsWith("\nc,immovable,h3,relocate\n");
+                .endsWith("\nc,immovable,h3,relocate,\n");
         assertThat(byHost.getCurrentHostNames()).containsExactly("h1");
     }
 

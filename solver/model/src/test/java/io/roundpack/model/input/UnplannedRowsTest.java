@@ -62,7 +62,7 @@ class UnplannedRowsTest {
                 readRows("name,cpu,current_host,team/a,2,h1,us/b,2,h2,us/large,40,h2,other", EXCLUDE_OTHERS);
 
         assertThat(listActions(workload, "h1", "h1"))
-                .containsExactly("h1,keep", "h2,unchanged", "large,immovable,h2,stay");
+                .containsExactly("h1,keep", "h2,unchanged", "large,immovable,h2,stay,");
         assertThatThrownBy(() -> listActions(workload, "h2", "h2")).hasMessageContaining("unavailable");
     }
 
@@ -74,7 +74,7 @@ class UnplannedRowsTest {
         assertThat(listActions(
                         readRows(rows, createOptions("cpu=10", reading -> reading.setStopped(List.of("team=other")))),
                         "h1"))
-                .containsExactly("h1,keep", "b,stopped,h1,stay");
+                .containsExactly("h1,keep", "b,stopped,h1,stay,");
     }
 
     @Test
@@ -89,20 +89,15 @@ class UnplannedRowsTest {
     @Test
     void agentsReduceEveryHostAndStopWithTheirs() {
         InputOptions options = createOptions("cpu=10", reading -> reading.setAgents(List.of("job=log*")));
-        String rows = "name,cpu,current_host,job/log,1.5,h1,logs/log,1.5,h2,logs/log,1.5,h3,logs/a,4,h1,web/b,4,h2,web";
+        String rows =
+                "name,cpu,current_host,job/log,1.5,h1,logs/log,1.5,h2,logs/log,1.5,drained,logs/a,4,h1,web/b,4,h2,web";
         Workload workload = readRows(rows, options);
 
         assertThat(workload.getInstance().getCapacity(0)).isEqualTo(8);
         assertThat(workload.describeHostSizes()).isEmpty();
         assertThat(listActions(workload, "h1", "h1"))
-                .containsExactly(
-                        "h1,keep",
-                        "h2,power_off",
-                        "h3,power_off",
-                        "log,agent,h1,stay",
-                        "log,agent,h2,stop",
-                        "log,agent,h3,stop");
-        Workload unequal = readRows(rows + "/scan,1,h3,logscan", options);
+                .containsExactly("h1,keep", "h2,power_off", "log,agent,h1,stay,", "log,agent,h2,stop,");
+        Workload unequal = readRows(rows + "/scan,1,h2,logscan", options);
         assertThat(unequal.getInstance().getCapacity(0)).isEqualTo(7);
         assertThat(unequal.describeHostSizes()).get().asString().contains("cpu 7.5", "that size only");
         assertThatThrownBy(() -> readRows("name,cpu,job/log,1,logs/a,1,web", options))
@@ -118,7 +113,7 @@ class UnplannedRowsTest {
 
         assertThat(workload.getVms()).extracting(Vm::pinned).containsExactly(true, false);
         assertThat(listActions(workload, "e2", "e2"))
-                .containsExactly("e2,keep", "e1,power_off", "vCLS (7),agent,e1,stop", "vCLS-9f,finished,e2,stay");
+                .containsExactly("e2,keep", "e1,power_off", "vCLS (7),agent,e1,stop,", "vCLS-9f,finished,e2,stay,");
     }
 
     @Test
@@ -133,10 +128,10 @@ class UnplannedRowsTest {
                 .containsExactly(
                         "e1,keep",
                         "e2,power_off",
-                        "small,stopped,e1,stay",
-                        "large,stopped,e1,relocate",
-                        "gold,stopped,e2,relocate",
-                        "lost,stopped,e2,relocate");
+                        "small,stopped,e1,stay,",
+                        "large,stopped,e1,relocate,",
+                        "gold,stopped,e2,relocate,e1",
+                        "lost,stopped,e2,relocate,e1");
     }
 
     @Test
@@ -147,7 +142,7 @@ class UnplannedRowsTest {
         assertThat(workload.getHosts())
                 .containsExactly(new Host("e1", Host.State.ON), new Host("e2", Host.State.UNAVAILABLE));
         assertThat(listActions(workload, "e1"))
-                .containsExactly("e1,keep", "e2,unchanged", "b,immovable,e2,stay", "c,stopped,e2,stay");
+                .containsExactly("e1,keep", "e2,unchanged", "b,immovable,e2,stay,", "c,stopped,e2,stay,");
     }
 
     @Test

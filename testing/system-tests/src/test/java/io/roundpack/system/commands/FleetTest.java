@@ -111,6 +111,58 @@ class FleetTest extends CommandTestBase {
     }
 
     @Test
+    void everyRowAndHostOfAnExportIsAccountedForAndBothCheckersRejectAnOmission() throws IOException {
+        Path input = Files.writeString(harness.resolvePath("vInfo.csv"), """
+                VM,Powerstate,CPUs,Memory,Folder,Cluster,Host
+                web,poweredOn,2,4096,apps,east,e1
+                vCLS-1,poweredOn,1,128,system,east,e1
+                archive,poweredOff,2,4096,apps,east,e1
+                gateway,poweredOn,2,4096,network,east,e2
+                batch,poweredOn,2,4096,apps,west,w1
+                """);
+        Path hosts = Files.writeString(harness.resolvePath("vHost.csv"), """
+                Host,Cluster,# Cores,# Memory,Vendor
+                e1,east,8,16384,v
+                e2,east,8,32768,v
+                w1,west,4,8192,v
+                n1,north,4,8192,v
+                """);
+
+        RoundpackProcess solve = harness.runCommand(
+                "solve", input, "--rvtools", "--hosts", hosts, "--exclude=Folder=network", "-o", output, "--workers=1");
+
+        assertThat(solve.readStdout())
+                .containsPattern("\"east\" +memory +MiB +8192 +16384 +16256")
+                .contains("Unused columns of --hosts: \"Vendor\"");
+        assertThat(solve.readStderr())
+                .contains("for that size only", "\"archive\" on \"e1\"", "Clusters without a VM to plan: \"north\"");
+        assertThat(readRows("migrations.csv")).endsWith("web,e1,e2,1,east").hasSize(2);
+        assertThat(readRows("hosts.csv")).contains("e1,power_off,east", "n1,unchanged,north");
+        assertThat(readRows("unplanned.csv"))
+                .endsWith("vCLS-1,agent,e1,stop,,east", "archive,stopped,e1,relocate,e2,east");
+        assertThat(output.readResult().get("vms_to_relocate").intValue()).isEqualTo(1);
+        harness.runCommand("verify", output, "--full", "--input", input);
+        harness.startStandaloneChecker(output).expectExit(0);
+
+        assertEditIsRejected(
+                "clusters/1-east/unplanned.csv", "relocate,e2", "stay,", "unplanned.csv differs", "must be relocate");
+        assertEditIsRejected(
+                "clusters/1-east/instance.json",
+                "\"demands\":.1,128",
+                "\"demands\":[1,129",
+                "more than is reserved",
+                "more than agent_demand");
+        assertEditIsRejected(
+                "clusters/1-east/instance.json",
+                "8,32768",
+                "8,16000",
+                "less memory than the planned size",
+                "smaller than the planned size");
+        assertEditIsRejected(
+                "hosts.csv", "n1,unchanged", "n1,power_off", "hosts.csv is missing or differs", "hosts.csv differs");
+    }
+
+    @Test
     void resumeContinuesEveryClusterAndEachHasItsOwnBound() throws IOException {
         Path input = writeTwinClusters();
         harness.runCommand("solve", input, TestInstance.HOST_OPTION, "-o", output, "--workers=2", "--max-rounds=0");

@@ -28,6 +28,7 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.MigrationReplay;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +116,12 @@ class MigrationPhaseTest {
             List<Host> inventory = new ArrayList<>(List.of(new Host("off", Host.State.OFF)));
             for (int host = 0; host < hostCount; host++) {
                 boolean inMaintenance = host == 1 && seed % 3 == 0;
-                inventory.add(new Host("h" + host, inMaintenance ? Host.State.MAINTENANCE : Host.State.ON));
+                inventory.add(new Host(
+                        "h" + host,
+                        inMaintenance ? Host.State.MAINTENANCE : Host.State.ON,
+                        seed % 5 == 0
+                                ? List.of(BigDecimal.valueOf(100 + 10 * host), BigDecimal.valueOf(130))
+                                : List.of()));
             }
             Workload workload = new Workload(read.getSource(), read.getResources(), read.getVms(), inventory);
             plans.add(solveWorkload(workload, new MoveLimits(OptionalInt.empty(), 1 + seed % 4), 2_000_000));
@@ -188,6 +194,28 @@ class MigrationPhaseTest {
 
         assertThat(delivered.plan().listMigrations()).hasSize(2);
         assertThat(delivered.moves().orElseThrow().headroomMoveCount()).isPositive();
+    }
+
+    @Test
+    void aLargerHostReplacesATemporaryHost() throws Exception {
+        Workload equal = readWorkload("a,70,1,h1,,,\nb,40,1,h1,,,\nc,60,1,h2,,,\nd,30,1,h2,,,\n", OPTIONS);
+        List<BigDecimal> capacities = List.of(BigDecimal.valueOf(130), BigDecimal.valueOf(130));
+        Workload unequal = new Workload(
+                equal.getSource(),
+                equal.getResources(),
+                equal.getVms(),
+                List.of(new Host("h1", Host.State.ON), new Host("h2", Host.State.ON, capacities)));
+
+        DeliveredPlan delivered = solveWorkload(unequal, MoveLimits.DEFAULT, 20_000_000);
+
+        assertThat(delivered.plan().listMigrations())
+                .extracting(Plan.Migration::vmName)
+                .containsExactly("b", "d");
+        assertThat(delivered.moves().orElseThrow().headroomMoveCount()).isZero();
+        Plan onEqualHosts = new Plan(equal, List.of("h1", "h2", "h2", "h1"))
+                .withMigrations(delivered.plan().listMigrations());
+        assertThatThrownBy(() -> MigrationReplay.replayMigrations(onEqualHosts, 2))
+                .hasMessageContaining("above capacity x overcommit");
     }
 
     @Test
