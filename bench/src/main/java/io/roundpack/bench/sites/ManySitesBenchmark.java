@@ -1,5 +1,11 @@
 package io.roundpack.bench.sites;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.io.Writer;
+import java.io.UncheckedIOException;
+import java.util.concurrent.ExecutorService;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -45,8 +51,10 @@ import picocli.CommandLine.Parameters;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         description =
-                "Solves many nights at once on one cluster, and prints the time from each submission to its result on disk.")
+                "Solves many nights at once on one cluster. Writes results.jsonl with the time from each submission to its result on disk, for bench/summarize-sites.")
 public final class ManySitesBenchmark implements Callable<Integer> {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
     @Parameters(
             arity = "1..*",
             paramLabel = "GROUP=PATH",
@@ -76,10 +84,16 @@ public final class ManySitesBenchmark implements Callable<Integer> {
             description = "Shortens the rounds, so that few workers can load the leader.")
     private long maxBudgetMillis;
 
-    private record Night(String group, String name, Workload workload) {}
+    @Option(names = "--repeat", defaultValue = "1", description = "Submits each night this many times.")
+    private int repeatCount;
 
-    /** {@code endSeconds} counts from the first submission, and {@code seconds} from the night's own. */
-    private record Outcome(Night night, RunResult result, double seconds, double endSeconds) {}
+    @Option(names = "--start", description = "The Unix time of the first submission, for several clients.")
+    private long startUnixSeconds;
+
+    @Option(names = "--discard", description = "Deletes each output directory once its line is in results.jsonl.")
+    private boolean discardsOutput;
+
+    private record Night(String group, String name, Workload workload) {}
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new ManySitesBenchmark()).execute(arguments));
@@ -93,34 +107,31 @@ public final class ManySitesBenchmark implements Callable<Integer> {
             nights.addAll(readNights(parts.get(0), Path.of(parts.get(1))));
         }
         Collections.shuffle(nights, new Random(0));
-        ScheduledExecutorService executor = Executors.newScheduledThreadPool(nights.size());
-        List<Future<Outcome>> futures = new ArrayList<>();
-        System.out.println("Submitting " + nights.size() + " nights at Unix time "
-                + Instant.now().getEpochSecond());
-        long startNanos = System.nanoTime();
-        for (Night night : nights) {
-            futures.add(executor.schedule(
-                    () -> solveNight(night, startNanos),
-                    1000L * submitSeconds * futures.size() / nights.size(),
-                    TimeUnit.MILLISECONDS));
-        }
-        Map<String, List<Outcome>> outcomesByGroup = new TreeMap<>();
-        int errorCount = 0;
-        for (int index = 0; index < nights.size(); index++) {
-            try {
-                Outcome outcome = futures.get(index).get();
-                outcomesByGroup
-                        .computeIfAbsent(outcome.night().group(), group -> new ArrayList<>())
-                        .add(outcome);
-                errorCount += outcome.seconds() > deadlineSeconds ? 1 : 0;
-            } catch (ExecutionException e) {
-                System.out.println(nights.get(index).name() + " failed: " + e.getCause());
-                errorCount++;
+        Files.createDirectories(outputDirectory);
+        Thread.sleep(Math.max(0, 1000 * startUnixSeconds - System.currentTimeMillis()));
+        ExecutorService executor = Executors.newCachedThreadPool();
+        int submissionCount = nights.size() * repeatCount;
+        long startMillis = System.currentTimeMillis();
+        try (Writer results = Files.newBufferedWriter(outputDirectory.resolve("results.jsonl"))) {
+            for (int index = 0; index < submissionCount; index++) {
+                Night night = nights.get(index % nights.size());
+                Path directory = outputDirectory.resolve(night.name() + "-" + index / nights.size());
+                // A client that falls behind counts its delay.
+                long submitMillis = startMillis + 1000L * submitSeconds * index / submissionCount;
+                Thread.sleep(Math.max(0, submitMillis - System.currentTimeMillis()));
+                executor.execute(() -> writeLine(results, measureNight(night, directory, submitMillis)));
             }
+            executor.shutdown();
+            return executor.awaitTermination(2L * deadlineSeconds + 60, TimeUnit.SECONDS) ? 0 : 1;
         }
-        outcomesByGroup.forEach(ManySitesBenchmark::printGroup);
-        System.out.println(errorCount + " nights failed or missed their deadline");
-        return errorCount == 0 ? 0 : 1;
+    }
+
+    private static synchronized void writeLine(Writer writer, ObjectNode line) {
+        try {
+            writer.append(line + "\n").flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static List<Night> readNights(String group, Path path) throws IOException {
@@ -153,10 +164,32 @@ public final class ManySitesBenchmark implements Callable<Integer> {
         return new Night(group, name, WorkloadReader.readWorkload(file, options));
     }
 
-    private Outcome solveNight(Night night, long startNanos) throws IOException, InterruptedException {
-        long submitNanos = System.nanoTime();
+    /** Returns the fields of result.json with the times and the rounds' digests, or the error. */
+    private ObjectNode measureNight(Night night, Path directory, long submitMillis) {
+        ObjectNode line = JSON.createObjectNode()
+                .put("group", night.group())
+                .put("name", night.name())
+                .put("submit_unix_seconds", submitMillis / 1e3)
+                .put("deadline_seconds", deadlineSeconds);
+        try (Run run = Run.create(night.workload(), directory, createOptions(submitMillis))) {
+            ArrayNode rounds = line.putArray("committed_rounds");
+            var unused = run.solve(round -> rounds.addObject()
+                    .put("unix_seconds", System.currentTimeMillis() / 1e3)
+                    .put("state_digest", round.stateDigest()));
+            line.put("seconds", (System.currentTimeMillis() - submitMillis) / 1e3)
+                    .set("result", JSON.readTree(directory.resolve("result.json").toFile()));
+            if (discardsOutput) {
+                MoreFiles.deleteRecursively(directory);
+            }
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            line.put("error", e.toString());
+        }
+        return line;
+    }
+
+    private SolveOptions createOptions(long submitMillis) {
         SolveOptions options = new SolveOptions()
-                .setDeadline(Duration.ofSeconds(deadlineSeconds))
+                .setDeadline(Duration.ofSeconds(deadlineSeconds).minusMillis(System.currentTimeMillis() - submitMillis))
                 .setBackend(
                         new Backend.Cluster(Lists.transform(masters, HostAndPort::fromString), credentialsDirectory));
         if (workerCount > 0) {
@@ -166,43 +199,6 @@ public final class ManySitesBenchmark implements Callable<Integer> {
             long budget = TimeUnit.MILLISECONDS.toNanos(maxBudgetMillis);
             options.setPlanningOverride(planning -> planning.withBudgetRange(budget, budget));
         }
-        try (Run run = Run.create(night.workload(), outputDirectory.resolve(night.name()), options)) {
-            RunResult result = run.solve(round -> {});
-            long endNanos = System.nanoTime();
-            return new Outcome(night, result, (endNanos - submitNanos) / 1e9, (endNanos - startNanos) / 1e9);
-        }
-    }
-
-    private static void printGroup(String group, List<Outcome> outcomes) {
-        List<Outcome> proven = outcomes.stream()
-                .filter(outcome -> outcome.result().isOptimal())
-                .toList();
-        System.out.printf(
-                Locale.ROOT,
-                "%s: %d of %d proven, %d worker-seconds%n",
-                group,
-                proven.size(),
-                outcomes.size(),
-                outcomes.stream()
-                        .map(outcome -> outcome.result().lastRound().totalWorkerTime())
-                        .reduce(Duration.ZERO, Duration::plus)
-                        .toSeconds());
-        if (!proven.isEmpty()) {
-            List<Double> seconds = Lists.transform(proven, Outcome::seconds);
-            System.out.printf(
-                    Locale.ROOT,
-                    "  proven: p50 %.1f s, p99 %.1f s, %.0f nights per hour%n",
-                    Quantiles.median().compute(seconds),
-                    Quantiles.percentiles().index(99).compute(seconds),
-                    3600 * proven.size() / Collections.max(Lists.transform(proven, Outcome::endSeconds)));
-        }
-        outcomes.stream()
-                .filter(outcome -> !outcome.result().isOptimal())
-                .forEach(outcome -> System.out.printf(
-                        Locale.ROOT,
-                        "  open: %s, %d hosts, bound %d%n",
-                        outcome.night().name(),
-                        outcome.result().getHostCount(),
-                        outcome.result().getLowerBound()));
+        return options;
     }
 }
