@@ -1,15 +1,9 @@
 package io.roundpack.bench.sites;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.io.Writer;
-import java.io.UncheckedIOException;
-import java.util.concurrent.ExecutorService;
+import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
-import com.google.common.math.Quantiles;
 import com.google.common.net.HostAndPort;
 import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
@@ -17,25 +11,23 @@ import io.roundpack.api.SolveOptions;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
-import io.roundpack.output.RunResult;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -53,8 +45,6 @@ import picocli.CommandLine.Parameters;
         description =
                 "Solves many nights at once on one cluster. Writes results.jsonl with the time from each submission to its result on disk, for bench/summarize-sites.")
 public final class ManySitesBenchmark implements Callable<Integer> {
-    private static final ObjectMapper JSON = new ObjectMapper();
-
     @Parameters(
             arity = "1..*",
             paramLabel = "GROUP=PATH",
@@ -126,9 +116,9 @@ public final class ManySitesBenchmark implements Callable<Integer> {
         }
     }
 
-    private static synchronized void writeLine(Writer writer, ObjectNode line) {
+    private static synchronized void writeLine(Writer writer, Map<String, Object> line) {
         try {
-            writer.append(line + "\n").flush();
+            writer.append(JSON.std.asString(line) + "\n").flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -165,19 +155,19 @@ public final class ManySitesBenchmark implements Callable<Integer> {
     }
 
     /** Returns the fields of result.json with the times and the rounds' digests, or the error. */
-    private ObjectNode measureNight(Night night, Path directory, long submitMillis) {
-        ObjectNode line = JSON.createObjectNode()
-                .put("group", night.group())
-                .put("name", night.name())
-                .put("submit_unix_seconds", submitMillis / 1e3)
-                .put("deadline_seconds", deadlineSeconds);
+    private Map<String, Object> measureNight(Night night, Path directory, long submitMillis) {
+        List<Map<String, Object>> rounds = new CopyOnWriteArrayList<>();
+        Map<String, Object> line = new LinkedHashMap<>();
+        line.put("group", night.group());
+        line.put("name", night.name());
+        line.put("submit_unix_seconds", submitMillis / 1e3);
+        line.put("deadline_seconds", deadlineSeconds);
+        line.put("committed_rounds", rounds);
         try (Run run = Run.create(night.workload(), directory, createOptions(submitMillis))) {
-            ArrayNode rounds = line.putArray("committed_rounds");
-            var unused = run.solve(round -> rounds.addObject()
-                    .put("unix_seconds", System.currentTimeMillis() / 1e3)
-                    .put("state_digest", round.stateDigest()));
-            line.put("seconds", (System.currentTimeMillis() - submitMillis) / 1e3)
-                    .set("result", JSON.readTree(directory.resolve("result.json").toFile()));
+            var unused = run.solve(round -> rounds.add(
+                    Map.of("unix_seconds", System.currentTimeMillis() / 1e3, "state_digest", round.stateDigest())));
+            line.put("seconds", (System.currentTimeMillis() - submitMillis) / 1e3);
+            line.put("result", JSON.std.mapFrom(directory.resolve("result.json").toFile()));
             if (discardsOutput) {
                 MoreFiles.deleteRecursively(directory);
             }

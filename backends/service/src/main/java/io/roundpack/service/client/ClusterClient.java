@@ -82,8 +82,9 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public void submitRun(RunDefinition definition, Deadline runDeadline, RunMetadata limits) throws IOException {
+        RunDefinition compressed = RunDefinitions.compressAttachment(definition);
         callLeader(stub -> stub.submitRun(SubmitRunRequest.newBuilder()
-                .setDefinition(definition)
+                .setDefinition(compressed)
                 .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
                 .setMaxRound(limits.getMaxRound())
                 .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
@@ -122,7 +123,7 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public RunDefinition getRunDefinition(String runId) throws IOException {
-        return callLeader(stub -> stub.getRunDefinition(createRequest(runId)));
+        return RunDefinitions.expandAttachment(callLeader(stub -> stub.getRunDefinition(createRequest(runId))));
     }
 
     /** Returns the run's status with its next commits, once it has {@code firstRound} or after {@code watchTimeout}. */

@@ -69,8 +69,9 @@ final class RunQueries {
     /** Returns a future that completes when the run has committed {@code round} or has stopped, or after the timeout. */
     CompletableFuture<?> watchRound(String runId, int round, long timeoutMillis, long lingerMillis) throws IOException {
         RunWatches.Watch watch = watches.addWatch(runId, timeoutMillis, lingerMillis);
-        RunInfo run = supervisor.getRun(runId);
-        if (!run.isOpen() || run.commitCount() > round + 1) {
+        // A stale view only delays the response, which has a linearizable read of its own.
+        RunInfo run = catalog.peekRun(runId).orElse(null);
+        if (run == null || !run.isOpen() || run.commitCount() > round + 1) {
             watch.signalStatusChange();
         } else if (run.commitCount() > round) {
             watch.signalCommit();

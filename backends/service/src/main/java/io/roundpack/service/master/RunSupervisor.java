@@ -7,11 +7,13 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.DaemonThreads;
+import io.roundpack.service.client.RunDefinitions;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.Blob;
+import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.LeadershipListener;
 import io.roundpack.store.replicated.RunCatalog;
 import io.roundpack.store.replicated.RunInfo;
@@ -134,7 +136,18 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                     List.of(Blob.of(definition.toByteString())),
                     Duration.ofMillis(request.getRemainingMillis()).minus(delay));
             getDrivers().addRun(run, /* suspected= */ false);
+        } catch (WriteRejectedException e) {
+            if (e.getReason() != WriteRejectedException.Reason.CONFLICT || !isStored(definition)) {
+                throw e;
+            }
         }
+    }
+
+    /** Equal definitions differ in bytes if another release or zlib compressed one of them. */
+    private boolean isStored(RunDefinition definition) throws IOException {
+        RunDefinition stored =
+                RunQueries.readDefinition(getRun(definition.getRunId()), catalog.openStore(definition.getRunId()));
+        return RunDefinitions.expandAttachment(stored).equals(RunDefinitions.expandAttachment(definition));
     }
 
     void resumeRun(ResumeRunRequest request) throws IOException {
@@ -197,13 +210,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         try {
             addMissingDrivers(drivers);
             if (policy.retention().isPresent()) {
-                for (RunInfo run : catalog.listRuns().stream()
-                        .filter(r -> !r.isOpen()
-                                && r.timeSinceClose()
-                                                .compareTo(policy.retention().get())
-                                        >= 0)
-                        .limit(MAX_EXPIRED_RUNS_PER_PASS)
-                        .toList()) {
+                for (RunInfo run : catalog.listClosedRuns(policy.retention().get(), MAX_EXPIRED_RUNS_PER_PASS)) {
                     deleteRun(run.runId());
                 }
             }
@@ -215,8 +222,8 @@ final class RunSupervisor implements LeadershipListener, Closeable {
 
     /** Queues the inherited runs, and those whose creation succeeded although the call that requested it failed. */
     private void addMissingDrivers(DriverPool drivers) throws IOException {
-        List<RunInfo> runs = catalog.listRuns().stream()
-                .filter(run -> run.isOpen() && drivers.findDriver(run.runId()).isEmpty())
+        List<RunInfo> runs = catalog.listOpenRuns().stream()
+                .filter(run -> drivers.findDriver(run.runId()).isEmpty())
                 .sorted(Comparator.comparing(RunInfo::remainingTime))
                 .toList();
         boolean hasFewSuspects =
@@ -224,7 +231,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         for (RunInfo listed : runs) {
             try (RunLock unused = lockRun(listed.runId())) {
                 // A call may have changed the run since the listing.
-                catalog.findRun(listed.runId())
+                catalog.peekRun(listed.runId())
                         .ifPresent(run -> drivers.addRun(run, hasFewSuspects && run.commitCount() == 0));
             }
         }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -119,7 +120,9 @@ class RunMemoryTest extends MasterFixture {
     @Test
     void aDefinitionThatIsTooLargeToStoreIsRefusedAtOnce() throws IOException {
         restartMaster(createPolicy());
-        ByteString attachment = ByteString.copyFrom(new byte[HEAP_BYTES / 16]);
+        byte[] incompressible = new byte[HEAP_BYTES / 16];
+        new Random(0).nextBytes(incompressible);
+        ByteString attachment = ByteString.copyFrom(incompressible);
 
         assertThatThrownBy(() -> submitRun(createDefinition("run").setAttachment(attachment), 0))
                 .hasMessageContaining("accepts at most " + HEAP_BYTES / 16);

@@ -1,0 +1,38 @@
+package io.roundpack.service.client;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.service.proto.RunDefinition;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+
+/** Converts between a definition and the form in which a cluster stores it. The attachment is most of a run's bytes. */
+public final class RunDefinitions {
+    private RunDefinitions() {}
+
+    static RunDefinition compressAttachment(RunDefinition definition) throws IOException {
+        ByteString.Output compressed = ByteString.newOutput();
+        try (OutputStream output = new DeflaterOutputStream(compressed)) {
+            definition.getAttachment().writeTo(output);
+        }
+        return definition.toBuilder()
+                .clearAttachment()
+                .setDeflatedAttachment(compressed.toByteString())
+                .build();
+    }
+
+    public static RunDefinition expandAttachment(RunDefinition stored) throws IOException {
+        if (stored.getDeflatedAttachment().isEmpty()) {
+            return stored;
+        }
+        try (InputStream input =
+                new InflaterInputStream(stored.getDeflatedAttachment().newInput())) {
+            return stored.toBuilder()
+                    .clearDeflatedAttachment()
+                    .setAttachment(ByteString.readFrom(input))
+                    .build();
+        }
+    }
+}
