@@ -3,15 +3,23 @@ package io.roundpack.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.JobResult;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.proto.CoverList;
 import io.roundpack.engine.proto.TaskResult;
+import io.roundpack.engine.testing.SyntheticProblem;
+import io.roundpack.engine.testing.SyntheticTree;
+import io.roundpack.search.InitialState;
+import io.roundpack.search.SearchProblem;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A task result that would break the ledger fails the run before its round is committed. */
@@ -41,6 +49,30 @@ class InvalidResultTest {
                     result.getImprovedSolutionBuilder().setObjective(0).setContent(ByteString.copyFrom(new byte[1000]));
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, is not a leaf", "0, 1, exceeds the initial objective"})
+    void falseInitialStateCommitsNothing(int objectiveError, int boundError, String expectedMessage) {
+        SearchProblem correct = new SyntheticProblem(
+                new SyntheticTree.RandomCosts(3, 10, 3, 20), 1000, SyntheticProblem.Strategy.MAIN_TREE);
+        Solution leaf = correct.createInitialState().state().incumbent();
+        InitialState initial = new InitialState(
+                new SearchState(
+                        new Solution(leaf.objective() + objectiveError, leaf.content()),
+                        leaf.objective() + boundError,
+                        ByteString.EMPTY),
+                ByteString.EMPTY);
+        SearchProblem problem = Reflection.newProxy(SearchProblem.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("checkSolution")) {
+                correct.checkSolution((Solution) arguments[0]);
+            }
+            return method.getName().equals("createInitialState") ? initial : null;
+        });
+        TestRun run = new TestRun(problem, 1, PlanningOptions.DEFAULT);
+
+        assertThatThrownBy(() -> run.runUntilRound(0)).hasMessageContaining(expectedMessage);
+        assertThat(run.store.countCommits()).isZero();
     }
 
     @ParameterizedTest

@@ -134,6 +134,18 @@ class SlurmRunTest {
     }
 
     @Test
+    void roundsNarrowToTheElementsThatSlurmGrants() throws IOException {
+        startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--workers=400", "--max-rounds=2")
+                .expectExit(0);
+
+        assertThat(output.readRounds())
+                .extracting(round -> round.get("cut_short").booleanValue())
+                .containsExactly(false, true, false);
+        assertThat(output.readRounds().get(2).get("tasks").intValue()).isLessThan(50);
+        harness.runCommand("verify", output);
+    }
+
+    @Test
     void onlyARestartOfTheSameJobWithTheSameInputContinuesARun() throws IOException {
         startInJob("7", List.of()).expectExit(0);
 

@@ -1,6 +1,10 @@
 package io.roundpack.system.exactness;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.engine.tree.NodeRange;
+import io.roundpack.engine.tree.SubtreeListWriter;
+import io.roundpack.engine.tree.TreePath;
+import io.roundpack.engine.tree.TreeRecords;
 import io.roundpack.records.ledger.BoundTreeEnd;
 import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.Manifest;
@@ -40,6 +44,7 @@ enum LedgerDefect {
     /** Tree id 0 prunes the root, whichever node the initial bound is for. */
     INITIAL_BOUND_OF_A_CHILD("depth of initial_bound"),
     ROOT_PRUNED_BY_A_WEAK_BOUND("below incumbent_objective"),
+    BOUND_OF_ONE_SUBTREE_TAKEN_FOR_ALL("lower_bound is"),
     RAISED_CLOSED_BOUND("prove only"),
     RAISED_PRICING_TREE_BOUND("prices are refuted"),
     UNSEARCHED_SUBTREES_DECLARED_CLOSED("prove only");
@@ -150,6 +155,7 @@ enum LedgerDefect {
                 manifest.setLowerBound(manifest.getIncumbentObjective());
                 yield hasGap;
             }
+            case BOUND_OF_ONE_SUBTREE_TAKEN_FOR_ALL -> reopenPrunedNode(run);
             case RAISED_CLOSED_BOUND ->
                 editFirst(streamClosingTasks(round), task -> task.setClosedBounds(0, FALSE_BOUND));
             case RAISED_PRICING_TREE_BOUND -> raisePruningTree(run);
@@ -207,6 +213,28 @@ enum LedgerDefect {
                 .setBound(bound)
                 .build()
                 .toByteString();
+    }
+
+    /** Puts a node with a proven bound at the head of the frontier, and claims that bound for the root. */
+    private static boolean reopenPrunedNode(RunForgery run) {
+        Round last = run.getLastRound();
+        int bound = last.manifest().getLowerBound() + 1;
+        if (bound >= last.manifest().getIncumbentObjective() || last.ledger().getPruningTreeIdsCount() != 1) {
+            return false;
+        }
+        int treeId = last.ledger().getPruningTreeIds(0);
+        return editFirst(
+                run.rounds.stream()
+                        .flatMap(round -> round.ledger().getOpenedTreesBuilderList().stream())
+                        .filter(tree -> tree.getTreeId() == treeId),
+                tree -> {
+                    tree.setBound(bound);
+                    SubtreeListWriter node = new SubtreeListWriter();
+                    node.addRange(new NodeRange(TreePath.fromSteps(TreeRecords.decodePath(tree.getNodeList())), 1));
+                    last.frontier().add(0, TreeSubtrees.newBuilder().setSubtrees(node.buildList()));
+                    last.ledger().clearPruningTreeIds();
+                    last.manifest().setLowerBound(bound);
+                });
     }
 
     private static boolean raisePruningTree(RunForgery run) throws IOException {
