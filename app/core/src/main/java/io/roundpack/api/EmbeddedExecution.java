@@ -18,6 +18,7 @@ import io.roundpack.runtime.WorkerHeap;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class EmbeddedExecution implements Execution {
     private final RunFile runFile;
     private final RunDeadlines deadlines;
     private final RunDriver driver;
+    private final BatchBackend backend;
     private final Runnable backendCloser;
 
     private EmbeddedExecution(
@@ -37,6 +39,7 @@ final class EmbeddedExecution implements Execution {
             Runnable backendCloser) {
         this.runFile = runFile;
         this.deadlines = deadlines;
+        this.backend = backend;
         this.backendCloser = backendCloser;
         this.driver = new RunDriver(
                 runFile.getDefinition().getRunId(), directory.getStore(), backend, TaskCode.createTaskFunction());
@@ -90,6 +93,11 @@ final class EmbeddedExecution implements Execution {
     @Override
     public Stop explainTimeout(StopReason expectedReason) {
         return new Stop(expectedReason);
+    }
+
+    @Override
+    public Optional<BatchBackend> findBackend() {
+        return Optional.of(backend);
     }
 
     @Override

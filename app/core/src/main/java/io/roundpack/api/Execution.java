@@ -1,8 +1,10 @@
 package io.roundpack.api;
 
+import io.roundpack.batch.BatchBackend;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Future;
 
 /** Adds rounds to the store of an output directory. {@link Run} relies on none of it to meet the deadline. */
@@ -18,6 +20,11 @@ interface Execution {
 
     /** Returns why the search ended if {@link #runSearch} did not return in time for {@code expectedReason}. */
     Stop explainTimeout(StopReason expectedReason);
+
+    /** Returns the backend that this process submits jobs to, until {@link #shutDown}. */
+    default Optional<BatchBackend> findBackend() {
+        return Optional.empty();
+    }
 
     /** Starts to release all processes and jobs, and returns the completion of that. Does not block. */
     Future<?> shutDown();

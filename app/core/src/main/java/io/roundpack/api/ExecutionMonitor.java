@@ -41,7 +41,7 @@ final class ExecutionMonitor {
         notifyAll();
     }
 
-    private boolean isStopRequested() {
+    synchronized boolean isStopRequested() {
         return cancelRequested || detachRequested;
     }
 

@@ -1,17 +1,28 @@
 package io.roundpack.api;
 
 import com.google.common.collect.Comparators;
+import io.roundpack.batch.BatchBackend;
+import io.roundpack.check.BoundCheck;
+import io.roundpack.check.CheckedBound;
+import io.roundpack.check.JobRunner;
+import io.roundpack.check.ProofBudget;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
+import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +33,9 @@ final class ResultWriter {
     private final Workload workload;
     private final OutputDirectory directory;
     private final RunDeadlines deadlines;
+    private final @Nullable ClusterClient client;
+    /** Whether the command started after the deadline, which it therefore cannot miss. */
+    private final boolean isCollectedLate;
     /** When the run would have started if it had never been interrupted. */
     private final long originNanos;
 
@@ -30,6 +44,9 @@ final class ResultWriter {
         this.workload = setup.workload();
         this.directory = setup.directory();
         this.deadlines = deadlines;
+        this.client = setup.client();
+        this.isCollectedLate = setup.mode() != ClusterExecution.StartMode.CREATE
+                && deadlines.result().isExpired();
         List<RoundReport> rounds = directory.getRoundLog().getReports();
         this.originNanos = setup.startNanos()
                 - (rounds.isEmpty()
@@ -37,7 +54,19 @@ final class ResultWriter {
                         : rounds.get(rounds.size() - 1).totalWallTime().toNanos());
     }
 
+    /** As {@link #writeResult(RunDefinition, Stop, Optional, BooleanSupplier)}, with the run's cluster, if any, for a large check. */
     RunResult writeResult(RunDefinition definition, Stop searchStop) throws IOException {
+        return writeResult(definition, searchStop, Optional.empty(), () -> false);
+    }
+
+    /**
+     * Checks the last round's bound and plan, and writes them.
+     *
+     * @param backend runs a large proof check unless a cluster owns the run
+     */
+    RunResult writeResult(
+            RunDefinition definition, Stop searchStop, Optional<BatchBackend> backend, BooleanSupplier isStopRequested)
+            throws IOException {
         List<RoundReport> rounds = directory.getRoundLog().finishLog();
         Stop stop = directory
                 .getRoundLog()
@@ -50,14 +79,39 @@ final class ResultWriter {
                     .strip());
         }
         RoundReport round = rounds.get(rounds.size() - 1);
-        Duration wallTime = Comparators.max(round.totalWallTime(), Duration.ofNanos(System.nanoTime() - originNanos));
-        RunResult result = new ResultFiles(directory, definition)
-                .writeResult(workload, round, stop, wallTime, deadlines.getSpareTime(), deadlines.getTimeForResult());
+        ResultFiles files = new ResultFiles(directory, definition);
+        Optional<JobRunner> jobRunner =
+                client == null ? backend.map(JobRunner::forBackend) : Optional.of(client::runJob);
+        Optional<CheckedBound> earlierVerdict = files.findEarlierVerdict(round.lowerBound());
+        CheckedBound bound = earlierVerdict.isPresent()
+                ? earlierVerdict.get()
+                : new BoundCheck(workload, directory.getRoundLog().getAuditedRun(), jobRunner, isStopRequested)
+                        .checkBound(round.lowerBound(), selectBudget(definition.getSpec(), round, stop));
+        RunResult result =
+                files.writeResult(workload, stop, bound, measureWallTime(round), deadlines.getTimeForResult());
         LOGGER.info(
                 "Run {} has the result of round {}: {}",
                 definition.getRunId(),
                 round.round(),
                 result.stop().formatReason());
         return result;
+    }
+
+    private ProofBudget selectBudget(RunSpec spec, RoundReport round, Stop stop) throws IOException {
+        ProofBudget budget = ProofBudget.forRun(
+                measureWallTime(round),
+                round.totalWorkerTime(),
+                spec.getSlotCount(),
+                PlanningOptions.parseFrom(spec.getPlanningOptions()).launchCost());
+        Duration remainingTime =
+                isCollectedLate ? RunDeadlines.LATE_SPARE_TIME : RunDeadlines.getRemainingTime(deadlines.cutoff());
+        // Without the check, rounded demands lose their bound, and a failure may be due to a false one.
+        return stop.reason() == StopReason.FAILED || BoundCheck.dependsOnRounding(workload, round.lowerBound())
+                ? budget.extendTo(remainingTime)
+                : budget.limitWallTime(remainingTime);
+    }
+
+    private Duration measureWallTime(RoundReport round) {
+        return Comparators.max(round.totalWallTime(), Duration.ofNanos(System.nanoTime() - originNanos));
     }
 }

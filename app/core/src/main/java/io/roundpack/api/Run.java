@@ -131,14 +131,17 @@ public final class Run implements Closeable {
         Stop stop;
         try {
             stop = monitor.runExecution(execution, selectCutoff(), hasRound, () -> reportRounds(listener));
+            if (monitor.hasExecutionReturned()) {
+                // The backend stays up for a large proof check.
+                return resultWriter.writeResult(
+                        launcher.getDefinition(), stop, execution.findBackend(), monitor::isStopRequested);
+            }
         } finally {
             executionShutdown = execution.shutDown();
         }
-        if (!monitor.hasExecutionReturned()) {
-            // Fences the abandoned thread, so that no round is committed after the result.
-            directory.getStore().acquireEpoch();
-        }
-        return resultWriter.writeResult(launcher.getDefinition(), stop);
+        // Fences the abandoned thread, so that no round is committed after the result.
+        directory.getStore().acquireEpoch();
+        return resultWriter.writeResult(launcher.getDefinition(), stop, Optional.empty(), monitor::isStopRequested);
     }
 
     /** Stops the search, so that {@link #solve} returns the best result so far. Callable from any thread. */

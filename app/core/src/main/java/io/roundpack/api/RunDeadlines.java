@@ -29,7 +29,7 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     private static final long ASSUMED_START_UP_MILLIS = 2500;
     private static final int ASSUMED_START_UP_DIVISOR = 6;
 
-    private static final Duration LATE_SPARE_TIME = Duration.ofSeconds(20);
+    static final Duration LATE_SPARE_TIME = Duration.ofSeconds(20);
 
     /** {@code startUpTime} measures how slow this machine is at present. The result takes less time than that. */
     static RunDeadlines create(long deadlineUnixMillis, Workload workload, Duration startUpTime) {
@@ -59,12 +59,7 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
         return Math.max(vmMillis, Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND));
     }
 
-    /** Returns the time that the search has left unused. A result that is collected after the deadline has a fixed allowance. */
-    Duration getSpareTime() {
-        return result.isExpired() ? LATE_SPARE_TIME : getRemainingTime(cutoff);
-    }
-
-    /** Returns the time until the result must be on disk, or the same allowance if the deadline is long past. */
+    /** Returns the time until the result must be on disk, or a fixed allowance if the deadline is long past. */
     Duration getTimeForResult() {
         return result.offset(MAX_RESERVE_MILLIS, MILLISECONDS).isExpired() ? LATE_SPARE_TIME : getRemainingTime(result);
     }

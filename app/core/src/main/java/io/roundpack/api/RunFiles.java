@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MigrationRecords;
+import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.OutputDirectory;
@@ -11,6 +12,7 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.verifier.output.ArithmeticBound;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -40,6 +42,9 @@ final class RunFiles {
         }
         RunDefinition.Builder definition = RunDefinition.newBuilder();
         options.maxGap.ifPresent(definition::setMaxGap);
+        if (ExactDemands.isRounded(workload)) {
+            definition.setBoundLimit(ArithmeticBound.computeBound(workload));
+        }
         return definition
                 .setRunId(runId)
                 .setSpec(new RunOptions(problem, options.seed, workerCount, planning).toSpec(TaskCode.getVersion()))

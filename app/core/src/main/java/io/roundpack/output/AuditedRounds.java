@@ -1,10 +1,14 @@
 package io.roundpack.output;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +19,7 @@ final class AuditedRounds {
     private final RunReader store;
     private final LedgerAudit audit;
     private int acceptedCount;
+    private @Nullable AuditedRun acceptedRun;
     private Optional<String> rejection = Optional.empty();
 
     AuditedRounds(RunReader store) {
@@ -27,16 +32,22 @@ final class AuditedRounds {
         int commitCount = store.countCommits();
         if (rejection.isEmpty() && commitCount > acceptedCount) {
             try {
-                audit.auditRounds(commitCount);
+                acceptedRun = audit.auditRounds(commitCount);
                 acceptedCount = commitCount;
             } catch (VerificationException e) {
                 LOGGER.error("The ledger audit failed", e);
                 rejection = Optional.of("The verifier rejects the ledger (" + e.getMessage()
                         + "). Only the rounds before that are reported.");
                 acceptedCount = findFirstRejectedRound(commitCount);
+                acceptedRun = acceptedCount == 0 ? null : new LedgerAudit(store).auditRounds(acceptedCount);
             }
         }
         return acceptedCount;
+    }
+
+    /** Returns the accepted rounds. There must be one. */
+    AuditedRun getAcceptedRun() {
+        return requireNonNull(acceptedRun);
     }
 
     Optional<String> getRejection() {

@@ -1,8 +1,12 @@
 package io.roundpack.output;
 
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.verifier.output.ArithmeticBound;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -13,6 +17,7 @@ import java.util.Optional;
  * @param locked whether a command is using the directory
  * @param lastRound the last committed round
  * @param hostCount the hosts of the result, or else of the last round
+ * @param bound that of the result, or else what the last round claims for the exact demands
  * @param stop present if the result files describe the last round
  */
 public record DirectoryStatus(
@@ -20,6 +25,7 @@ public record DirectoryStatus(
         boolean locked,
         Optional<RoundReport> lastRound,
         Optional<Integer> hostCount,
+        Optional<CheckedBound> bound,
         Optional<Stop> stop) {
 
     /** Reads {@code directory} without locking or changing it. */
@@ -33,7 +39,14 @@ public record DirectoryStatus(
                 runFile,
                 locked,
                 lastRound,
-                stored.map(ResultRecord::getHostCount).or(() -> lastRound.map(RoundReport::incumbentObjective)),
+                stored.map(ResultRecord::getHostCount).or(() -> lastRound.map(RoundReport::getDeliveredObjective)),
+                stored.flatMap(StoredResult::findBound).or(() -> lastRound.map(round -> limitBound(runFile, round))),
                 stored.map(StoredResult::getStop));
+    }
+
+    private static CheckedBound limitBound(RunFile runFile, RoundReport round) {
+        Workload workload = InstanceJson.parseWorkload(
+                runFile.getDefinition().getAttachment().toByteArray());
+        return CheckedBound.createUnchecked(ArithmeticBound.limitBound(workload, round.lowerBound()));
     }
 }

@@ -29,6 +29,10 @@ public final class Json {
         }
     }
 
+    static Map<String, Object> parseObject(String text) throws IOException {
+        return JSON.std.mapFrom(text);
+    }
+
     /** Returns seconds with microsecond precision. */
     public static BigDecimal toSeconds(Duration duration) {
         return BigDecimal.valueOf(duration.toNanos() / 1000, 6);

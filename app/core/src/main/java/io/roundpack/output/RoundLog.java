@@ -9,6 +9,7 @@ import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.search.Estimates;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.RunReader;
+import io.roundpack.verifier.ledger.AuditedRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,11 @@ public final class RoundLog {
 
     public synchronized List<RoundReport> getReports() {
         return List.copyOf(reports);
+    }
+
+    /** Returns the verifier's reading of {@link #getReports}, which must not be empty. Call {@link #finishLog} first. */
+    public synchronized AuditedRun getAuditedRun() {
+        return audit.getAcceptedRun();
     }
 
     /** Returns why the audit rejects the committed round that follows {@link #getReports}, if it does. */

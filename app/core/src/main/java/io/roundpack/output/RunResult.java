@@ -1,31 +1,40 @@
 package io.roundpack.output;
 
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
+import io.roundpack.planning.ClaimText;
+import io.roundpack.planning.MigrationPhase;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
  * A feasible plan and what has been proven about it.
  *
+ * @param bound the lower bound, and whether the verifier has proved it
  * @param wallTime the time of all commands that worked on the run
  * @param maxHosts the hosts, spare ones included, of which the run asks whether they suffice
  * @param maxGap the largest gap that the user accepts
  * @param searchMissing whether the limit on rounds allowed a search, and none of its tasks completed
  * @param moves present if the plan has ordered migrations
+ * @param migrationPhase present if the input has current hosts
  */
 public record RunResult(
         Plan plan,
         RoundReport lastRound,
+        CheckedBound bound,
         Stop stop,
         Duration wallTime,
         OptionalInt maxHosts,
         OptionalInt maxGap,
         boolean searchMissing,
-        Optional<MoveSummary> moves) {
+        Optional<MoveSummary> moves,
+        Optional<MigrationPhase> migrationPhase) {
     /** Whether a number of hosts suffices. Both {@code YES} and {@code NO} are proven. */
     public enum Answer {
         YES,
@@ -56,7 +65,7 @@ public record RunResult(
 
     /** Returns a number of hosts that every feasible placement needs. */
     public int getLowerBound() {
-        return lastRound.lowerBound();
+        return bound.hostCount();
     }
 
     public int getGap() {
@@ -65,5 +74,18 @@ public record RunResult(
 
     public boolean isOptimal() {
         return getGap() == 0;
+    }
+
+    /** Returns the limits of this result's claims that a user must know. */
+    public List<String> listCaveats() {
+        List<String> caveats = new ArrayList<>();
+        if (bound.status() != CheckedBound.Status.FAILED) {
+            ClaimText.describeRounding(plan.getWorkload(), getLowerBound(), lastRound.lowerBound())
+                    .ifPresent(caveats::add);
+        }
+        if (moves.isEmpty() || plan.listMigrations().size() > moves.get().lowerBound()) {
+            migrationPhase.flatMap(ClaimText::describeMigrationPhase).ifPresent(caveats::add);
+        }
+        return caveats;
     }
 }

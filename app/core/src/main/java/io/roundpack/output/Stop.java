@@ -1,6 +1,7 @@
 package io.roundpack.output;
 
 import com.google.common.base.Ascii;
+import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.service.proto.RunStatus;
 
@@ -33,5 +34,18 @@ public record Stop(StopReason reason, String cause) {
     /** Returns the value of stop_reason in result.json. */
     public String formatReason() {
         return Ascii.toLowerCase(reason.name());
+    }
+
+    /**
+     * Returns the stop of a result that may claim less than the driver's last {@code round}. A driver knows neither the
+     * delivered plan nor the exact demands.
+     */
+    public Stop limitClaim(RoundReport round, int hostCount, int lowerBound) {
+        if (reason != StopReason.OPTIMAL && reason != StopReason.TARGET_DECIDED) {
+            return this;
+        } else if (lowerBound < round.lowerBound()) {
+            return new Stop(StopReason.ROUNDED_DEMANDS, cause);
+        }
+        return hostCount > round.incumbentObjective() ? new Stop(StopReason.MAX_MOVES, cause) : this;
     }
 }

@@ -1,5 +1,6 @@
 package io.roundpack.output;
 
+import io.roundpack.check.CheckedBound;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.verifier.VerificationException;
@@ -8,7 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** Keeps the commands from repeating a stored bound that the verifier rejects, as release 0.1.0 could commit. */
+/** Keeps the commands from repeating a stored bound that the verifier rejects. */
 public final class StoredProof {
     private StoredProof() {}
 
@@ -21,8 +22,13 @@ public final class StoredProof {
         }
     }
 
-    /** Audits the ledger in {@code directory} if another build started the run, and explains a rejection. */
+    /** Explains a failed proof check, or a ledger of another build that the audit rejects, as release 0.1.0 could commit. */
     public static Optional<String> findDefect(Path directory, DirectoryStatus status) throws IOException {
+        Optional<CheckedBound> failure =
+                StoredResult.readLastBound(directory).filter(bound -> bound.status() == CheckedBound.Status.FAILED);
+        if (failure.isPresent()) {
+            return Optional.of(describeDefect(failure.get().defect()));
+        }
         String codeVersion = status.runFile().getDefinition().getSpec().getCodeVersion();
         if (status.lastRound().isEmpty() || codeVersion.equals(TaskCode.getVersion())) {
             return Optional.empty();
@@ -32,8 +38,12 @@ public final class StoredProof {
                     LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)));
             return Optional.empty();
         } catch (VerificationException e) {
-            return Optional.of("The verifier rejects the stored lower bound (" + e.getMessage()
-                    + "). The placement does not depend on it. To get a proven bound, solve the input again.");
+            return Optional.of(describeDefect(String.valueOf(e.getMessage())));
         }
+    }
+
+    static String describeDefect(String defect) {
+        return "The verifier rejects the stored lower bound (" + defect
+                + "). The placement does not depend on it. To get a proven bound, solve the input again.";
     }
 }

@@ -1,14 +1,17 @@
 package io.roundpack.output;
 
 import com.google.common.base.Ascii;
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
+import io.roundpack.output.proto.BoundRecord;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.store.ChecksummedFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
@@ -37,6 +40,35 @@ final class StoredResult {
                         && record.getRound() == lastRound.get().round());
     }
 
+    /** Returns nothing for a result of a release before 0.3.0, which checked no bound. */
+    static Optional<CheckedBound> findBound(ResultRecord record) {
+        BoundRecord bound = record.getBound();
+        return record.hasBound()
+                ? Optional.of(new CheckedBound(
+                        bound.getHostCount(),
+                        CheckedBound.Status.valueOf(bound.getStatus()),
+                        bound.getDefect(),
+                        Duration.ofNanos(bound.getCheckNanos())))
+                : Optional.empty();
+    }
+
+    static BoundRecord encodeBound(CheckedBound bound) {
+        return BoundRecord.newBuilder()
+                .setHostCount(bound.hostCount())
+                .setStatus(bound.status().name())
+                .setDefect(bound.defect())
+                .setCheckNanos(bound.checkTime().toNanos())
+                .build();
+    }
+
+    /** Returns the bound of the last result that was written, even if a crash has left its files incomplete. */
+    static Optional<CheckedBound> readLastBound(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        return Files.exists(file)
+                ? findBound(ChecksummedFiles.readMessage(file, ResultRecord.parser()))
+                : Optional.empty();
+    }
+
     static Stop getStop(ResultRecord record) {
         return new Stop(record.getStop().getReason(), record.getCause());
     }
@@ -53,7 +85,7 @@ final class StoredResult {
                     .setHostCount(hostCount)
                     .setStop(RunStop.newBuilder().setReason(StopReason.valueOf(Ascii.toUpperCase(reason))))
                     .setCause(cause)
-                    .setWallNanos((long) (seconds.doubleValue() * 1e9))
+                    .setWallNanos(Math.round(seconds.doubleValue() * 1e9))
                     .build());
         }
         return Optional.empty();

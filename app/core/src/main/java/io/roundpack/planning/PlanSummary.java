@@ -54,7 +54,6 @@ public final class PlanSummary {
     /** Returns what the user must know even from a quiet command. */
     public static List<String> listWarnings(Plan plan, Optional<MoveSummary> moves) {
         List<String> warnings = new ArrayList<>();
-        plan.getWorkload().getSource().describeRounding().ifPresent(warnings::add);
         warnings.addAll(InputSummary.listWarnings(plan));
         if (plan.getWorkload().hasCurrentHosts() && !plan.listNewHosts().isEmpty()) {
             warnings.add("The plan needs hosts that do not exist: " + describeHosts(plan.listNewHosts()) + ". "

@@ -1,20 +1,25 @@
 package io.roundpack.planning;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
-import io.roundpack.packing.node.RootTypes;
-import io.roundpack.packing.pricing.PriceCertificates;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.report.RunReport;
 import io.roundpack.report.RunReport.Argument;
 import io.roundpack.report.RunReport.RootBound;
+import io.roundpack.verifier.certificate.RootPrices;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Fills the report's input from a run's committed records. */
 public final class RunReports {
@@ -25,6 +30,8 @@ public final class RunReports {
             String stopReason,
             Plan plan,
             Optional<MoveSummary> moves,
+            CheckedBound bound,
+            List<String> caveats,
             List<RoundReport> rounds,
             NodeCertificate rootCertificate)
             throws IOException {
@@ -35,30 +42,45 @@ public final class RunReports {
                 stopReason,
                 plan,
                 moves,
-                convertCertificate(plan.getWorkload().getInstance(), certificate),
+                bound,
+                caveats,
+                certificate.getBound() <= bound.hostCount()
+                        ? convertCertificate(plan.getWorkload().getInstance(), certificate)
+                        : convertArithmeticBound(plan.getWorkload().getInstance(), bound.hostCount()),
                 rounds.stream().map(RunReports::convertRound).toList(),
                 rounds.get(rounds.size() - 1).totalWorkerTime());
     }
 
     static RootBound convertCertificate(Instance instance, BoundCertificate certificate) {
         if (certificate.hasPrices()) {
-            return convertPrices(instance, certificate);
+            return convertPrices(instance, certificate.getBound(), certificate.getPrices());
         }
-        return new RootBound(
-                certificate.getBound(),
-                certificate.hasConflictGroup() ? Argument.ANTI_AFFINITY_GROUP : Argument.VOLUME,
-                List.of(),
-                0);
+        return certificate.hasPool()
+                ? new RootBound(certificate.getBound(), Argument.POOL, List.of(), 0)
+                : convertArithmeticBound(instance, certificate.getBound());
     }
 
-    private static RootBound convertPrices(Instance instance, BoundCertificate certificate) {
-        RootTypes types = new RootTypes(instance);
-        List<Long> itemPrices = IntStream.range(0, instance.getItemCount())
-                .mapToObj(item -> certificate.getPrices().getPrices(types.getType(item)))
-                .toList();
-        long totalPenalty = itemPrices.stream().reduce(0L, Long::sum)
-                - PriceCertificates.readPrices(types.getNode(), certificate).computeTotal();
-        return new RootBound(certificate.getBound(), Argument.PRICES, itemPrices, totalPenalty);
+    private static RootBound convertArithmeticBound(Instance instance, int bound) {
+        ConflictGroups groups = instance.getConflictGroups();
+        boolean isGroupBound = groups.findLargestGroup().stream().anyMatch(group -> groups.getSize(group) >= bound);
+        return new RootBound(bound, isGroupBound ? Argument.ANTI_AFFINITY_GROUP : Argument.VOLUME, List.of(), 0);
+    }
+
+    private static RootBound convertPrices(Instance instance, int bound, PriceArgument argument) {
+        int[] typeByItem = RootPrices.findPricedTypes(instance, argument.getProjectedDimensionsList());
+        Multiset<Integer> typeCounts = HashMultiset.create(Ints.asList(typeByItem));
+        long totalPenalty = argument.getCutsList().stream()
+                .mapToLong(cut -> cut.getPenalty()
+                        * (cut.getTypesList().stream()
+                                        .mapToInt(typeCounts::count)
+                                        .sum()
+                                / 2))
+                .sum();
+        return new RootBound(
+                bound,
+                Argument.PRICES,
+                Arrays.stream(typeByItem).mapToObj(argument::getPrices).toList(),
+                totalPenalty);
     }
 
     private static RunReport.Round convertRound(RoundReport round) {

@@ -1,8 +1,10 @@
 package io.roundpack.report;
 
-import com.google.common.math.LongMath;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,6 +18,7 @@ import java.util.stream.IntStream;
 /** Empties hosts of a plan by first fit, after one resource's capacity has grown by a quarter. */
 final class CapacityWhatIf {
     private static final int MAX_ATTEMPT_COUNT = 48;
+    private static final BigDecimal GROWTH_FACTOR = new BigDecimal("1.25");
 
     private final Instance instance;
     /** The emptiest first. */
@@ -35,7 +38,10 @@ final class CapacityWhatIf {
     CapacityWhatIf(Plan plan, int dimension) {
         instance = plan.getWorkload().getInstance();
         long[] capacities = instance.copyCapacities();
-        capacities[dimension] = enlargeCapacity(capacities[dimension]);
+        capacities[dimension] = enlargeCapacity(
+                        plan.getWorkload().getResources().get(dimension))
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValue();
         Map<String, Bin> binsByHost = new LinkedHashMap<>();
         BitSet placedItems = new BitSet();
         for (int vmIndex = 0; vmIndex < plan.getWorkload().getVms().size(); vmIndex++) {
@@ -51,8 +57,10 @@ final class CapacityWhatIf {
         bins.sort(Comparator.comparingDouble(bin -> bin.size));
     }
 
-    static long enlargeCapacity(long capacity) {
-        return LongMath.saturatedAdd(capacity, capacity / 4);
+    /** Returns the scaled usable capacity of a larger host. The policy applies, and the result is floored, after the growth. */
+    static BigInteger enlargeCapacity(Resource resource) {
+        Resource larger = resource.withHostCapacity(resource.hostCapacity().multiply(GROWTH_FACTOR));
+        return larger.scaleQuantity(larger.computeUsableQuantity());
     }
 
     /** Returns whether it found a placement on fewer than {@code hostCount} hosts. */

@@ -4,29 +4,23 @@ import io.roundpack.search.Estimates;
 import java.util.Locale;
 import java.util.Optional;
 
-/** Tells which side of a gap is probably short. The optimum is nearly always the pattern LP's value, rounded up. */
+/** Tells what the pattern LP suggests about a gap. The optimum can be any number of hosts above its value. */
 public final class GapDiagnosis {
     /** The LP is solved only to about this precision. */
     private static final double LP_TOLERANCE = 0.005;
 
     private GapDiagnosis() {}
 
-    /** Returns nothing without a gap or without an LP estimate. */
-    public static Optional<String> explainGap(int hostCount, int lowerBound, Estimates estimates) {
-        if (hostCount <= lowerBound || estimates.relaxationValue().isEmpty()) {
+    /** Returns nothing if the search has left no gap, or has no LP estimate. */
+    public static Optional<String> explainGap(int incumbentHostCount, int lowerBound, Estimates estimates) {
+        if (incumbentHostCount <= lowerBound || estimates.relaxationValue().isEmpty()) {
             return Optional.empty();
         }
         double lpValue = estimates.relaxationValue().getAsDouble();
-        long expectedOptimum = (long) Math.ceil(lpValue - LP_TOLERANCE);
-        String diagnosis;
-        if (expectedOptimum >= hostCount) {
-            diagnosis = "The placement is probably optimal, and the lower bound is short.";
-        } else if (expectedOptimum <= lowerBound) {
-            diagnosis = "The lower bound is probably the optimum, and a placement on fewer hosts may exist.";
-        } else {
-            diagnosis =
-                    "The optimum is probably " + expectedOptimum + ", so both the placement and the bound can improve.";
-        }
+        long estimatedBound = Math.min(incumbentHostCount, (long) Math.ceil(lpValue - LP_TOLERANCE));
+        String diagnosis = estimatedBound <= lowerBound
+                ? "It does not show whether the placement or the lower bound can improve."
+                : "It suggests that the lower bound can rise to " + estimatedBound + ".";
         return Optional.of(
                 String.format(Locale.ROOT, "The LP estimate, which is no bound, is %.2f. %s", lpValue, diagnosis));
     }

@@ -6,6 +6,7 @@ import com.google.common.html.HtmlEscapers;
 import com.google.common.io.Resources;
 import com.samskivert.mustache.Mustache;
 import io.roundpack.model.Plan;
+import io.roundpack.planning.ClaimText;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ public final class ReportHtml {
             int gap,
             boolean branched,
             boolean provenByVolume,
+            boolean provenByPool,
+            String proofCheck,
             String wallSeconds,
             String workerSeconds,
             List<ResourceRow> resources,
@@ -51,7 +54,7 @@ public final class ReportHtml {
 
     private static Page createPage(RunReport report) {
         Plan plan = report.plan();
-        int lowerBound = report.getLastRound().lowerBound();
+        int lowerBound = report.bound().hostCount();
         LargestGroup largestGroup = LargestGroup.findGroup(plan.getWorkload());
         List<ResourceRow> resources = ResourceRow.createRows(plan, lowerBound, largestGroup.size());
         return new Page(
@@ -62,6 +65,8 @@ public final class ReportHtml {
                 plan.getHostCount() - lowerBound,
                 lowerBound > report.rootBound().hostCount(),
                 report.rootBound().argument() == RunReport.Argument.VOLUME,
+                report.rootBound().argument() == RunReport.Argument.POOL,
+                ClaimText.describeProofCheck(report.bound().status()),
                 Formats.formatSeconds(report.getLastRound().endTime()),
                 Formats.formatSeconds(report.workerTime()),
                 resources,
@@ -74,8 +79,10 @@ public final class ReportHtml {
                 TimelineRow.createRows(report),
                 TaskKindRow.createRows(report),
                 GapDiagnosis.explainGap(
-                                plan.getHostCount(),
-                                lowerBound,
+                                Math.min(
+                                        plan.getHostCount(),
+                                        report.getLastRound().hostCount()),
+                                report.getLastRound().lowerBound(),
                                 report.getLastRound().estimates())
                         .orElse(null));
     }

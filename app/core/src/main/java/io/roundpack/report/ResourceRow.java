@@ -1,13 +1,18 @@
 package io.roundpack.report;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
+import io.roundpack.verifier.output.ArithmeticBound;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -32,53 +37,52 @@ record ResourceRow(
     /** Returns the most heavily used resources, in the workload's order. */
     static List<ResourceRow> createRows(Plan plan, int lowerBound, int largestGroupSize) {
         Workload workload = plan.getWorkload();
-        List<BigDecimal> totals = IntStream.range(0, workload.getResources().size())
-                .mapToObj(workload::computeTotalDemand)
-                .toList();
-        List<BigDecimal> requiredHosts = IntStream.range(0, totals.size())
-                .mapToObj(dimension -> computeRequiredHosts(workload, totals.get(dimension), dimension))
+        List<BigDecimal> requiredHosts = IntStream.range(
+                        0, workload.getResources().size())
+                .mapToObj(dimension -> computeRequiredHosts(workload, dimension))
                 .toList();
         List<Integer> dimensions = IntStream.range(0, requiredHosts.size())
                 .boxed()
                 .sorted(Comparator.comparing(requiredHosts::get).reversed())
                 .limit(MAX_ROW_COUNT)
                 .toList();
+        Map<Integer, Integer> volumeBounds = Maps.toMap(
+                dimensions,
+                dimension -> ArithmeticBound.computeVolumeBound(
+                        workload,
+                        dimension,
+                        BigInteger.valueOf(workload.getInstance().getCapacity(dimension))));
         return dimensions.stream()
                 .sorted()
                 .map(dimension -> {
-                    int whatIfBound = dimensions.stream()
-                            .mapToInt(other ->
-                                    computeVolumeBound(workload, totals.get(other), other, other.equals(dimension)))
-                            .reduce(Math.max(1, largestGroupSize), Math::max);
+                    int enlargedBound = ArithmeticBound.computeVolumeBound(
+                            workload,
+                            dimension,
+                            CapacityWhatIf.enlargeCapacity(
+                                    workload.getResources().get(dimension)));
+                    int whatIfBound = Maps.filterKeys(volumeBounds, other -> !other.equals(dimension)).values().stream()
+                            .reduce(Ints.max(1, largestGroupSize, enlargedBound), Math::max);
                     boolean binding = whatIfBound < lowerBound
                             && new CapacityWhatIf(plan, dimension).findPlacementBelow(lowerBound);
                     String effect = whatIfBound >= plan.getHostCount() ? "saves no host" : "unknown";
                     return createRow(
-                            plan, totals.get(dimension), dimension, binding, binding ? "saves a host" : effect);
+                            plan, dimension, requiredHosts.get(dimension), binding, binding ? "saves a host" : effect);
                 })
                 .toList();
     }
 
-    private static int computeVolumeBound(Workload workload, BigDecimal total, int dimension, boolean enlarged) {
-        long capacity = workload.getInstance().getCapacity(dimension);
-        BigInteger scaledCapacity = BigInteger.valueOf(enlarged ? CapacityWhatIf.enlargeCapacity(capacity) : capacity);
-        return total.divide(workload.getResources().get(dimension).toQuantity(scaledCapacity), 0, RoundingMode.CEILING)
-                .intValueExact();
+    private static BigDecimal computeRequiredHosts(Workload workload, int dimension) {
+        return new BigDecimal(ExactDemands.sumMinDemands(workload, dimension))
+                .divide(BigDecimal.valueOf(workload.getInstance().getCapacity(dimension)), 2, RoundingMode.CEILING);
     }
 
-    private static BigDecimal computeRequiredHosts(Workload workload, BigDecimal total, int dimension) {
-        return total.divide(computeUsableCapacity(workload.getResources().get(dimension)), 2, RoundingMode.CEILING);
-    }
-
-    private static BigDecimal computeUsableCapacity(Resource resource) {
-        return resource.toQuantity(BigInteger.valueOf(resource.computeUsableCapacity()));
-    }
-
-    private static ResourceRow createRow(Plan plan, BigDecimal total, int dimension, boolean binding, String effect) {
+    private static ResourceRow createRow(
+            Plan plan, int dimension, BigDecimal requiredHosts, boolean binding, String effect) {
         Workload workload = plan.getWorkload();
         Resource resource = workload.getResources().get(dimension);
-        BigDecimal usable = computeUsableCapacity(resource);
-        BigDecimal requiredHosts = computeRequiredHosts(workload, total, dimension);
+        BigDecimal total = workload.computeTotalDemand(dimension);
+        BigDecimal usable =
+                resource.toQuantity(BigInteger.valueOf(workload.getInstance().getCapacity(dimension)));
         return new ResourceRow(
                 dimension,
                 resource.name(),

@@ -1,5 +1,6 @@
 package io.roundpack.report;
 
+import io.roundpack.check.CheckedBound;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Plan;
 import io.roundpack.records.ledger.TaskKindRecord;
@@ -12,6 +13,7 @@ import java.util.Optional;
  * Everything that a report shows.
  *
  * @param stopReason as in result.json
+ * @param caveats the limits of the result's claims
  * @param rounds all committed rounds, from round 0
  */
 public record RunReport(
@@ -19,6 +21,8 @@ public record RunReport(
         String stopReason,
         Plan plan,
         Optional<MoveSummary> moves,
+        CheckedBound bound,
+        List<String> caveats,
         RootBound rootBound,
         List<Round> rounds,
         Duration workerTime) {
@@ -34,7 +38,8 @@ public record RunReport(
     public enum Argument {
         VOLUME,
         ANTI_AFFINITY_GROUP,
-        PRICES
+        PRICES,
+        POOL
     }
 
     /**

@@ -26,6 +26,6 @@ public final class LocalWorkerMain {
             WarmUp.startSolver();
         }
         Logging.redirectLog(System.err);
-        LocalWorkerProcess.runWorker(TaskCode::createTaskFunction);
+        LocalWorkerProcess.runWorker(WorkerTaskFunction::new);
     }
 }

@@ -10,6 +10,6 @@ public final class SlurmElementMain {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Logging.redirectLog(System.err);
-        ElementRunner.runElement(Path.of(arguments[0]), System.getenv(), TaskCode.createTaskFunction());
+        ElementRunner.runElement(Path.of(arguments[0]), System.getenv(), new WorkerTaskFunction());
     }
 }

@@ -25,6 +25,10 @@ public final class TaskCode {
         return "code version " + codeVersion + (release == null ? "" : " (release " + release + ")");
     }
 
+    public static boolean isEarlierRelease(String codeVersion) {
+        return RELEASE_BY_VERSION.containsKey(codeVersion);
+    }
+
     /** Returns a hash of all sources and serialization libraries that a task's output depends on. */
     public static String getVersion() {
         return VERSION;

@@ -2,6 +2,8 @@ package io.roundpack.runtime;
 
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
+import io.roundpack.check.CheckedBound;
+import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
@@ -13,12 +15,10 @@ import io.roundpack.migration.MigrationRecords;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
-import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
-import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.planning.RunReports;
 import io.roundpack.records.packing.ProblemRecord;
@@ -89,16 +89,22 @@ public final class WarmUp {
             InstanceJson.formatWorkload(workload);
             CommittedRun run = solveWorkload(workload, SMALL_BUDGET);
             ProblemRecord problem = ProblemRecord.parseFrom(run.readSpec().getProblem());
-            Plan plan = DeliveredPlan.fromContent(
-                            workload,
-                            problem,
-                            DeliveredPlan.computeContent(
-                                    workload, problem, run.readIncumbent(0), ByteString.EMPTY, Long.MAX_VALUE))
-                    .plan();
-            PlanCsv.formatPlacement(plan);
+            DeliveredPlan delivered = DeliveredPlan.fromContent(
+                    workload,
+                    problem,
+                    DeliveredPlan.computeContent(
+                            workload, problem, run.readIncumbent(0), ByteString.EMPTY, Long.MAX_VALUE));
+            PlanCheck.checkFiles(delivered);
             RootPrices.formatCertificate(workload.getInstance(), run.readRootCertificate(0));
             ReportHtml.formatReport(RunReports.createReport(
-                    "", "", plan, Optional.empty(), run.readReports(0), run.readRootCertificate(0)));
+                    "",
+                    "",
+                    delivered.plan(),
+                    Optional.empty(),
+                    CheckedBound.createUnchecked(1),
+                    List.of(),
+                    run.readReports(0),
+                    run.readRootCertificate(0)));
         });
     }
 

@@ -16,7 +16,7 @@ import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
 import java.util.List;
 
-/** The code of a cluster's workers, which run the tasks of searches and of full verifications. */
+/** The code of all workers, which run the tasks of searches and of full verifications. */
 public final class WorkerTaskFunction implements TaskFunction {
     private final SearchTaskFunction search = TaskCode.createTaskFunction();
 

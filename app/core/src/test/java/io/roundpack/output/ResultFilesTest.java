@@ -51,13 +51,7 @@ class ResultFilesTest {
             new ResultFiles(output, runFile.getDefinition(), report -> {
                         throw new OutOfMemoryError("Java heap space");
                     })
-                    .writeResult(
-                            workload,
-                            result.lastRound(),
-                            result.stop(),
-                            result.wallTime(),
-                            Duration.ZERO,
-                            Duration.ZERO);
+                    .writeResult(workload, result.stop(), result.bound(), result.wallTime(), Duration.ZERO);
         }
 
         assertThat(auditFiles().plan().getHostCount()).isEqualTo(2);

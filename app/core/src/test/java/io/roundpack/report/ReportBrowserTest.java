@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.roundpack.check.CheckedBound;
 import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.InputOptions;
@@ -115,6 +116,8 @@ class ReportBrowserTest {
                 "deadline",
                 plan,
                 Optional.of(MOVES).filter(moves -> plan.getWorkload().hasCurrentHosts()),
+                CheckedBound.createUnchecked(lowerBound),
+                List.of(),
                 rootBound,
                 rounds,
                 ofSeconds(128)));

@@ -3,11 +3,18 @@ package io.roundpack.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputSource;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,5 +42,23 @@ class ResourceRowTest {
                 .allMatch(row -> row.binding() == row.effect().equals("saves a host"))
                 .allMatch(row ->
                         row.effect().equals(row.name().equals("cpu") ? expectedCpuEffect : expectedMemoryEffect));
+    }
+
+    /** Eighteen VMs of 8 fill three hosts. A host of 80 holds nine under each policy. */
+    @ParameterizedTest
+    @CsvSource({"0.1, 0", "0, 8"})
+    void thePolicyAppliesToTheEnlargedHost(BigDecimal headroom, BigDecimal reserved) {
+        Resource cpu = new Resource(
+                "cpu", "", BigInteger.ONE, BigDecimal.valueOf(64), BigDecimal.ONE, headroom, reserved, BigDecimal.ZERO);
+        List<Vm> vms = IntStream.range(0, 18)
+                .mapToObj(vm -> new Vm("vm" + vm, vm, List.of(8L), null, List.of(), null))
+                .toList();
+        Plan plan = Plan.fromItemHosts(
+                new Workload(new InputSource("", InputOptions.NONE, List.of()), List.of(cpu), vms),
+                IntStream.range(0, 18).map(vm -> vm / 7).toArray());
+
+        assertThat(ResourceRow.createRows(plan, 3, 0))
+                .extracting(ResourceRow::effect)
+                .containsExactly("saves a host");
     }
 }

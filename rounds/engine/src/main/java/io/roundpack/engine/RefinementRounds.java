@@ -80,6 +80,11 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
         RefinementRecord record = RefinementRecord.newBuilder()
                 .setContent(Blobs.createReference(blob))
                 .setObjective(merged.objective())
+                .setDeliveredObjective(
+                        merged.content().isEmpty()
+                                ? 0
+                                : refinement.getDeliveredObjective(
+                                        replaceHints(state, merged.content()).search()))
                 .setCompletedRoundCount(roundCount)
                 .setFinished(roundCount >= countRounds()
                         || requestRound(state, merged.content(), roundCount)

@@ -127,6 +127,11 @@ public record RoundReport(
                 : OptionalInt.empty();
     }
 
+    /** Returns the objective of the result that the refinement selects, or else that of the incumbent. */
+    public int getDeliveredObjective() {
+        return refinement.getDeliveredObjective() == 0 ? incumbentObjective : refinement.getDeliveredObjective();
+    }
+
     public boolean isOptimal() {
         return lowerBound >= incumbentObjective;
     }

@@ -26,4 +26,9 @@ public interface Refinement {
 
     /** Merges the results of at least one complete task, in task order, into non-empty content and its objective. */
     Solution mergeResults(SearchState state, List<ByteString> results);
+
+    /** Returns the first problem's objective of the result that {@code state}'s non-empty content selects. */
+    default int getDeliveredObjective(SearchState state) {
+        return state.incumbent().objective();
+    }
 }

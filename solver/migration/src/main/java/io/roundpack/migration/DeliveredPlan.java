@@ -56,25 +56,29 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 .toByteString();
     }
 
-    /** Improves the {@code content} of a run of version 0.1.0, whose workers run no migration phase, on this thread. */
-    public static ByteString improveContent(Workload workload, Solution incumbent, ByteString content, long maxBudget) {
-        return new MigrationProblem(MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT))
-                .runLocalRound(incumbent, content, maxBudget);
-    }
-
     /** Selects the plan to deliver from {@code content}, and names its VMs and hosts. */
     public static DeliveredPlan fromContent(Workload workload, ProblemRecord stored, ByteString content) {
         ProblemRecord problem = completeRecord(workload, stored);
         MigrationRecord record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
         PlanSet plans = PlanSet.parsePlans(content, record);
-        PlanRecord selected = plans.selectPlan();
+        return new DeliveredPlan(
+                createPlan(workload, plans.selectPlan()),
+                workload.hasCurrentHosts()
+                        ? Optional.of(summarizeMoves(record, plans, new MoveBound(new Fleet(problem))))
+                        : Optional.empty());
+    }
+
+    /** Returns the plan behind each of the {@link MoveSummary#tradeOffs} of {@code content}. */
+    public static List<Plan> listPlans(Workload workload, ByteString content) {
+        return PackingRecords.parseMessage(MigrationState.parser(), content).getPlansList().stream()
+                .map(record -> createPlan(workload, record))
+                .toList();
+    }
+
+    private static Plan createPlan(Workload workload, PlanRecord record) {
         IntFunction<String> hostNames = Plan.createHostNames(workload);
-        Plan plan = Plan.fromItemHosts(workload, Ints.toArray(selected.getHostsList()), hostNames);
-        return workload.hasCurrentHosts()
-                ? new DeliveredPlan(
-                        plan.withMigrations(listMigrations(workload, selected, hostNames)),
-                        Optional.of(summarizeMoves(record, plans, new MoveBound(new Fleet(problem)))))
-                : new DeliveredPlan(plan, Optional.empty());
+        Plan plan = Plan.fromItemHosts(workload, Ints.toArray(record.getHostsList()), hostNames);
+        return workload.hasCurrentHosts() ? plan.withMigrations(listMigrations(workload, record, hostNames)) : plan;
     }
 
     /** Release 0.1.0 stored no migration phase. */

@@ -124,6 +124,11 @@ public final class MigrationProblem implements Refinement {
         return new Solution(plans.selectPlan().getMovesCount(), plans.toByteString());
     }
 
+    @Override
+    public int getDeliveredObjective(SearchState state) {
+        return parsePlans(state.hints()).selectPlan().getHostCount();
+    }
+
     /**
      * Adds to {@code content} the plans of very short repairs, which the caller's thread runs.
      *
@@ -145,18 +150,6 @@ public final class MigrationProblem implements Refinement {
                                 .runTask(task.build(), budget)
                                 .toByteString()))
                 .content();
-    }
-
-    /** Adds to {@code content} the plans of one round of the fewest tasks, which share {@code maxBudget}, on this thread. */
-    ByteString runLocalRound(Solution incumbent, ByteString content, long maxBudget) {
-        SearchState state = new SearchState(incumbent, 0, content);
-        List<ByteString> results = new ArrayList<>();
-        for (HeuristicTask task :
-                planRound(state, new RoundLimits(ROUND_COUNT, 1, 1, 1)).heuristics()) {
-            WorkBudget budget = new WorkBudget(Math.min(task.budget(), maxBudget / MIN_TASK_COUNT));
-            results.add(runTask(state, task.input(), results.size(), budget));
-        }
-        return mergeResults(state, results).content();
     }
 
     private TaskRunner createRunner(SearchState state, long seed) {

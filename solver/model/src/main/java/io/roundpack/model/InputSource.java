@@ -39,13 +39,13 @@ public record InputSource(
         this(sha256, options, unusedColumns, List.of(), 0, 0, List.of(), null, 1, List.of());
     }
 
-    /** Returns the caveat that every statement of a bound needs if demands were rounded. */
+    /** Returns which demands were rounded, if any. */
     public Optional<String> describeRounding() {
         return roundedResources.isEmpty()
                 ? Optional.empty()
                 : Optional.of("The demands for " + String.join(", ", roundedResources)
                         + " have too many digits and are rounded up, by less than 1e-8 of a host. The placement also fits"
-                        + " the exact demands; the lower bound is proved for the rounded ones.");
+                        + " the exact demands.");
     }
 
     public InputSource withCluster(@Nullable String newCluster, int newClusterCount) {

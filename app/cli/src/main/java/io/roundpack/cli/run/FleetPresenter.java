@@ -13,12 +13,14 @@ import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.output.RunResult;
+import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.InputSummary;
 import io.roundpack.planning.PlanSummary;
 import io.roundpack.report.ReportHtml;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -54,6 +56,11 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         presenter.printLine("");
         formatTable(results, hasCurrentHosts).forEach(presenter::printLine);
         presenter.printLine("");
+        presenter.printLine("Proof check:  "
+                + ClaimText.describeProofCheck(results.stream()
+                        .map(result -> result.bound().status())
+                        .max(Comparator.naturalOrder())
+                        .orElseThrow()));
         presenter.printLine("Placement:    " + directory.resolve(PlanCsv.PLACEMENT_FILE_NAME));
         if (hasCurrentHosts) {
             presenter.printLine("Plan:         " + directory.resolve(PlanCsv.MIGRATIONS_FILE_NAME) + ", "

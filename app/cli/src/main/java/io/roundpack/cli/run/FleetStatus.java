@@ -31,6 +31,9 @@ final class FleetStatus {
         if (runFields.stream().allMatch(run -> run.containsKey("hosts"))) {
             fields.put("status", sumField(runFields, "gap") == 0 ? "optimal" : "feasible");
             List.of("hosts", "lower_bound", "gap").forEach(name -> fields.put(name, sumField(runFields, name)));
+            fields.put(
+                    "proof_check",
+                    runFields.stream().allMatch(run -> "passed".equals(run.get("proof_check"))) ? "passed" : "owed");
         }
         fields.put(
                 "log_path",

@@ -13,6 +13,7 @@ import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
+import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanSummary;
 import io.roundpack.report.GapDiagnosis;
@@ -85,13 +86,12 @@ final class RunPresenter {
         printLine("Lower bound:  " + result.getLowerBound());
         printLine("Gap:          " + result.getGap() + (result.isOptimal() ? " (optimal)" : " (feasible)"));
         GapDiagnosis.explainGap(
-                        result.getHostCount(),
-                        result.getLowerBound(),
+                        Math.min(result.getHostCount(), result.lastRound().incumbentObjective()),
+                        result.lastRound().lowerBound(),
                         result.lastRound().estimates())
                 .ifPresent(text -> printLine("Estimate:     " + text));
-        result.getAnswer()
-                .ifPresent(answer -> printLine("Answer:       "
-                        + explainAnswer(answer, result.maxHosts().orElseThrow())));
+        result.getAnswer().ifPresent(answer -> printLine("Answer:       " + explainAnswer(answer, result)));
+        printLine("Proof check:  " + ClaimText.describeProofCheck(result.bound().status()));
         printLine("Stopped:      " + explanation);
         printLine(String.format(
                 Locale.ROOT,
@@ -116,6 +116,7 @@ final class RunPresenter {
 
     /** Prints the warnings and errors of {@code result} after {@code prefix}. */
     void reportProblems(RunResult result, Path directory, String prefix) {
+        result.listCaveats().forEach(caveat -> Console.printWarning(prefix + caveat));
         PlanSummary.listWarnings(result.plan(), result.moves())
                 .forEach(warning -> Console.printWarning(prefix + warning));
         String explanation = prefix + StopText.explainStop(result.stop());
@@ -157,10 +158,12 @@ final class RunPresenter {
         return outcome.getExitStatus();
     }
 
-    private static String explainAnswer(RunResult.Answer answer, int maxHosts) {
+    private static String explainAnswer(RunResult.Answer answer, RunResult result) {
+        int maxHosts = result.maxHosts().orElseThrow();
+        String size = result.plan().getWorkload().describeHostSizes().isPresent() ? " of the smallest size" : "";
         return switch (answer) {
             case YES -> "Yes, " + maxHosts + " hosts suffice.";
-            case NO -> "No, it is proven that " + maxHosts + " hosts do not suffice.";
+            case NO -> "No, it is proven that " + maxHosts + " hosts" + size + " do not suffice.";
             case UNKNOWN -> "It is unknown whether " + maxHosts + " hosts suffice.";
         };
     }

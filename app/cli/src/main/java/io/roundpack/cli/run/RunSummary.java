@@ -1,5 +1,7 @@
 package io.roundpack.cli.run;
 
+import com.google.common.base.Ascii;
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.DirectoryStatus;
@@ -25,12 +27,13 @@ record RunSummary(
         String cause,
         Optional<RoundReport> lastRound,
         Optional<Integer> hostCount,
+        Optional<CheckedBound> bound,
         long remainingMillis) {
 
     static RunSummary fromDirectory(DirectoryStatus status, Path directory) throws IOException {
         Optional<String> defect = StoredProof.findDefect(directory, status);
-        Optional<Stop> stop =
-                defect.map(text -> new Stop(StopReason.FAILED, text)).or(status::stop);
+        Optional<Stop> stop = defect.map(text -> new Stop(StopReason.FAILED, text))
+                .or(() -> status.stop().map(stored -> limitClaim(stored, status)));
         return new RunSummary(
                 status.runFile().getDefinition().getRunId(),
                 status.locked(),
@@ -39,27 +42,53 @@ record RunSummary(
                         .orElse(status.locked() ? "" : "The command ended before it wrote a result."),
                 defect.isPresent() ? Optional.empty() : status.lastRound(),
                 status.hostCount(),
+                status.bound(),
                 status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
     }
 
+    /** A result of release 0.2.0 can have the stop reason of the rounded demands. */
+    private static Stop limitClaim(Stop stop, DirectoryStatus status) {
+        CheckedBound bound = status.bound().orElseThrow();
+        RoundReport round = status.lastRound().orElseThrow();
+        return bound.status() == CheckedBound.Status.OWED
+                ? stop.limitClaim(round, round.incumbentObjective(), bound.hostCount())
+                : stop;
+    }
+
     static RunSummary fromCluster(RunStatus status) {
-        boolean active = !status.hasStop();
-        Optional<Stop> stop = active ? Optional.empty() : Optional.of(Stop.fromStatus(status));
+        Optional<Stop> stop = status.hasStop() ? Optional.of(Stop.fromStatus(status)) : Optional.empty();
         Optional<RoundReport> lastRound = status.hasLastManifest()
                 ? Optional.of(RoundReport.fromManifest(status.getLastManifest()))
                 : Optional.empty();
+        Optional<Integer> hostCount = lastRound.map(RoundReport::getDeliveredObjective);
+        Optional<CheckedBound> bound = lastRound.map(round -> CheckedBound.createUnchecked(
+                status.hasBoundLimit() ? Math.min(round.lowerBound(), status.getBoundLimit()) : round.lowerBound()));
+        if (lastRound.isPresent()) {
+            stop = stop.map(value -> value.limitClaim(
+                    lastRound.get(),
+                    hostCount.orElseThrow(),
+                    bound.orElseThrow().hostCount()));
+        }
         return new RunSummary(
                 status.getRunId(),
-                active,
+                !status.hasStop(),
                 stop,
                 stop.map(StopText::explainStop).orElse(status.getCause()),
                 lastRound,
-                lastRound.map(RoundReport::incumbentObjective),
+                hostCount,
+                bound,
                 status.getRemainingMillis());
     }
 
     RunSummary withCause(String newCause) {
-        return new RunSummary(runId, active, stop, newCause, lastRound, hostCount, remainingMillis);
+        return new RunSummary(runId, active, stop, newCause, lastRound, hostCount, bound, remainingMillis);
+    }
+
+    /** Takes the hosts and the bound from {@code local} if that has a result of the same round. */
+    RunSummary withResult(RunSummary local) {
+        return local.stop.isPresent() && local.lastRound.equals(lastRound)
+                ? new RunSummary(runId, active, stop, cause, lastRound, local.hostCount, local.bound, remainingMillis)
+                : this;
     }
 
     String getState() {
@@ -67,7 +96,8 @@ record RunSummary(
             return active ? "running" : "interrupted";
         }
         return switch (stop.get().reason()) {
-            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES -> "finished";
+            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES, ROUNDED_DEMANDS ->
+                "finished";
             case CANCELLED -> "cancelled";
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED -> "failed";
             case CLUSTER_UNREACHABLE, DETACHED -> "interrupted";
@@ -82,11 +112,15 @@ record RunSummary(
         stop.ifPresent(value -> fields.put("stop_reason", value.formatReason()));
         fields.put("cause", cause);
         lastRound.ifPresent(round -> {
-            int gap = hostCount.orElseThrow() - round.lowerBound();
+            int lowerBound = bound.orElseThrow().hostCount();
+            int gap = hostCount.orElseThrow() - lowerBound;
             fields.put("status", gap == 0 ? "optimal" : "feasible");
             fields.put("hosts", hostCount.orElseThrow());
-            fields.put("lower_bound", round.lowerBound());
+            fields.put("lower_bound", lowerBound);
             fields.put("gap", gap);
+            fields.put(
+                    "proof_check",
+                    Ascii.toLowerCase(bound.orElseThrow().status().name()));
             fields.put("rounds", round.round());
         });
         fields.put("remaining_seconds", Math.max(0, remainingMillis / 1000));

@@ -119,13 +119,17 @@ public final class StatusCommand implements Callable<Integer> {
         DirectoryStatus status = DirectoryStatus.readStatus(directory);
         RunSummary local = RunSummary.fromDirectory(status, directory);
         RunSummary summary = local;
-        boolean optimal =
-                local.stop().filter(stop -> stop.reason() == StopReason.OPTIMAL).isPresent();
-        if (status.runFile().hasCluster() && !optimal) {
+        // The cluster knows neither a rejected bound nor the plan that was delivered.
+        boolean isRejected = local.lastRound().isEmpty() && status.lastRound().isPresent();
+        boolean isFinal =
+                local.stop().filter(stop -> StopText.isFinal(stop.reason())).isPresent();
+        if (status.runFile().hasCluster() && !isFinal && !isRejected) {
             try {
                 RunSummary remote = readClusterSummary(run, CLUSTER_TIMEOUT);
                 // An attached client mirrors the rounds, but only the cluster knows why the run waits.
-                summary = !status.locked() ? remote : remote.active() ? local.withCause(remote.cause()) : local;
+                summary = !status.locked()
+                        ? remote.withResult(local)
+                        : remote.active() ? local.withCause(remote.cause()) : local;
             } catch (IOException e) {
                 Console.printWarning(
                         "This is the state of the output directory, not of the cluster. " + e.getMessage());

@@ -20,7 +20,8 @@ final class StopText {
             case MAX_ROUNDS -> "The round limit was reached.";
             case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
             case TARGET_DECIDED -> "It is known whether --max-hosts hosts suffice.";
-            case MAX_MOVES -> "The fewest hosts are proven, but no plan for them was found within --max-moves.";
+            case MAX_MOVES -> "A placement on fewer hosts is known, but no plan for it was found within --max-moves.";
+            case ROUNDED_DEMANDS -> "The search has ended, but its bound is proven only for the rounded demands.";
             case CANCELLED ->
                 (stop.isRemoteCancellation() ? stop.cause() : "The run was cancelled.")
                         + " This is the best result so far.";
@@ -37,13 +38,23 @@ final class StopText {
         return switch (stop.reason()) {
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
             case CANCELLED -> stop.isRemoteCancellation();
-            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES, DETACHED -> false;
+            case OPTIMAL,
+                    DEADLINE,
+                    MAX_ROUNDS,
+                    MAX_WORKER_SECONDS,
+                    TARGET_DECIDED,
+                    MAX_MOVES,
+                    ROUNDED_DEMANDS,
+                    DETACHED -> false;
         };
     }
 
     /** Returns whether a resumed run would stop at once for the same {@code reason}. */
     static boolean isFinal(StopReason reason) {
-        return reason == StopReason.OPTIMAL || reason == StopReason.TARGET_DECIDED || reason == StopReason.MAX_MOVES;
+        return reason == StopReason.OPTIMAL
+                || reason == StopReason.TARGET_DECIDED
+                || reason == StopReason.MAX_MOVES
+                || reason == StopReason.ROUNDED_DEMANDS;
     }
 
     static String suggestCommand(StopReason reason, boolean deadlinePassed, Path directory) {

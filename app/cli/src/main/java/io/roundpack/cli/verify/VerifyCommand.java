@@ -1,28 +1,32 @@
 package io.roundpack.cli.verify;
 
+import static io.roundpack.verifier.VerificationException.checkCondition;
+
 import com.google.errorprone.annotations.FormatMethod;
+import io.roundpack.check.BoundCheck;
+import io.roundpack.check.ProofTasks;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.runtime.SolverCountTree;
+import io.roundpack.output.ResultAudit;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
-import io.roundpack.verifier.ledger.ProofChecker;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.output.AuditedOutput;
 import io.roundpack.verifier.output.FleetAudit;
-import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -43,6 +47,8 @@ import picocli.CommandLine.Parameters;
             "  roundpack verify runs/tonight --full --cluster m1:7400,m2:7400,m3:7400"
         })
 public final class VerifyCommand implements Callable<Integer> {
+    private static final Duration JOB_TIME_LIMIT = Duration.ofHours(12);
+
     @Parameters(paramLabel = "DIR", description = "The output directory. It is only read.")
     private Path directory;
 
@@ -91,7 +97,7 @@ public final class VerifyCommand implements Callable<Integer> {
             try {
                 AuditedOutput output = verifyRun(runDirectory);
                 plans.add(output.plan());
-                lowerBound += output.manifest().getLowerBound();
+                lowerBound += output.lowerBound();
             } catch (VerificationException e) {
                 throw new VerificationException(e, name);
             }
@@ -103,45 +109,78 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private AuditedOutput verifyRun(Path runDirectory) throws IOException, InterruptedException {
-        AuditedRun run =
-                LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(runDirectory.resolve(OutputDirectory.STORE_NAME)));
+        RunReader store = DirectoryRunStore.openReadOnly(runDirectory.resolve(OutputDirectory.STORE_NAME));
+        AuditedRun run = LedgerAudit.auditRun(store);
         AuditedOutput output = AuditedOutput.auditFiles(runDirectory, run);
-        printAudit(run, output);
-        output.plan().getWorkload().getSource().describeRounding().ifPresent(Console::printLine);
         if (inputFile != null) {
-            checkInputFile(output, inputFile);
+            checkInputFile(output, inputFile, runDirectory);
+        }
+        boolean coversExactDemands = ResultAudit.auditResult(runDirectory, store, run, output);
+        printAudit(run, output);
+        Workload workload = output.plan().getWorkload();
+        int lowerBound = output.lowerBound();
+        workload.getSource().describeRounding().ifPresent(Console::printLine);
+        workload.describeHostSizes().ifPresent(Console::printLine);
+        boolean dependsOnRounding = BoundCheck.dependsOnRounding(workload, lowerBound);
+        if (dependsOnRounding && !coversExactDemands) {
+            Console.printWarning(
+                    "An earlier release wrote this result, and its bound is proven only for the rounded demands."
+                            + " Resume the run to get one for the exact demands.");
+        } else if (dependsOnRounding) {
+            AuditedRun claims = BoundCheck.selectClaims(workload, run, lowerBound);
+            try {
+                claims.storedBounds().forEach(bound -> claims.rules().checkArithmetic(bound.certificate()));
+                if (full) {
+                    proveBounds(claims, "for the exact demands", lowerBound);
+                }
+            } catch (VerificationException e) {
+                throw new VerificationException(
+                        e, "lower_bound (" + lowerBound + ") is not proven for the exact demands");
+            }
         }
         boolean needsSearch = !run.listPriceBounds().isEmpty() || run.closedSubtreeCount() > 0;
         if (needsSearch) {
             String claims = "price certificates in the ledger: "
                     + run.listPriceBounds().size() + ", closed packing subtrees: " + run.closedSubtreeCount();
             if (full) {
-                proveBounds(run, claims, output.manifest().getLowerBound());
+                proveBounds(run, claims, lowerBound);
             } else {
                 printFormatted("Not checked without --full: the searches behind the bounds (%s).", claims);
             }
         }
         int hostCount = output.plan().getHostCount();
-        int lowerBound = output.manifest().getLowerBound();
         printFormatted(
-                "Verified: %d hosts, lower bound %d, %s. The bound %s.",
+                "Verified: %d hosts, lower bound %d, %s%s. The bound %s.",
                 hostCount,
                 lowerBound,
                 hostCount == lowerBound ? "optimal" : "gap " + (hostCount - lowerBound),
+                dependsOnRounding && !coversExactDemands ? " for the rounded demands" : "",
                 needsSearch && !full
                         ? "holds if the recorded searches were correct"
                         : "is proved independently of the solver");
         return output;
     }
 
-    private static void checkInputFile(AuditedOutput output, Path file) throws IOException {
-        Optional<String> difference = output.checkInputFile(file);
-        printFormatted(
-                "Checked the input: %s and the recorded options yield instance.json%s.",
-                file, difference.isPresent() ? ", but only as release 0.1.0 read the file" : "");
-        difference.ifPresent(text -> Console.printWarning(
-                "The plan may not fit the real VMs: release 0.1.0 read a kilobyte as 1,000 bytes and dropped unknown"
-                        + " columns. Solve the file again, since this release reads it differently. " + text));
+    /** Releases differ in how they read a file, so a run of an earlier one need not follow from it. */
+    private static void checkInputFile(AuditedOutput output, Path file, Path runDirectory) throws IOException {
+        Optional<String> difference = output.compareInputFile(file);
+        if (difference.isEmpty()) {
+            printFormatted("Checked the input: %s and the recorded options yield instance.json.", file);
+            return;
+        }
+        String codeVersion = OutputDirectory.readRunFile(runDirectory)
+                .getDefinition()
+                .getSpec()
+                .getCodeVersion();
+        checkCondition(
+                TaskCode.isEarlierRelease(codeVersion),
+                "instance.json does not follow from %s and the recorded options. %s",
+                file,
+                difference.get());
+        printFormatted("Checked only the hash of the input: the run has %s.", TaskCode.describeVersion(codeVersion));
+        Console.printWarning(
+                "The plan may not fit the real VMs. Solve the file again, since this release reads it differently. "
+                        + difference.get());
     }
 
     private static void printAudit(AuditedRun run, AuditedOutput output) {
@@ -164,7 +203,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private void proveBounds(AuditedRun run, String claims, int lowerBound) throws IOException, InterruptedException {
         ProofTasks tasks = new ProofTasks(run);
-        ProofCounts counts = runTasks(run, tasks.iterateTasks());
+        ProofCounts counts = runTasks(tasks);
         long skippedCount = tasks.getSkippedSubtreeCount();
         printFormatted(
                 "Re-proved every bound%s (%s; certificates in all: %,d, knapsack nodes: %,d).",
@@ -179,18 +218,13 @@ public final class VerifyCommand implements Callable<Integer> {
         }
     }
 
-    private ProofCounts runTasks(AuditedRun run, Iterator<ProofTask> tasks) throws IOException, InterruptedException {
+    private ProofCounts runTasks(ProofTasks tasks) throws IOException, InterruptedException {
         if (cluster.hasMasters()) {
             try (ClusterClient client = cluster.getCluster().openClient()) {
-                return ClusterProof.proveBounds(run, tasks, client);
+                return tasks.checkInJobs(client::runJob, JOB_TIME_LIMIT);
             }
         }
-        return new ProofChecker(
-                        run.rules(),
-                        run.records().blobs(),
-                        TaskCode.createTaskFunction()::replayTask,
-                        SolverCountTree::new)
-                .checkTasks(tasks, Runtime.getRuntime().availableProcessors());
+        return tasks.checkInProcess(Runtime.getRuntime().availableProcessors());
     }
 
     @FormatMethod

@@ -17,12 +17,18 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the batch jobs that clients submit outside any run. Nothing about them is stored. */
-record ClientJobs(BatchMaster batchMaster) {
+public record ClientJobs(BatchMaster batchMaster) {
     private static final Duration EXPECTED_TASK_DURATION = Duration.ofSeconds(10);
 
     /** Starts a job with the fair share of one run. The job is cancelled if {@code call} is. */
     CompletableFuture<JobResponse> startJob(JobRequest request, Context call) throws IOException {
-        Job job = new Job(
+        CompletableFuture<JobResult> result = batchMaster.submitJob(createJob(request));
+        call.addListener(cancelled -> result.cancel(false), Runnable::run);
+        return result.thenApply(ClientJobs::describeResult);
+    }
+
+    public static Job createJob(JobRequest request) {
+        return new Job(
                 "job-" + UUID.randomUUID(),
                 /* epoch= */ 1,
                 request.getCodeVersion(),
@@ -30,12 +36,9 @@ record ClientJobs(BatchMaster batchMaster) {
                 Lists.transform(request.getSharedInputsList(), Blob::of),
                 ByteString.EMPTY,
                 Duration.ofMillis(request.getTimeLimitMillis()));
-        CompletableFuture<JobResult> result = batchMaster.submitJob(job);
-        call.addListener(cancelled -> result.cancel(false), Runnable::run);
-        return result.thenApply(ClientJobs::describeResult);
     }
 
-    private static JobResponse describeResult(JobResult result) {
+    public static JobResponse describeResult(JobResult result) {
         JobResponse.Builder response = JobResponse.newBuilder();
         if (result.status() == JobResult.Status.COMPLETE) {
             result.results().forEach(taskResult -> response.addTaskResults(taskResult.orElseThrow()));

@@ -125,6 +125,9 @@ final class RunQueries {
                 .setMaxRound(metadata.getMaxRound())
                 .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())
                 .setCommitCount(run.commitCount());
+        if (metadata.hasBoundLimit()) {
+            status.setBoundLimit(metadata.getBoundLimit());
+        }
         if (run.isOpen()) {
             DriverPool drivers = supervisor.getDrivers();
             if (drivers.isQueued(run.runId())) {

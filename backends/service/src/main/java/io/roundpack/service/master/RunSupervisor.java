@@ -129,10 +129,14 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 "The run has %s bytes, but the cluster accepts at most %s.",
                 definition.getSerializedSize(),
                 policy.getMaxDefinitionBytes());
+        RunMetadata.Builder metadata = RunMetadata.newBuilder();
+        if (definition.hasBoundLimit()) {
+            metadata.setBoundLimit(definition.getBoundLimit());
+        }
         try (RunLock unused = lockRun(definition.getRunId())) {
             RunInfo run = catalog.createRun(
                     definition.getRunId(),
-                    createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds()),
+                    createMetadata(metadata, request.getMaxRound(), request.getMaxWorkerSeconds()),
                     List.of(Blob.of(definition.toByteString())),
                     Duration.ofMillis(request.getRemainingMillis()).minus(delay));
             getDrivers().addRun(run, /* suspected= */ false);
@@ -153,7 +157,10 @@ final class RunSupervisor implements LeadershipListener, Closeable {
     void resumeRun(ResumeRunRequest request) throws IOException {
         try (RunLock unused = lockRun(request.getRunId())) {
             RunInfo run = getRun(request.getRunId());
-            ByteString metadata = createMetadata(request.getMaxRound(), request.getMaxWorkerSeconds());
+            ByteString metadata = createMetadata(
+                    RunMetadata.parseFrom(run.metadata()).toBuilder(),
+                    request.getMaxRound(),
+                    request.getMaxWorkerSeconds());
             boolean unchanged = run.isOpen()
                     ? metadata.equals(run.metadata())
                     : run.remainingTime().isNegative();
@@ -237,9 +244,8 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         }
     }
 
-    private static ByteString createMetadata(int maxRound, int maxWorkerSeconds) {
-        return RunMetadata.newBuilder()
-                .setMaxRound(maxRound)
+    private static ByteString createMetadata(RunMetadata.Builder metadata, int maxRound, int maxWorkerSeconds) {
+        return metadata.setMaxRound(maxRound)
                 .setMaxWorkerSeconds(maxWorkerSeconds)
                 .build()
                 .toByteString();

@@ -18,6 +18,7 @@ import io.roundpack.engine.state.RoundState;
 import io.roundpack.engine.task.RoundContext;
 import io.roundpack.engine.tree.ClosedRange;
 import io.roundpack.engine.tree.Cover;
+import io.roundpack.engine.tree.NodeRange;
 import io.roundpack.engine.tree.OpenRange;
 import io.roundpack.engine.tree.SubtreeListWriter;
 import io.roundpack.engine.tree.TreePath;
@@ -65,6 +66,7 @@ public final class RoundMerger {
     private NodeCertificate rootCertificate;
     private Optional<Estimates> estimates = Optional.empty();
     private int minClosedBound = Integer.MAX_VALUE;
+    private int closedRootBound;
 
     /** A result whose covers have been checked against the task's inputs. */
     private record CheckedResult(int taskIndex, TaskResult result, List<Cover> covers, int coverByteCount) {}
@@ -186,6 +188,15 @@ public final class RoundMerger {
                 offerRootCertificate(TreeRecords.encodeCertificate(List.of(), tree.bound(), tree.definition()));
             }
         }
+        // A bound that is capped by the incumbent would turn this contradiction into a claim of optimality.
+        int rootBound = Math.max(
+                Math.max(rootCertificate.getBound(), closedRootBound),
+                previous.search().lowerBound());
+        checkState(
+                rootBound <= objective,
+                "A bound for the whole instance (%s) exceeds the objective of a feasible solution (%s).",
+                rootBound,
+                objective);
         proof.pruneNodes(objective);
         proof.openTrees(openedTrees, true, objective, certificates);
         int lowerBound = proof.computeBound(TreePath.ROOT, objective);
@@ -292,6 +303,9 @@ public final class RoundMerger {
                 writer.addRange(closed.range());
                 record.addClosedBounds(closed.bound());
                 minClosedBound = Math.min(minClosedBound, closed.bound());
+                if (closed.range().equals(NodeRange.ROOT)) {
+                    closedRootBound = closed.bound();
+                }
             }
         }
         if (record.getClosedBoundsCount() > 0) {

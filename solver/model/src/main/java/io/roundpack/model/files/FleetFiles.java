@@ -135,6 +135,12 @@ public final class FleetFiles {
                 results.stream()
                         .mapToInt(result -> result.findCount("vms_to_relocate"))
                         .sum());
+        // The totals of results that release 0.2.0 wrote stay as they are.
+        if (results.stream().anyMatch(result -> result.hasField("proof_check"))) {
+            total.computeIfPresent("migrations_lower_bound", (name, sum) -> FleetMoveBound.computeBound(results));
+            selectWorstValue(results, "proof_check", List.of("failed", "owed", "passed"), total);
+            selectWorstValue(results, "migration_phase", List.of("not_run", "incomplete", "complete"), total);
+        }
         // A stop with a cause needs attention, so it takes precedence over a limit, and that over optimality.
         JsonFields worstStop = results.stream()
                 .min(Comparator.<JsonFields, Boolean>comparing(
@@ -171,6 +177,19 @@ public final class FleetFiles {
                     maxGap,
                     !index.listRefusedClusters().isEmpty());
             total.put("outcome", outcome.formatName());
+        }
+    }
+
+    /** {@code values} start with the worst. A result of release 0.2.0 lacks the field, and counts as the second. */
+    private static void selectWorstValue(
+            List<JsonFields> results, String name, List<String> values, Map<String, Object> total) {
+        if (results.stream().anyMatch(result -> result.hasField(name))) {
+            total.put(
+                    name,
+                    results.stream()
+                            .map(result -> result.hasField(name) ? result.getText(name) : values.get(1))
+                            .min(Comparator.comparingInt(values::indexOf))
+                            .orElseThrow());
         }
     }
 

@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
-import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,27 +82,8 @@ public final class WorkloadReader {
      * @throws BadInputException if they yield no workload
      */
     public static boolean yieldsWorkload(Path path, Workload workload) {
-        return yieldsWorkload(path, workload, workload.getSource().options());
-    }
-
-    /**
-     * As {@link #yieldsWorkload(Path, Workload)}, with the choices that release 0.1.0 made where this one asks: a
-     * kilobyte of 1,000 bytes, and no meaning for the columns that {@code workload} records as unused.
-     */
-    public static boolean yieldsWorkloadWithLegacyDefaults(Path path, Workload workload) {
         InputSource source = workload.getSource();
-        ReadOptions legacyDefaults = ReadOptions.DEFAULT.toBuilder()
-                .setKilobyte(1000)
-                .setIgnoredColumns(source.unusedColumns())
-                .build();
-        // Release 0.1.0 had no ReadOptions.
-        return source.options().reading().equals(ReadOptions.DEFAULT)
-                && yieldsWorkload(path, workload, source.options().withReading(legacyDefaults));
-    }
-
-    private static boolean yieldsWorkload(Path path, Workload workload, InputOptions options) {
-        InputSource source = workload.getSource();
-        return readFleet(path, options).stream()
+        return readFleet(path, source.options()).stream()
                 .anyMatch(other -> Objects.equals(other.getSource().cluster(), source.cluster())
                         && other.getSource().clusterCount() == source.clusterCount()
                         && other.getSource().roundedResources().equals(source.roundedResources())

@@ -51,6 +51,18 @@ public final class PackingRules {
         }
     }
 
+    /** Returns what {@link #parseProblem} turns into these rules. */
+    public ByteString formatProblem() {
+        ProblemRecord.Builder problem =
+                ProblemRecord.newBuilder().addAllCapacities(Longs.asList(instance.copyCapacities()));
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            problem.addItemsBuilder()
+                    .addAllDemands(Longs.asList(instance.copyDemands(item)))
+                    .addAllConflictGroups(Ints.asList(instance.copyConflictGroups(item)));
+        }
+        return problem.build().toByteString();
+    }
+
     static <T> T parsePayload(ByteString content, Parser<T> parser, String field) {
         try {
             return parser.parseFrom(content);

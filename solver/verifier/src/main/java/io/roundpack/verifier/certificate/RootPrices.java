@@ -65,7 +65,7 @@ public final class RootPrices {
     }
 
     /** Returns for each item the type whose price it has. A claim about a projection implies that about the items. */
-    private static int[] findPricedTypes(Instance instance, List<Integer> projectedDimensions) {
+    public static int[] findPricedTypes(Instance instance, List<Integer> projectedDimensions) {
         int[] typeByItem = TypeTable.groupItems(instance);
         if (!projectedDimensions.isEmpty()) {
             int[] mergedTypes = new TypeTable(instance).mergeTypes(projectedDimensions);

@@ -1,9 +1,12 @@
 package io.roundpack.verifier.ledger;
 
 import com.google.common.collect.Iterators;
+import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskKindRecord;
+import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.store.BlobId;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.CountTreeProducer;
@@ -11,6 +14,8 @@ import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.proto.ClosingTask;
 import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +33,7 @@ public record AuditedRun(
         List<BlobId> manifestIds,
         List<StoredBound> storedBounds,
         long closedSubtreeCount) {
+    private static final String MAIN_TREE_KIND = "main_tree";
     /**
      * A bound whose certificate is in the ledger.
      *
@@ -38,6 +44,57 @@ public record AuditedRun(
 
     public List<StoredBound> listPriceBounds() {
         return storedBounds.stream().filter(StoredBound::needsSearch).toList();
+    }
+
+    /** Returns only the claims that {@code lowerBound} rests on: one certificate of the root if that suffices, else all. */
+    public AuditedRun selectClaims(int lowerBound) {
+        return storedBounds.stream()
+                .filter(bound -> bound.certificate().getNodeCount() == 0
+                        && bound.certificate().getBound() >= lowerBound)
+                .min(Comparator.comparing(StoredBound::needsSearch))
+                .map(bound -> new AuditedRun(
+                        records, rules, manifests.subList(0, 1), manifestIds.subList(0, 1), List.of(bound), 0))
+                .orElse(this);
+    }
+
+    /**
+     * Returns the same claims about {@code instance}, which has the same items with lower demands. The audit's arithmetic
+     * does not carry over, so every bound is open again.
+     */
+    public AuditedRun restateClaims(Instance instance) {
+        return new AuditedRun(
+                records,
+                new PackingRules(instance),
+                manifests,
+                manifestIds,
+                storedBounds.stream()
+                        .map(bound -> new StoredBound(bound.certificate(), true, bound.estimatedNodeCount()))
+                        .toList(),
+                closedSubtreeCount);
+    }
+
+    /** Returns the approximate time of {@link #iterateProofTasks} on one core. A search inside one task counts as zero. */
+    public Duration estimateProofTime() throws IOException {
+        Duration time =
+                listPriceBounds().stream().map(ProofShards::estimateTime).reduce(Duration.ZERO, Duration::plus);
+        for (Manifest manifest : manifests) {
+            for (TaskKindRecord kind : manifest.getTaskKindsList()) {
+                if (kind.getKind().equals(MAIN_TREE_KIND)) {
+                    // A work unit is about a nanosecond.
+                    time = time.plusNanos(kind.getWorkUnits()
+                            / kind.getTaskCount()
+                            * listClosingTasks(manifest).size());
+                }
+            }
+        }
+        return time;
+    }
+
+    /** Returns the tasks of a round that closed subtrees of the main tree. */
+    public List<TaskRecord> listClosingTasks(Manifest manifest) throws IOException {
+        return records.readMessage(manifest.getLedger(), RoundLedger.parser()).getTasksList().stream()
+                .filter(task -> task.getClosedBoundsCount() > 0)
+                .toList();
     }
 
     /** Returns tasks that together decide all open claims. It reads one ledger at a time. */
@@ -52,8 +109,7 @@ public record AuditedRun(
     private Iterator<ProofTask> iterateClosingTasks(int round) {
         ClosingTask.Builder closingTask = ClosingTask.newBuilder().setParent(manifests.get(round - 1));
         try {
-            return records.readMessage(manifests.get(round).getLedger(), RoundLedger.parser()).getTasksList().stream()
-                    .filter(task -> task.getClosedBoundsCount() > 0)
+            return listClosingTasks(manifests.get(round)).stream()
                     .map(task -> ProofTask.newBuilder()
                             .setClosingTask(closingTask.setRecord(task))
                             .build())

@@ -46,6 +46,7 @@ public final class LedgerAudit {
     private final NodeBounds provenBounds = new NodeBounds();
     private @Nullable PackingRules parsedRules;
     private int auditedCount;
+    private int rootCertificateBound;
     private long closedSubtreeCount;
 
     @FunctionalInterface
@@ -187,11 +188,24 @@ public final class LedgerAudit {
     /** No lower bound depends on this copy, but root-prices.json publishes it, so it must be true as well. */
     private void checkRootCertificate(int round, PackingRules rules) throws IOException {
         BlobReference reference = manifests.get(round).getRootCertificate();
-        if (round > 0 && reference.equals(getPreviousManifest(round).getRootCertificate())) {
-            return;
+        if (round == 0 || !reference.equals(getPreviousManifest(round).getRootCertificate())) {
+            addRootCertificate(reference, rules);
         }
+        checkRootBound(rootCertificateBound, manifests.get(round));
+    }
+
+    private static void checkRootBound(int bound, Manifest manifest) {
+        checkCondition(
+                bound <= manifest.getIncumbentObjective(),
+                "a certificate claims %d hosts for the whole instance, but the incumbent is feasible on %d",
+                bound,
+                manifest.getIncumbentObjective());
+    }
+
+    private void addRootCertificate(BlobReference reference, PackingRules rules) throws IOException {
         NodeCertificate certificate = records.readMessage(reference, NodeCertificate.parser());
         checkValue("the depth of root_certificate", certificate.getNodeCount(), 0);
+        rootCertificateBound = certificate.getBound();
         if (storedBounds.stream().noneMatch(bound -> bound.certificate().equals(certificate))) {
             addStoredBound(certificate, rules);
         }
@@ -240,6 +254,7 @@ public final class LedgerAudit {
             provenBounds.addBound(Step.decodeMainTreePath(certificate.getNodeList()), certificate.getBound());
         }
         Manifest manifest = manifests.get(round);
+        checkRootBound(provenBounds.getRootBound(), manifest);
         checkValue("lower_bound", manifest.getLowerBound(), computeLowerBound(manifest));
     }
 

@@ -3,6 +3,7 @@ package io.roundpack.verifier.ledger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.TaskRecord;
@@ -62,7 +63,12 @@ public final class ProofChecker {
 
     /** Checks {@code tasks} concurrently. The first failure cancels the others. */
     public ProofCounts checkTasks(Iterator<ProofTask> tasks, int threadCount) throws InterruptedException {
-        ExecutorService executor = Executors.newFixedThreadPool(threadCount);
+        ExecutorService executor = Executors.newFixedThreadPool(
+                threadCount,
+                new ThreadFactoryBuilder()
+                        .setNameFormat("proof-%d")
+                        .setDaemon(true)
+                        .build());
         try {
             CompletionService<ProofCounts> results = new ExecutorCompletionService<>(executor);
             for (int thread = 0; thread < threadCount; thread++) {
@@ -74,6 +80,10 @@ public final class ProofChecker {
             }
             return total;
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof OutOfMemoryError error) {
+                // That is no verdict on the claim.
+                throw error;
+            }
             throw e.getCause() instanceof VerificationException failure
                     ? failure
                     : new VerificationException(e, "a proof task failed");

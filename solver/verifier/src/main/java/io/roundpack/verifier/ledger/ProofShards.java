@@ -10,6 +10,7 @@ import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
 import io.roundpack.verifier.proto.ProofTask;
 import io.roundpack.verifier.proto.StoredBoundShard;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,17 +23,27 @@ final class ProofShards {
     /** Subtree sizes are heavy-tailed, but each path repeats the steps above its end. */
     private static final int PATHS_PER_SHARD = 16;
 
+    private static final Duration SHARD_TIME = Duration.ofMillis(500);
+
     private ProofShards() {}
+
+    static Duration estimateTime(StoredBound bound) {
+        return SHARD_TIME.dividedBy(getShardNodeCount(bound)).multipliedBy(bound.estimatedNodeCount());
+    }
+
+    private static long getShardNodeCount(StoredBound bound) {
+        return PackingRules.isCountTree(bound.certificate().getCertificate())
+                ? COUNT_NODES_PER_SHARD
+                : PRICING_NODES_PER_SHARD;
+    }
 
     /** The paths of a count tree are chosen here, once, so that its shards cover the root whichever process runs them. */
     static Iterator<ProofTask> iterateShards(
             PackingRules rules, StoredBound bound, CountTreeProducer.Factory producers) {
         NodeCertificate certificate = bound.certificate();
         boolean isCountTree = PackingRules.isCountTree(certificate.getCertificate());
-        int shardCount = (int) Longs.constrainToRange(
-                bound.estimatedNodeCount() / (isCountTree ? COUNT_NODES_PER_SHARD : PRICING_NODES_PER_SHARD),
-                1,
-                MAX_SHARD_COUNT);
+        int shardCount =
+                (int) Longs.constrainToRange(bound.estimatedNodeCount() / getShardNodeCount(bound), 1, MAX_SHARD_COUNT);
         List<List<StepRecord>> paths = isCountTree && shardCount > 1
                 ? splitRoot(rules, certificate, producers, shardCount * PATHS_PER_SHARD)
                 : List.of(List.of());

@@ -34,8 +34,9 @@ import java.util.stream.IntStream;
  *
  * @param plan the content of placement.csv and migrations.csv
  * @param manifest the round that result.json describes
+ * @param lowerBound that of result.json. It is below the manifest's only if demands were rounded.
  */
-public record AuditedOutput(Plan plan, Manifest manifest) {
+public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
     private static final String RESULT_FILE_NAME = "result.json";
     private static final String ROUNDS_FILE_NAME = "rounds.jsonl";
     private static final int RESULT_FORMAT_VERSION = 1;
@@ -52,9 +53,14 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
         result.checkField("manifest_sha256", run.manifestIds().get(round).toString());
         byte[] instanceJson = readFile(directory, InstanceJson.FILE_NAME);
         byte[] placementCsv = readFile(directory, PlanCsv.PLACEMENT_FILE_NAME);
+        checkCondition(
+                !"failed".equals(result.fields().get("proof_check")),
+                "%s records a failed proof check: %s",
+                RESULT_FILE_NAME,
+                result.fields().get("cause"));
         AuditedOutput output = new AuditedOutput(
-                parsePlan(instanceJson, placementCsv), run.manifests().get(round));
-        output.checkInstance(run.rules().getInstance());
+                parsePlan(instanceJson, placementCsv), run.manifests().get(round), result.getCount("lower_bound"));
+        checkInstance(output.plan.getWorkload(), run);
         result.checkField(
                 "instance_sha256", Hashing.sha256().hashBytes(instanceJson).toString());
         result.checkField(
@@ -65,7 +71,10 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
         RunSpec spec = run.records().readMessage(output.manifest.getSpec(), RunSpec.parser());
         boolean requiresOrder =
                 !ProblemRecord.parseFrom(spec.getProblem()).getMigration().isEmpty();
-        return new AuditedOutput(PlanAudit.auditFiles(directory, result, output.plan, requiresOrder), output.manifest);
+        return new AuditedOutput(
+                PlanAudit.auditFiles(directory, result, output.plan, requiresOrder),
+                output.manifest,
+                output.lowerBound);
     }
 
     static byte[] readFile(Path directory, String fileName) throws IOException {
@@ -86,8 +95,10 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
         }
     }
 
-    private void checkInstance(Instance solved) {
-        Instance published = plan.getWorkload().getInstance();
+    /** Checks that {@code workload} is the problem of {@code run}. */
+    public static void checkInstance(Workload workload, AuditedRun run) {
+        Instance solved = run.rules().getInstance();
+        Instance published = workload.getInstance();
         checkCondition(
                 Arrays.equals(published.copyCapacities(), solved.copyCapacities())
                         && published.getItemCount() == solved.getItemCount()
@@ -101,10 +112,11 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
 
     private void checkResult(JsonRecord result) {
         int hostCount = plan.getHostCount();
-        int gap = hostCount - manifest.getLowerBound();
+        int gap = hostCount - lowerBound;
         // The migration phase may save a host, and spends hosts only to meet a limit on moves.
         checkCondition(
-                gap >= 0 && (hostCount <= manifest.getIncumbentObjective() || result.hasField("max_moves")),
+                hostCount >= manifest.getLowerBound()
+                        && (hostCount <= manifest.getIncumbentObjective() || result.hasField("max_moves")),
                 "%s uses %d hosts, outside the ledger's range [%d, %d]",
                 PlanCsv.PLACEMENT_FILE_NAME,
                 hostCount,
@@ -112,6 +124,9 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 manifest.getIncumbentObjective());
         result.checkField("input_sha256", plan.getWorkload().getSource().sha256());
         result.checkField("hosts", hostCount);
+        if (lowerBound != ArithmeticBound.limitBound(plan.getWorkload(), manifest.getLowerBound())) {
+            result.checkField("lower_bound", manifest.getLowerBound());
+        }
         checkCommittedState(result, manifest);
         result.checkField("gap", gap);
         result.checkField("spare_hosts", plan.getWorkload().getSpareHostCount());
@@ -145,6 +160,7 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
             Manifest manifest = manifests.get(round);
             line.checkField("round", round);
             line.checkField("hosts", manifest.getIncumbentObjective());
+            line.checkField("lower_bound", manifest.getLowerBound());
             checkCommittedState(line, manifest);
             line.checkField("tasks", manifest.getTaskCount());
             line.checkField("attempts", manifest.getTimings().getAttemptCount());
@@ -160,7 +176,6 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
     }
 
     private static void checkCommittedState(JsonRecord record, Manifest manifest) {
-        record.checkField("lower_bound", manifest.getLowerBound());
         record.checkField("nodes", manifest.getMainNodeCount() + manifest.getBoundNodeCount());
         record.checkField(
                 "state_digest",
@@ -168,11 +183,11 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
     }
 
     /**
-     * Checks that reading {@code inputFile} with the run's options gives exactly the content of instance.json.
+     * Checks that {@code inputFile} has the bytes of the run's input.
      *
-     * @return how this release's reading differs, if only that of release 0.1.0 gives the content
+     * @return how reading it with the run's options differs from instance.json, if it does
      */
-    public Optional<String> checkInputFile(Path inputFile) throws IOException {
+    public Optional<String> compareInputFile(Path inputFile) throws IOException {
         Workload workload = plan.getWorkload();
         String sha256 = MoreFiles.asByteSource(inputFile).hash(Hashing.sha256()).toString();
         checkCondition(
@@ -181,24 +196,12 @@ public record AuditedOutput(Plan plan, Manifest manifest) {
                 inputFile,
                 sha256,
                 workload.getSource().sha256());
-        String difference;
         try {
-            if (WorkloadReader.yieldsWorkload(inputFile, workload)) {
-                return Optional.empty();
-            }
-            difference = "It derives other VMs, clusters or rules from the file.";
+            return WorkloadReader.yieldsWorkload(inputFile, workload)
+                    ? Optional.empty()
+                    : Optional.of("The file yields other VMs, hosts, clusters or rules.");
         } catch (BadInputException e) {
-            difference = String.valueOf(e.getMessage());
+            return Optional.of(String.valueOf(e.getMessage()));
         }
-        try {
-            checkCondition(
-                    WorkloadReader.yieldsWorkloadWithLegacyDefaults(inputFile, workload),
-                    "%s does not follow from %s and the recorded options",
-                    InstanceJson.FILE_NAME,
-                    inputFile);
-        } catch (BadInputException e) {
-            throw new VerificationException(e, "the recorded options do not apply to the input");
-        }
-        return Optional.of(difference);
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.verifier.output;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Host;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Vm;
@@ -12,34 +13,47 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Derives the lower bound on moves of docs/planning.md from the named input. It shares no code with the search. */
-final class MoveBoundCheck {
-    private MoveBoundCheck() {}
+/**
+ * Derives the lower bound on moves of docs/planning.md from the named input. It shares no code with the search, and
+ * holds for the exact demands.
+ */
+public final class MoveBoundCheck {
+    private final long runningCount;
+    /** For each host, the most VMs that can stay on it, in descending order. */
+    private final List<Long> stayingCounts;
 
-    /** Returns a number of VMs that every placement on at most {@code hostCount} hosts moves. */
-    static long computeBound(Workload workload, int hostCount) {
+    private final long splitCount;
+
+    public MoveBoundCheck(Workload workload) {
         List<Vm> runningVms = workload.getVms().stream()
                 .filter(vm -> vm.currentHost() != null)
                 .toList();
         Map<String, List<Vm>> vmsByHost = runningVms.stream().collect(groupingBy(Vm::currentHost));
-        long stayingCount = workload.getHosts().stream()
+        runningCount = runningVms.size();
+        stayingCounts = workload.getHosts().stream()
                 .filter(Host::acceptsVms)
-                .map(host -> countStayingVms(workload.getInstance(), vmsByHost.getOrDefault(host.name(), List.of())))
+                .map(host -> countStayingVms(workload, vmsByHost.getOrDefault(host.name(), List.of())))
                 .sorted(Comparator.reverseOrder())
-                .limit(hostCount)
-                .reduce(0L, Long::sum);
-        long splitCount = runningVms.stream()
-                .filter(vm -> vm.affinityGroup() != null)
-                .collect(groupingBy(Vm::affinityGroup))
-                .values()
-                .stream()
-                .mapToLong(group ->
-                        group.size() - findGreatestFrequency(group.stream().map(Vm::currentHost)))
-                .sum();
-        return Math.max(splitCount, runningVms.size() - stayingCount);
+                .toList();
+        splitCount =
+                runningVms.stream()
+                        .filter(vm -> vm.affinityGroup() != null)
+                        .collect(groupingBy(Vm::affinityGroup))
+                        .values()
+                        .stream()
+                        .mapToLong(group -> group.size()
+                                - findGreatestFrequency(group.stream().map(Vm::currentHost)))
+                        .sum();
     }
 
-    private static long countStayingVms(Instance instance, List<Vm> vms) {
+    /** Returns a number of VMs that every placement on at most {@code hostCount} hosts moves. */
+    public int computeBound(int hostCount) {
+        long stayingCount = stayingCounts.stream().limit(hostCount).reduce(0L, Long::sum);
+        return (int) Math.max(splitCount, runningCount - stayingCount);
+    }
+
+    private static long countStayingVms(Workload workload, List<Vm> vms) {
+        Instance instance = workload.getInstance();
         long count = vms.size()
                 + 1
                 - findGreatestFrequency(vms.stream()
@@ -48,8 +62,10 @@ final class MoveBoundCheck {
             int index = dimension;
             long residual = instance.getCapacity(dimension);
             long fittingCount = 0;
-            for (long demand :
-                    vms.stream().map(vm -> vm.demands().get(index)).sorted().toList()) {
+            for (long demand : vms.stream()
+                    .map(vm -> ExactDemands.getMinDemand(workload, vm, index))
+                    .sorted()
+                    .toList()) {
                 fittingCount += demand <= residual ? 1 : 0;
                 residual -= demand <= residual ? demand : 0;
             }

@@ -98,7 +98,7 @@ final class PlanAudit {
         result.checkField("migration_steps", plan.countSteps());
         result.checkField(
                 "temporary_hosts", plan.listHosts(HostAction.Kind.TEMPORARY).size());
-        long bound = MoveBoundCheck.computeBound(plan.getWorkload(), plan.getHostCount());
+        long bound = new MoveBoundCheck(plan.getWorkload()).computeBound(plan.getHostCount());
         checkCondition(
                 result.getCount("migrations_lower_bound") <= bound,
                 "%s: migrations_lower_bound exceeds the proven bound (%d)",

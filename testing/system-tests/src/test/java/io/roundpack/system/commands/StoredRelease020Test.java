@@ -73,6 +73,23 @@ class StoredRelease020Test extends CommandTestBase {
     }
 
     @Test
+    void theTotalBoundOnMovesOfAFleetAllowsForItsGap() throws IOException {
+        harness.runCommand(
+                "solve",
+                DIRECTORY.resolve("clusters-with-gap.csv"),
+                "--host=cpu=20",
+                "--max-rounds=0",
+                "--workers=1",
+                "--output",
+                output);
+
+        JsonNode result = output.readResult();
+        assertThat(result.get("gap").intValue()).isEqualTo(1);
+        assertThat(result.get("migrations_lower_bound").intValue()).isZero();
+        assertThat(result.get("proof_check").textValue()).isEqualTo("passed");
+    }
+
+    @Test
     void aFleetWithAGapVerifiesAndResumesToItsOptimum() throws IOException {
         copyDirectory(DIRECTORY.resolve("clusters-with-gap"));
         harness.runCommand("verify", output, "--input", DIRECTORY.resolve("clusters-with-gap.csv"));
@@ -85,10 +102,16 @@ class StoredRelease020Test extends CommandTestBase {
     }
 
     @Test
-    void aRunWithRoundedDemandsVerifiesWithItsCaveat() {
-        assertThat(harness.runCommand(
-                                "verify", DIRECTORY.resolve("rounded"), "--input", DIRECTORY.resolve("rounded.csv"))
+    void aBoundForRoundedDemandsIsNotRepeatedAndResumeReplacesIt() throws IOException {
+        copyDirectory(DIRECTORY.resolve("rounded"));
+
+        assertThat(harness.runCommand("verify", output, "--input", DIRECTORY.resolve("rounded.csv"))
                         .readStdout())
-                .contains("rounded up");
+                .contains("optimal for the rounded demands");
+        assertThat(readStatus(output).get("status").textValue()).isEqualTo("feasible");
+        harness.startCommand("resume", output).expectExit(4);
+
+        assertThat(output.readResult().get("lower_bound").intValue()).isEqualTo(1);
+        assertThat(harness.runCommand("verify", output, "--full").readStdout()).contains("lower bound 1, gap 1.");
     }
 }

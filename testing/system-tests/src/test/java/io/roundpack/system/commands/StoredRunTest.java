@@ -38,7 +38,7 @@ class StoredRunTest extends CommandTestBase {
         RoundpackProcess verify =
                 harness.runCommand("verify", DIRECTORY.resolve(name), "--input", DIRECTORY.resolve(name + ".csv"));
 
-        assertThat(verify.readStdout()).contains("only as release 0.1.0 read the file");
+        assertThat(verify.readStdout()).contains("Checked only the hash of the input", "release 0.1.0");
         assertThat(verify.readStderr()).contains("warning: The plan may not fit", expectedCause);
     }
 

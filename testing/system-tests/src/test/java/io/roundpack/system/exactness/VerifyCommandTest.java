@@ -96,9 +96,10 @@ class VerifyCommandTest {
         Path otherInput = Files.writeString(copy.resolve("other.csv"), INPUT.replace("idle,1", "idle,2"));
         editFile("instance.json", hashFile(inputFile), hashFile(otherInput));
         editFile("result.json", hashFile(inputFile), hashFile(otherInput));
-        AuditedOutput output = auditCopy();
-
-        assertThatThrownBy(() -> output.checkInputFile(otherInput)).hasMessageContaining("does not follow from");
+        assertThat(harness.startCommand("verify", copy, "--input", otherInput)
+                        .expectExit(1)
+                        .readStderr())
+                .contains("does not follow from");
     }
 
     @Test

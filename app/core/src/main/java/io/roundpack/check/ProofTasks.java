@@ -1,16 +1,18 @@
-package io.roundpack.cli.verify;
+package io.roundpack.check;
 
 import com.google.common.collect.Iterators;
 import io.roundpack.engine.state.CommitLog;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
-import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.ProofChecker;
+import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -18,13 +20,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The proof tasks that this build can run. A task that closed packing subtrees replays only on its own code version. */
-final class ProofTasks {
+public final class ProofTasks {
     private final AuditedRun run;
     private final Set<Integer> skippedParentRounds = new HashSet<>();
     private final Set<String> requiredVersions = new LinkedHashSet<>();
     private long skippedSubtreeCount;
 
-    ProofTasks(AuditedRun run) throws IOException {
+    public ProofTasks(AuditedRun run) throws IOException {
         this.run = run;
         String initialVersion =
                 CommitLog.readCodeVersion(run.records().blobs(), run.manifests().get(0));
@@ -41,12 +43,31 @@ final class ProofTasks {
     }
 
     private long countClosedSubtrees(Manifest manifest) throws IOException {
-        return run.records().readMessage(manifest.getLedger(), RoundLedger.parser()).getTasksList().stream()
+        return run.listClosingTasks(manifest).stream()
                 .mapToLong(TaskRecord::getClosedBoundsCount)
                 .sum();
     }
 
-    Iterator<ProofTask> iterateTasks() {
+    /**
+     * Checks the tasks on {@code threadCount} threads of this process.
+     *
+     * @throws VerificationException if a claim is false
+     */
+    public ProofCounts checkInProcess(int threadCount) throws InterruptedException {
+        return new ProofChecker(
+                        run.rules(),
+                        run.records().blobs(),
+                        TaskCode.createTaskFunction()::replayTask,
+                        SolverCountTree::new)
+                .checkTasks(iterateTasks(), threadCount);
+    }
+
+    /** As {@link #checkInProcess}, in batch jobs that each have {@code timeLimit}. */
+    public ProofCounts checkInJobs(JobRunner runner, Duration timeLimit) throws IOException, InterruptedException {
+        return ProofJobs.proveBounds(run, iterateTasks(), runner, timeLimit);
+    }
+
+    private Iterator<ProofTask> iterateTasks() {
         return Iterators.filter(
                 run.iterateProofTasks(SolverCountTree::new),
                 task -> !task.hasClosingTask()
@@ -54,17 +75,17 @@ final class ProofTasks {
                                 task.getClosingTask().getParent().getRound()));
     }
 
-    /** Returns the number of closed packing subtrees that {@link #iterateTasks} leaves out. */
-    long getSkippedSubtreeCount() {
+    /** Returns the number of closed packing subtrees that the checks leave out. */
+    public long getSkippedSubtreeCount() {
         return skippedSubtreeCount;
     }
 
-    String describeRequiredBuilds() {
+    public String describeRequiredBuilds() {
         return requiredVersions.stream().map(TaskCode::describeVersion).collect(Collectors.joining(" and "));
     }
 
     /** Returns the greatest bound that depends on no closed packing subtree. */
-    int computeRootBound() {
+    public int computeRootBound() {
         return run.storedBounds().stream()
                 .map(AuditedRun.StoredBound::certificate)
                 .filter(certificate -> certificate.getNodeCount() == 0)

@@ -1,15 +1,17 @@
-package io.roundpack.cli.verify;
+package io.roundpack.check;
 
 import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.engine.state.Blobs;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.Manifest;
+import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.WorkerTaskFunction;
-import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.JobRequest;
+import io.roundpack.store.Blob;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.proto.ProofResult;
@@ -21,21 +23,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 
-/** Re-proves a run's bounds in batch jobs. The cluster need not hold the run, and receives no VM name. */
-final class ClusterProof {
+/** Re-proves a run's bounds in batch jobs. The backend need not hold the run, and receives no VM name. */
+final class ProofJobs {
     /** Well below the limit on a message. */
     private static final int MAX_JOB_BYTES = 32 << 20;
 
-    private static final Duration JOB_TIME_LIMIT = Duration.ofHours(12);
+    private ProofJobs() {}
 
-    private ClusterProof() {}
-
-    static ProofCounts proveBounds(AuditedRun run, Iterator<ProofTask> tasks, ClusterClient cluster)
-            throws IOException {
+    static ProofCounts proveBounds(AuditedRun run, Iterator<ProofTask> tasks, JobRunner runner, Duration timeLimit)
+            throws IOException, InterruptedException {
         ProofCounts total = ProofCounts.ZERO;
         while (tasks.hasNext()) {
-            JobRequest job = createNextJob(run, tasks);
-            List<ByteString> results = cluster.runJob(job);
+            JobRequest job = createNextJob(run, tasks, timeLimit);
+            List<ByteString> results = runner.runJob(job);
             checkValue("the number of task results", results.size(), job.getTaskInputsCount());
             for (ByteString content : results) {
                 ProofResult result = ProofResult.parseFrom(content);
@@ -46,18 +46,24 @@ final class ClusterProof {
         return total;
     }
 
-    private static JobRequest createNextJob(AuditedRun run, Iterator<ProofTask> tasks) throws IOException {
-        JobRequest.Builder job = JobRequest.newBuilder()
-                .setCodeVersion(TaskCode.getVersion())
-                .setTimeLimitMillis(JOB_TIME_LIMIT.toMillis());
-        BlobReference spec = run.manifests().get(0).getSpec();
+    private static JobRequest createNextJob(AuditedRun run, Iterator<ProofTask> tasks, Duration timeLimit)
+            throws IOException {
+        JobRequest.Builder job =
+                JobRequest.newBuilder().setCodeVersion(TaskCode.getVersion()).setTimeLimitMillis(timeLimit.toMillis());
+        // The rules need not be those of the run's own spec, which only a replay reads.
+        Blob rules = Blob.of(RunSpec.newBuilder()
+                .setProblem(run.rules().formatProblem())
+                .build()
+                .toByteString());
+        job.addSharedInputs(rules.content());
+        BlobReference spec = Blobs.createReference(rules);
         Set<BlobReference> sharedInputs = new HashSet<>();
         for (long byteCount = 0; byteCount < MAX_JOB_BYTES && tasks.hasNext(); ) {
             ProofTask task = tasks.next().toBuilder().setSpec(spec).build();
             job.addTaskInputs(WorkerTaskFunction.encodeProofTask(task));
             byteCount += task.getSerializedSize();
             Manifest parent = task.getClosingTask().getParent();
-            for (BlobReference input : List.of(spec, parent.getIncumbent(), parent.getHints())) {
+            for (BlobReference input : List.of(parent.getSpec(), parent.getIncumbent(), parent.getHints())) {
                 if (input.getSize() > 0 && sharedInputs.add(input)) {
                     job.addSharedInputs(run.records().readBytes(input));
                     byteCount += input.getSize();

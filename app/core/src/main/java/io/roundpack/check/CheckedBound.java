@@ -1,0 +1,42 @@
+package io.roundpack.check;
+
+import io.roundpack.model.Workload;
+import io.roundpack.verifier.output.ArithmeticBound;
+import java.time.Duration;
+
+/**
+ * The lower bound that a result states. It holds for the exact demands.
+ *
+ * @param defect why the check failed; empty unless {@code status} is {@code FAILED}
+ * @param checkTime the wall time of the check
+ */
+public record CheckedBound(int hostCount, Status status, String defect, Duration checkTime) {
+    /** The value of proof_check in result.json, from best to worst. */
+    public enum Status {
+        /** The verifier has proved the bound without trusting the solver. */
+        PASSED,
+        /** The bound holds if the recorded searches were correct, which only {@code verify --full} decides. */
+        OWED,
+        /** The ledger's bound is false or unproven. The stated one needs no search. */
+        FAILED
+    }
+
+    static CheckedBound createFailure(Workload workload, String defect, Duration checkTime) {
+        return new CheckedBound(ArithmeticBound.computeBound(workload), Status.FAILED, defect, checkTime);
+    }
+
+    /** Returns this bound, or a failure if a feasible placement on {@code placementHostCount} hosts refutes {@code ledgerBound}. */
+    public CheckedBound confirmPlacement(Workload workload, int ledgerBound, int placementHostCount) {
+        return ledgerBound <= placementHostCount
+                ? this
+                : createFailure(
+                        workload,
+                        "the bound " + ledgerBound + " exceeds a feasible placement on " + placementHostCount
+                                + " hosts",
+                        checkTime);
+    }
+
+    public static CheckedBound createUnchecked(int hostCount) {
+        return new CheckedBound(hostCount, Status.OWED, "", Duration.ZERO);
+    }
+}

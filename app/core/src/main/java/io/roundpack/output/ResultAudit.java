@@ -1,0 +1,86 @@
+package io.roundpack.output;
+
+import static io.roundpack.output.ResultFiles.RESULT_FILE_NAME;
+import static io.roundpack.verifier.VerificationException.checkCondition;
+import static io.roundpack.verifier.VerificationException.checkValue;
+
+import com.google.common.collect.Sets;
+import io.roundpack.check.PlanCheck;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.migration.DeliveredPlan;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.PlanCsv;
+import io.roundpack.output.proto.ResultRecord;
+import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.store.RunReader;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.output.AuditedOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Checks the fields of result.json that {@link AuditedOutput} cannot, because they depend on the run's options and on the
+ * plans in result.pb. The file must have exactly the fields that those records imply.
+ */
+public final class ResultAudit {
+    /** Release 0.1.0 wrote these about moves without an order, and the verifier has checked them. */
+    private static final Set<String> UNORDERED_PLAN_FIELDS = Set.of("migrations", "hosts_to_add");
+
+    private ResultAudit() {}
+
+    /**
+     * Audits the result in {@code directory}, of which {@code output} is the verifier's reading.
+     *
+     * @return false if an earlier release wrote the result, whose bound then need not hold for exact demands
+     * @throws VerificationException if a field is false, missing or unknown
+     */
+    public static boolean auditResult(Path directory, RunReader store, AuditedRun run, AuditedOutput output)
+            throws IOException {
+        RunDefinition definition = OutputDirectory.readRunFile(directory).getDefinition();
+        checkCondition(
+                definition
+                        .getSpec()
+                        .equals(run.records().readMessage(output.manifest().getSpec(), RunSpec.parser())),
+                "run.pb has other options than the ledger");
+        ResultRecord record = StoredResult.readRecord(directory)
+                .orElseThrow(() -> new VerificationException("%s lacks a required field", RESULT_FILE_NAME));
+        checkValue(
+                "the round in " + StoredResult.FILE_NAME,
+                record.getRound(),
+                output.manifest().getRound());
+        Workload workload = output.plan().getWorkload();
+        List<RoundReport> rounds = run.manifests().stream()
+                .limit(record.getRound() + 1L)
+                .map(RoundReport::fromManifest)
+                .toList();
+        RunResult result;
+        try {
+            result = new ResultDecoder(definition, workload, rounds).readResult(directory, record);
+            PlanCheck.checkTradeOffs(new DeliveredPlan(result.plan(), result.moves()), record.getPlans());
+        } catch (BadInputException e) {
+            throw new VerificationException(e, StoredResult.FILE_NAME);
+        }
+        Map<String, Object> expected = Json.parseObject(Json.formatDocument(
+                ResultJson.describeResult(result, definition, store, PlanCsv.formatPlacement(result.plan()))));
+        Map<String, Object> actual = Json.readObject(directory.resolve(RESULT_FILE_NAME));
+        // A result of an earlier release lacks the fields that were added since.
+        for (String name : record.hasBound() ? Sets.union(actual.keySet(), expected.keySet()) : actual.keySet()) {
+            checkCondition(
+                    Objects.equals(actual.get(name), expected.get(name))
+                            || (!output.plan().isOrdered() && UNORDERED_PLAN_FIELDS.contains(name)),
+                    "%s: %s is %s, expected %s",
+                    RESULT_FILE_NAME,
+                    name,
+                    actual.get(name),
+                    expected.get(name));
+        }
+        return record.hasBound();
+    }
+}

@@ -1,0 +1,71 @@
+package io.roundpack.output;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.check.CheckedBound;
+import io.roundpack.check.PlanCheck;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.migration.DeliveredPlan;
+import io.roundpack.model.ExactDemands;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.PlanCsv;
+import io.roundpack.output.proto.ResultRecord;
+import io.roundpack.planning.MigrationPhase;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.service.proto.RunDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * Turns the content of result.pb into a result.
+ *
+ * @param rounds from round 0 to that of the result
+ */
+record ResultDecoder(RunDefinition definition, Workload workload, List<RoundReport> rounds) {
+    /** Returns whether {@code record} is of a release that stated the bounds of rounded demands as proven. */
+    static boolean hasRoundedClaims(ResultRecord record, Workload workload) {
+        return !record.hasBound() && ExactDemands.isRounded(workload);
+    }
+
+    RunResult readResult(Path directory, ResultRecord record) throws IOException {
+        // Version 0.1.0 stored its plan only as placement.csv.
+        DeliveredPlan delivered = record.getPlans().isEmpty()
+                ? new DeliveredPlan(
+                        PlanCsv.parsePlacement(
+                                Files.readAllBytes(directory.resolve(PlanCsv.PLACEMENT_FILE_NAME)), workload),
+                        Optional.empty())
+                : decodePlan(record.getPlans());
+        return createResult(delivered, record);
+    }
+
+    DeliveredPlan decodePlan(ByteString plans) throws IOException {
+        DeliveredPlan delivered = DeliveredPlan.fromContent(
+                workload, ProblemRecord.parseFrom(definition.getSpec().getProblem()), plans);
+        return new DeliveredPlan(
+                delivered.plan(), delivered.moves().map(moves -> PlanCheck.limitBounds(delivered.plan(), moves)));
+    }
+
+    RunResult createResult(DeliveredPlan delivered, ResultRecord record) throws IOException {
+        RoundReport round = rounds.get(rounds.size() - 1);
+        OptionalInt maxHosts =
+                PlanningOptions.parseFrom(definition.getSpec().getPlanningOptions()).objectiveTarget().stream()
+                        .map(target -> target + workload.getSpareHostCount())
+                        .findFirst();
+        return new RunResult(
+                delivered.plan(),
+                round,
+                StoredResult.findBound(record).orElseGet(() -> CheckedBound.createUnchecked(round.lowerBound())),
+                StoredResult.getStop(record),
+                Duration.ofNanos(record.getWallNanos()),
+                maxHosts,
+                record.hasMaxGap() ? OptionalInt.of(record.getMaxGap()) : OptionalInt.empty(),
+                record.getSearchMissing(),
+                delivered.moves(),
+                workload.hasCurrentHosts() ? Optional.of(MigrationPhase.fromRounds(rounds)) : Optional.empty());
+    }
+}

@@ -1,0 +1,88 @@
+package io.roundpack.output;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.hash.Hashing;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
+import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.RunReader;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The fields of result.json. */
+final class ResultJson {
+    private ResultJson() {}
+
+    static Map<String, Object> describeResult(
+            RunResult result, RunDefinition definition, RunReader store, byte[] placement) throws IOException {
+        RoundReport round = result.lastRound();
+        Workload workload = result.plan().getWorkload();
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("format_version", OutputDirectory.FORMAT_VERSION);
+        fields.put("run_id", definition.getRunId());
+        fields.put("outcome", result.getOutcome().formatName());
+        fields.put("status", result.isOptimal() ? "optimal" : "feasible");
+        fields.put("hosts", result.getHostCount());
+        fields.put("lower_bound", result.getLowerBound());
+        fields.put("gap", result.getGap());
+        result.maxGap().ifPresent(maxGap -> fields.put("max_gap", maxGap));
+        fields.put("proof_check", Ascii.toLowerCase(result.bound().status().name()));
+        workload.describeHostSizes().ifPresent(text -> fields.put("bound_caveat", text));
+        RoundLog.putEstimates(round.estimates(), fields);
+        result.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));
+        result.getAnswer().ifPresent(answer -> fields.put("max_hosts_answer", Ascii.toLowerCase(answer.name())));
+        fields.put("spare_hosts", workload.getSpareHostCount());
+        result.moves().ifPresent(moves -> putMoves(result.plan(), moves, fields));
+        result.migrationPhase().ifPresent(phase -> fields.put("migration_phase", Ascii.toLowerCase(phase.name())));
+        fields.put("stop_reason", result.stop().formatReason());
+        fields.put("cause", result.stop().cause());
+        fields.put("rounds", round.round());
+        fields.put("nodes", round.getNodeCount());
+        fields.put("complete_tasks", round.totalCompleteTaskCount());
+        fields.put("wall_seconds", Json.toSeconds(result.wallTime()));
+        fields.put("worker_seconds", Json.toSeconds(round.totalWorkerTime()));
+        fields.put("proof_check_seconds", Json.toSeconds(result.bound().checkTime()));
+        fields.put("workers", definition.getSpec().getSlotCount());
+        fields.put("seed", definition.getSpec().getSeed());
+        fields.put("code_version", definition.getSpec().getCodeVersion());
+        fields.put("input_sha256", workload.getSource().sha256());
+        fields.put(
+                "instance_sha256",
+                BlobId.hashContent(definition.getAttachment()).toString());
+        fields.put("placement_sha256", Hashing.sha256().hashBytes(placement).toString());
+        fields.put(
+                "manifest_sha256", store.readCommit(round.round()).manifestId().toString());
+        fields.put("state_digest", round.stateDigest());
+        return fields;
+    }
+
+    private static void putMoves(Plan plan, MoveSummary moves, Map<String, Object> fields) {
+        fields.put("migrations", plan.listMigrations().size());
+        fields.put("moved_vms", plan.countMovedVms());
+        fields.put("migrations_lower_bound", moves.lowerBound());
+        fields.put("migration_steps", plan.countSteps());
+        fields.put("headroom_moves", moves.headroomMoveCount());
+        fields.put("temporary_hosts", plan.listHosts(HostAction.Kind.TEMPORARY).size());
+        fields.put("hosts_to_add", plan.listNewHosts().size());
+        if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
+            fields.put("vms_to_relocate", plan.listVmsToRelocate().size());
+        }
+        moves.limits().maxMoves().ifPresent(moveCount -> fields.put("max_moves", moveCount));
+        fields.put("max_parallel_moves", moves.limits().maxParallelMoves());
+        fields.put(
+                "trade_offs",
+                moves.tradeOffs().stream()
+                        .map(row -> ImmutableMap.of(
+                                "hosts", row.hostCount(),
+                                "migrations", row.moveCount(),
+                                "migrations_lower_bound", row.lowerBound(),
+                                "temporary_hosts", row.temporaryHostCount()))
+                        .toList());
+    }
+}

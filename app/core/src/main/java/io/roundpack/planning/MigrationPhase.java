@@ -1,0 +1,31 @@
+package io.roundpack.planning;
+
+import io.roundpack.engine.RoundReport;
+import io.roundpack.records.ledger.RefinementRecord;
+import java.util.List;
+
+/** How much of the search for few moves has run. The value of migration_phase in result.json. */
+public enum MigrationPhase {
+    COMPLETE,
+    /** A round is missing, was shortened, or lost some of its tasks. */
+    INCOMPLETE,
+    /** No task completed. The moves come from a very short search in the command itself. */
+    NOT_RUN;
+
+    /** Returns the state after the last of {@code rounds}, which start with round 0. */
+    public static MigrationPhase fromRounds(List<RoundReport> rounds) {
+        RefinementRecord last = rounds.get(rounds.size() - 1).refinement();
+        if (!last.getFinished()) {
+            return last.getContent().getSize() == 0 ? NOT_RUN : INCOMPLETE;
+        }
+        // The count restarts with each incumbent. A round that does not raise it is repeated.
+        for (int index = rounds.size() - 1; rounds.get(index).refinement().getCompletedRoundCount() > 0; index--) {
+            if (rounds.get(index).cutShort()
+                    && rounds.get(index).refinement().getCompletedRoundCount()
+                            > rounds.get(index - 1).refinement().getCompletedRoundCount()) {
+                return INCOMPLETE;
+            }
+        }
+        return COMPLETE;
+    }
+}

@@ -1,0 +1,44 @@
+package io.roundpack.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.roundpack.engine.RoundReport;
+import io.roundpack.records.ledger.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MigrationPhaseStateTest {
+    /** Each round has its count of completed rounds, then c if it was cut short, e without content, and f if it was the last. */
+    @ParameterizedTest
+    @CsvSource({
+        "'', NOT_RUN",
+        "0ce, NOT_RUN",
+        "0, INCOMPLETE",
+        "1, INCOMPLETE",
+        "1c 2f, INCOMPLETE",
+        "1 2cf, INCOMPLETE",
+        "1 2f, COMPLETE",
+        "0ce 1 1c 2f, COMPLETE",
+        "1c 2f 0e 1f, COMPLETE"
+    })
+    void aPhaseIsCompleteOnlyIfItsCountedRoundsHadAllTheirTasks(String description, MigrationPhase expected) {
+        List<RoundReport> rounds = new ArrayList<>();
+        for (String round : Splitter.on(' ').omitEmptyStrings().split("0e " + description)) {
+            Manifest.Builder manifest = Manifest.newBuilder()
+                    .setStateDigest(ByteString.copyFrom(new byte[32]))
+                    .setCutShort(round.contains("c"));
+            manifest.getRefinementBuilder()
+                    .setCompletedRoundCount(round.charAt(0) - '0')
+                    .setFinished(round.contains("f"))
+                    .getContentBuilder()
+                    .setSize(round.contains("e") ? 0 : 1);
+            rounds.add(RoundReport.fromManifest(manifest.build()));
+        }
+
+        assertThat(MigrationPhase.fromRounds(rounds)).isEqualTo(expected);
+    }
+}

@@ -1,0 +1,250 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.roundpack.batch.cluster.local.LocalCluster;
+import io.roundpack.batch.cluster.local.LocalClusterOptions;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
+import io.roundpack.check.BoundCheck;
+import io.roundpack.check.CheckedBound;
+import io.roundpack.check.CheckedBound.Status;
+import io.roundpack.check.JobRunner;
+import io.roundpack.check.ProofBudget;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.StopReason;
+import io.roundpack.migration.MigrationProblem;
+import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.model.PackingRecords;
+import io.roundpack.output.RunResult;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.PlacementRecord;
+import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.runtime.LocalWorkerMain;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.runtime.VerifierChecks;
+import io.roundpack.search.InitialState;
+import io.roundpack.search.Refinement;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.SearchTask;
+import io.roundpack.search.Solution;
+import io.roundpack.search.WorkBudget;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.InMemoryRunStore;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A faulty solver commits rounds that the ledger audit accepts. No command delivers their claims. */
+@Execution(ExecutionMode.CONCURRENT)
+class ResultCheckTest {
+    /** The optimum is 2 hosts, and first fit decreasing needs 3. */
+    private static final String TIGHT_INPUT = "name,cpu\na,4\nb,4\nc,3\nd,3\ne,3\nf,3\n";
+    /** The optimum is 4 hosts, and the volume bound 3. */
+    private static final String PRICED_INPUT = "name,cpu\na,6\nb,6\nc,7\nd,7\n";
+
+    private static final Map<String, String> HOST = Map.of("cpu", "10");
+
+    @TempDir
+    Path parent;
+
+    /** Starts with the given hosts of the items, and with prices of 1 that claim 3 hosts for {@link #TIGHT_INPUT}. */
+    private static SearchTaskFunction createFalseProver(int... hosts) {
+        ByteString certificate = BoundCertificate.newBuilder()
+                .setBound(3)
+                .setPrices(
+                        PriceArgument.newBuilder().addAllPrices(List.of(1L, 1L)).addAllOrder(List.of(0, 1)))
+                .build()
+                .toByteString();
+        Solution incumbent = new Solution(
+                Ints.max(hosts) + 1,
+                PlacementRecord.newBuilder()
+                        .addAllHosts(Ints.asList(hosts))
+                        .build()
+                        .toByteString());
+        return new SearchTaskFunction(
+                TaskCode.getVersion(), problem -> new ForwardingProblem(PackingProblem.parse(problem)) {
+                    @Override
+                    public SearchTask createTask(SearchState state, long seed) {
+                        // The heuristics would stop at the false bound.
+                        return super.createTask(new SearchState(state.incumbent(), 2, state.hints()), seed);
+                    }
+
+                    @Override
+                    public InitialState createInitialState() {
+                        return new InitialState(
+                                new SearchState(
+                                        incumbent,
+                                        3,
+                                        super.createInitialState().state().hints()),
+                                certificate);
+                    }
+                });
+    }
+
+    @Test
+    void aTrueBoundPassesTheProofCheck() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, PRICED_INPUT, HOST);
+        run.commitRounds(TaskCode.createTaskFunction(), Integer.MAX_VALUE);
+
+        assertThat(checkBound(
+                        run,
+                        Optional.of(request -> {
+                            throw new AssertionError("A small check needs no batch job.");
+                        }),
+                        Duration.ofMinutes(5)))
+                .extracting(CheckedBound::hostCount, CheckedBound::status)
+                .containsExactly(4, Status.PASSED);
+    }
+
+    @Test
+    void aCheckWithoutTimeIsOwed() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, PRICED_INPUT, HOST);
+        run.commitRounds(TaskCode.createTaskFunction(), Integer.MAX_VALUE);
+
+        assertThat(checkBound(run, Optional.empty(), Duration.ZERO))
+                .extracting(CheckedBound::hostCount, CheckedBound::status)
+                .containsExactly(4, Status.OWED);
+    }
+
+    @Test
+    void aLargeCheckRunsAsABatchJob() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
+        AuditedRun audited = run.auditLedger();
+        // The solver's count of nodes makes this one certificate several shards.
+        AuditedRun large = new AuditedRun(
+                audited.records(),
+                audited.rules(),
+                audited.manifests(),
+                audited.manifestIds(),
+                List.of(new AuditedRun.StoredBound(audited.storedBounds().get(0).certificate(), true, 40_000_000)),
+                0);
+        List<Integer> jobSizes = new ArrayList<>();
+        Duration time = Duration.ofMinutes(5);
+
+        CheckedBound bound;
+        try (LocalCluster cluster = LocalCluster.start(
+                new LocalClusterOptions(
+                        LocalWorkerMain::createCommand, 1, 256 << 20, 256 << 20, parent.resolve("workers.log")),
+                SchedulerOptions.DEFAULT)) {
+            JobRunner runner = request -> {
+                jobSizes.add(request.getTaskInputsCount());
+                return JobRunner.forBackend(cluster).runJob(request);
+            };
+            bound = new BoundCheck(run.workload(), large, Optional.of(runner), () -> false)
+                    .checkBound(3, new ProofBudget(time, time, 2, Duration.ZERO));
+        }
+
+        assertThat(jobSizes).containsExactly(4);
+        assertThat(bound.status()).isEqualTo(Status.FAILED);
+        assertThat(bound.defect()).contains("the prices are refuted");
+    }
+
+    private static CheckedBound checkBound(LocalRun run, Optional<JobRunner> runner, Duration time) throws IOException {
+        return new BoundCheck(run.workload(), run.auditLedger(), runner, () -> false)
+                .checkBound(4, new ProofBudget(time, time, 2, Duration.ZERO));
+    }
+
+    @Test
+    void aFalseOptimumFailsTheRunAndKeepsThePlacement() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
+
+        RunResult result = run.resumeRun();
+
+        assertThat(result.stop().reason()).isEqualTo(StopReason.FAILED);
+        JsonNode json = run.readResult();
+        assertThat(Stream.of("status", "hosts", "lower_bound", "proof_check")
+                        .map(name -> json.get(name).asText()))
+                .containsExactly("feasible", "3", "2", "failed");
+        assertThat(run.readReport())
+                .contains("Why at least 2 hosts", "Proof check: Failed")
+                .doesNotContain("exhaustive");
+        assertThatThrownBy(run::auditFiles).hasMessageContaining("records a failed proof check");
+        assertThatThrownBy(run::resumeRun).hasMessageContaining("rejects the stored lower bound");
+    }
+
+    @Test
+    void aPlacementBelowTheBoundOfTheWholeInstanceFailsTheRun() throws IOException {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+
+        assertThatThrownBy(() -> run.commitRounds(createFalseProver(0, 1, 2, 3, 4, 5), 10))
+                .hasMessageContaining(
+                        "A bound for the whole instance (3) exceeds the objective of a feasible solution (2)");
+    }
+
+    @Test
+    void theAuditRejectsARootCertificateThatTheIncumbentCaps() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
+        RunForgery forgery =
+                new RunForgery(DirectoryRunStore.openReadOnly(run.directory().resolve("store")), 1);
+        forgery.getRound(0).incumbent().clearHosts().addAllHosts(List.of(0, 1, 0, 0, 1, 1));
+        forgery.getRound(0).manifest().setIncumbentObjective(2).setLowerBound(2);
+
+        assertThatThrownBy(() -> LedgerAudit.auditRun(forgery.writeRun(new InMemoryRunStore())))
+                .hasMessageContaining("claims 3 hosts for the whole instance, but the incumbent is feasible on 2");
+    }
+
+    @Test
+    void aPlanWhoseMovesDoNotLeadToItsPlacementIsNotWritten() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, "name,cpu,current_host\na,2,h1\nb,3,h2\nc,4,h3\n", HOST);
+        run.commitRounds(
+                new SearchTaskFunction(
+                        TaskCode.getVersion(),
+                        PackingProblem::parse,
+                        VerifierChecks::parseProblem,
+                        problem -> MigrationProblem.parse(problem).map(MoveDroppingRefinement::new)),
+                Integer.MAX_VALUE);
+
+        assertThatThrownBy(run::resumeRun).hasMessageContaining("The verifier rejects the plan");
+        assertThat(run.directory()).isDirectoryNotContaining("glob:**{.csv,result.json}");
+    }
+
+    /** Omits the last move of the plan with the fewest hosts. */
+    private record MoveDroppingRefinement(Refinement solver) implements Refinement {
+        @Override
+        public int countRounds() {
+            return 1;
+        }
+
+        @Override
+        public RoundRequest planRound(SearchState state, RoundLimits limits) {
+            return solver.planRound(state, limits);
+        }
+
+        @Override
+        public ByteString runTask(SearchState state, ByteString input, long seed, WorkBudget budget) {
+            return solver.runTask(state, input, seed, budget);
+        }
+
+        @Override
+        public Solution mergeResults(SearchState state, List<ByteString> results) {
+            MigrationState.Builder plans =
+                    PackingRecords.parseMessage(
+                            MigrationState.parser(),
+                            solver.mergeResults(state, results).content())
+                            .toBuilder();
+            plans.getPlansBuilder(0).removeMoves(plans.getPlans(0).getMovesCount() - 1);
+            return new Solution(plans.getPlans(0).getMovesCount(), plans.build().toByteString());
+        }
+    }
+}
