@@ -36,7 +36,9 @@ public final class Instance {
         this.capacities = capacities.clone();
         this.demands = Arrays.stream(demands).map(long[]::clone).toArray(long[][]::new);
         this.conflictGroups = Arrays.stream(conflictGroups)
-                .map(groups -> Arrays.stream(groups).sorted().distinct().toArray())
+                .map(groups -> groups.length < 2
+                        ? groups.clone()
+                        : Arrays.stream(groups).sorted().distinct().toArray())
                 .toArray(int[][]::new);
         for (int item = 0; item < demands.length; item++) {
             validateItem(item);

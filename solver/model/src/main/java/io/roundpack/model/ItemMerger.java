@@ -84,15 +84,22 @@ final class ItemMerger {
                 }
                 demands[item][dimension] = demand.longValueExact();
             }
-            conflictGroups[item] = mergeConflictGroups(members, problems).stream()
-                    .mapToInt(group -> groupIds.computeIfAbsent(group, key -> groupIds.size()))
-                    .toArray();
+            List<Object> groups = mergeConflictGroups(members, problems);
+            conflictGroups[item] = new int[groups.size()];
+            for (int index = 0; index < groups.size(); index++) {
+                conflictGroups[item][index] = groupIds.computeIfAbsent(groups.get(index), key -> groupIds.size());
+            }
         }
         BadInputException.checkNoProblems(problems);
         return new Instance(capacities, demands, conflictGroups);
     }
 
     private static List<Object> mergeConflictGroups(List<Vm> members, List<String> problems) {
+        if (members.size() == 1
+                && !members.get(0).pinned()
+                && members.get(0).antiAffinityGroups().isEmpty()) {
+            return List.of();
+        }
         Map<String, List<Vm>> membersByGroup = new LinkedHashMap<>();
         for (Vm vm : members) {
             for (String group : vm.antiAffinityGroups()) {

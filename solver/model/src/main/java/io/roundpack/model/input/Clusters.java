@@ -131,6 +131,9 @@ final class Clusters {
         List<List<Optional<String>>> names = new ArrayList<>();
         tables.forEach(table ->
                 names.add(new ArrayList<>(table.stream().map(Location::cluster).toList())));
+        if (names.stream().allMatch(clusters -> clusters.stream().allMatch(Optional::isEmpty))) {
+            return names;
+        }
         for (int level = 0; level < QUALIFIER_HEADERS.size(); level++) {
             Set<Optional<String>> ambiguousNames = new HashSet<>();
             for (int table = 0; table < tables.size(); table++) {

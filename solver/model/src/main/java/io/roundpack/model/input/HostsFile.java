@@ -38,8 +38,6 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
     /** Other sheets of an export, such as that of the snapshots, also have columns Name, Host and State. */
     private static final Pattern HOSTS_SHEET = Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
 
-    private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand|sub) ?)?(totals?|sum|average):?");
-
     /**
      * A host, with its capacities in the order of the resources.
      *
@@ -180,7 +178,7 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
             Cell firstUse = firstUses.putIfAbsent(names.get(index), cell);
             if (LabelChecker.isEmpty(cell.text(), reading)) {
                 errors.addError(cell.createError("is missing."));
-            } else if (TOTAL_LABEL.matcher(cell.text()).matches()
+            } else if (SummarySign.labelsTotalOrAverage(cell.text())
                     && !reading.literalValues().contains(cell.text())) {
                 errors.addError(cell.createError("is not a host. Delete the row, or pass --literal-value."));
             } else if (firstUse != null && names.get(index).isPresent()) {

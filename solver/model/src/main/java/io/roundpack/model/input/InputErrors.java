@@ -26,6 +26,7 @@ final class InputErrors {
     private final Map<String, Kind> kinds = new LinkedHashMap<>();
     private final BitSet rowsOfOtherKinds = new BitSet();
     private final Map<Integer, String> namesByRow = new HashMap<>();
+    private List<Cell> rowNames = List.of();
 
     void addColumnError(String message) {
         columnErrors.add(message);
@@ -57,7 +58,7 @@ final class InputErrors {
 
     /** Sets the names by which the message identifies rows. */
     void setRowNames(List<Cell> names) {
-        names.forEach(name -> namesByRow.put(name.row(), name.text()));
+        rowNames = names;
     }
 
     boolean isEmpty() {
@@ -68,6 +69,7 @@ final class InputErrors {
         if (isEmpty()) {
             return;
         }
+        rowNames.forEach(name -> namesByRow.put(name.row(), name.text()));
         List<String> lines = new ArrayList<>(columnErrors);
         kinds.values().stream()
                 .sorted(Comparator.comparingInt(kind -> kind.firstError.row))

@@ -55,8 +55,9 @@ final class LabelChecker {
      */
     @Nullable
     String checkLabel(Cell cell, String label) {
-        return isEmpty(label, options)
-                ? null
+        String accepted = acceptedLabels.get(label);
+        return accepted != null || isEmpty(label, options)
+                ? accepted
                 : acceptedLabels.computeIfAbsent(label, key -> checkNewLabel(cell, label));
     }
 

@@ -18,7 +18,6 @@ final class NumberParser {
     private static final int MAX_NUMBER_LENGTH = 64;
     private static final String EXPONENT = "([eE][+-]?0?\\d{1,2})?";
     private static final String NEUTRAL_SEPARATORS = " '\u00A0\u202F\u2009\u2019";
-    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Notation POINT_NOTATION = new Notation('.', ',');
     private static final Notation COMMA_NOTATION = new Notation(',', '.');
 
@@ -112,6 +111,11 @@ final class NumberParser {
     }
 
     static boolean isInteger(String text) {
-        return !text.isEmpty() && DIGITS.matchesAllOf(text);
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+                return false;
+            }
+        }
+        return !text.isEmpty();
     }
 }

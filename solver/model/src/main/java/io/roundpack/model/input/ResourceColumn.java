@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.roundpack.model.Resource;
 import java.math.BigDecimal;
@@ -7,7 +8,9 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One resource's demands, as scaled integers.
@@ -22,10 +25,17 @@ record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded, 
     private static final BigDecimal MAX_DEMAND = BigDecimal.valueOf(Long.MAX_VALUE);
 
     static ResourceColumn parseColumn(Resource unscaled, List<Cell> cells, DemandParser parser, InputErrors errors) {
-        List<BigDecimal> quantities = errors.parseCells(cells, parser::parseDemand, BigDecimal.ZERO);
+        // Sizes come from catalogs, so each distinct text is parsed once.
+        Map<String, BigDecimal> textQuantities = new HashMap<>();
+        Map<String, BigDecimal> numericQuantities = new HashMap<>();
+        List<BigDecimal> quantities = errors.parseCells(
+                cells,
+                cell -> (cell.isNumeric() ? numericQuantities : textQuantities)
+                        .computeIfAbsent(cell.text(), text -> parser.parseDemand(cell)),
+                BigDecimal.ZERO);
         BigDecimal usableQuantity = unscaled.computeUsableQuantity();
         BigInteger scale = extendScale(BigInteger.ONE, unscaled.hostCapacity());
-        for (BigDecimal quantity : quantities) {
+        for (BigDecimal quantity : Iterables.concat(textQuantities.values(), numericQuantities.values())) {
             scale = extendScale(scale, quantity);
         }
         boolean isRounded =

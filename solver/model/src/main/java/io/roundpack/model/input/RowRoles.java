@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What options, names and state columns say about the rows of a VM table. A row without a role is a VM to place. */
@@ -42,10 +43,15 @@ final class RowRoles {
             markRows(filter.header(), filter::marksRow, filter.getRole());
         }
         if (table.hasColumn(headers.getHeader(ColumnHeaders.CURRENT_HOST))) {
-            String header = headers.getHeader(ColumnHeaders.NAME);
-            Predicate<String> isLiteral = options.literalValues()::contains;
-            markRows(header, AGENT_NAME.asMatchPredicate().and(isLiteral.negate()), Role.AGENT);
-            markRows(header, CONTROLLER_NAME.asMatchPredicate().and(isLiteral.negate()), Role.PINNED);
+            Matcher agent = AGENT_NAME.matcher("");
+            Matcher controller = CONTROLLER_NAME.matcher("");
+            for (Cell name : table.readFilterColumn(headers.getHeader(ColumnHeaders.NAME))) {
+                boolean isAgent = agent.reset(name.text()).matches();
+                if ((isAgent || controller.reset(name.text()).matches())
+                        && !options.literalValues().contains(name.text())) {
+                    markRow(name.row(), isAgent ? Role.AGENT : Role.PINNED);
+                }
+            }
         }
     }
 

@@ -85,6 +85,11 @@ record SummarySign(Kind kind, String label, int labelColumn) {
         return sign;
     }
 
+    static boolean labelsTotalOrAverage(String text) {
+        SummarySign sign = parseLabel(text, 0);
+        return sign != null && sign.kind != Kind.EXTREME;
+    }
+
     /** A range on another sheet, or along the row, holds one VM's parts. */
     private static boolean aggregatesColumn(String formula, int column) {
         if (!AGGREGATE_FUNCTION.matcher(formula).find()) {
@@ -111,6 +116,10 @@ record SummarySign(Kind kind, String label, int labelColumn) {
     }
 
     private static @Nullable SummarySign parseLabel(String text, int column) {
+        if (!text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1)) && !text.contains(" ")) {
+            // Most names end in a number, and a label of one word never does.
+            return null;
+        }
         String lowerCase = text.toLowerCase(Locale.ROOT);
         Kind kind = KINDS_BY_WORD.get(lowerCase);
         if (kind == null && WORD_SEPARATORS.matchesAnyOf(text)) {

@@ -107,7 +107,9 @@ final class Table {
 
     /** Removes the rows with these numbers, which count as excluded. */
     void removeRows(Set<Integer> rowNumbers) {
-        rows.removeIf(row -> rowNumbers.contains(row.number()));
+        if (!rowNumbers.isEmpty()) {
+            rows.removeIf(row -> rowNumbers.contains(row.number()));
+        }
         excludedRowCount += rowNumbers.size();
     }
 
@@ -148,7 +150,11 @@ final class Table {
     }
 
     private List<Cell> getCells(int index, String label) {
-        return rows.stream().map(row -> row.getCell(index, label)).toList();
+        List<Cell> cells = new ArrayList<>(rows.size());
+        for (Row row : rows) {
+            cells.add(row.getCell(index, label));
+        }
+        return cells;
     }
 
     int getColumnIndex(String name) {
