@@ -17,7 +17,11 @@ public record Host(String name, State state, List<BigDecimal> capacities) {
         /** Must be evacuated, and is the target of no move. */
         MAINTENANCE,
         /** Disconnected, or running VMs that the plan cannot account for. It holds no VM of the placement, and is not powered off. */
-        UNAVAILABLE
+        UNAVAILABLE;
+
+        public boolean acceptsVms() {
+            return this == ON || this == OFF;
+        }
     }
 
     public Host {
@@ -29,7 +33,7 @@ public record Host(String name, State state, List<BigDecimal> capacities) {
     }
 
     public boolean acceptsVms() {
-        return state == State.ON || state == State.OFF;
+        return state.acceptsVms();
     }
 
     public Host withState(State newState) {

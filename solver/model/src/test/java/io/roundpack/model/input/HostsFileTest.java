@@ -120,6 +120,19 @@ class HostsFileTest {
         assertThatThrownBy(() -> readFleet(ONE_VM, hosts, host)).hasMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            cpu=8,memory=128 => name,vCPUs,Memory MB/h1,4,65536 => cpu 4, memory 64
+            cpu=8,memory=2048 => name,Memory MB/h1,131072 => cpu 8, memory 128
+            cpu=8,memory=524288 => name,MemoryTotalGB/h1,256 => cpu 8, memory 262144
+            cpu=8000,memory=64 => name,cpu,memory/h1,4,32Gi/h2,3500m,16777216Ki => cpu 3500, memory 16
+            """)
+    void plainHostOptionHasTheUnitThatIsClosestToTheFile(String host, String hosts, String expected)
+            throws IOException {
+        assertThat(describeSize(readFleet("name,cpu,memory/a,1,1", hosts, host).get(0)))
+                .isEqualTo(expected);
+    }
+
     @Test
     void eachClusterHasItsOwnSizeAndKeepsTheRealOnes() throws IOException {
         List<Workload> workloads = readFleet(
