@@ -27,7 +27,9 @@ record NightCalls(RunCatalog catalog, int definitionBytes) {
     void runNight() throws IOException {
         RunInfo run = createRun();
         driveRun(run, COMMIT_COUNT);
-        catalog.closeRun(run.runId(), "optimal");
+        if (!Boolean.getBoolean("roundpack.skipClaimAndClose")) {
+            catalog.closeRun(run.runId(), "optimal");
+        }
         checkState(catalog.findRun(run.runId()).isPresent());
     }
 
@@ -43,7 +45,7 @@ record NightCalls(RunCatalog catalog, int definitionBytes) {
     void driveRun(RunInfo run, int commitCount) throws IOException {
         RunStore store = catalog.openStore(run.runId());
         store.readBlobs(run.attachmentIds());
-        long epoch = store.acquireEpoch();
+        long epoch = Boolean.getBoolean("roundpack.skipClaimAndClose") ? 1 : store.acquireEpoch();
         int firstRound = store.countCommits();
         BlobId parentId =
                 firstRound == 0 ? null : store.readCommit(firstRound - 1).manifestId();
@@ -51,7 +53,12 @@ record NightCalls(RunCatalog catalog, int definitionBytes) {
             List<Blob> blobs = List.of(
                     createBlob(BLOB_BYTES), createBlob(BLOB_BYTES), createBlob(round == 0 ? SPEC_BYTES : BLOB_BYTES));
             Commit commit = new Commit(round, parentId, blobs.get(0).id(), Lists.transform(blobs, Blob::id));
-            store.commitRound(epoch, commit, blobs);
+            if (Boolean.getBoolean("roundpack.separatePut")) {
+                store.putBlobs(epoch, blobs);
+                store.commitRound(epoch, commit);
+            } else {
+                store.commitRound(epoch, commit, blobs);
+            }
             parentId = commit.manifestId();
 
             checkState(catalog.findRun(run.runId()).isPresent());
