@@ -1,5 +1,7 @@
 package io.roundpack.store.replicated;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.RunHeader;
@@ -20,12 +22,16 @@ final class CatalogLog {
     private static final Batcher.Limits COMMAND_LIMITS =
             new Batcher.Limits(RaftSettings.MAX_ENTRY_BYTES / 2, Long.MAX_VALUE, Duration.ofMillis(5));
     private static final Batcher.Limits READ_LIMITS = new Batcher.Limits(0, Long.MAX_VALUE, Duration.ofMillis(5));
+    private static final long HEDGE_MILLIS = 20;
     private static final int RUN_COUNTER_BITS = 32;
 
     private final RaftSupervisor supervisor;
     private final List<Peer> peers;
     private final Batcher<Command, CatalogState.Outcome> commands;
     private final Batcher<Leadership, Boolean> confirmations;
+
+    /** Used by the thread of {@code confirmations}. */
+    private int firstPeerIndex;
 
     // Guarded by this.
     private final SortedSet<Long> pendingRunNumbers = new TreeSet<>();
@@ -101,12 +107,21 @@ final class CatalogLog {
         return leader.node().appendEntry(entry, leader::checkCurrent);
     }
 
-    /** The probes leave after each of the reads began. */
+    /** The probes leave after each of the reads began. The second peer is asked only if the first is slow or refuses. */
     private List<Boolean> confirmTerms(List<Leadership> reads) throws IOException {
         long term = reads.stream().mapToLong(Leadership::term).min().orElseThrow();
-        List<CompletableFuture<Boolean>> replies = peers.stream()
-                .map(peer -> peer.sendProbe().thenApply(reply -> Peer.acceptsTerm(reply, term)))
-                .toList();
-        return Collections.nCopies(reads.size(), Waiting.awaitResult(Waiting.anyTrue(replies)));
+        CompletableFuture<Boolean> firstReply = confirmTerm(firstPeerIndex, term);
+        boolean confirmed = Waiting.awaitResult(firstReply.copy().completeOnTimeout(false, HEDGE_MILLIS, MILLISECONDS));
+        if (!confirmed) {
+            firstPeerIndex = 1 - firstPeerIndex;
+            confirmed = Waiting.awaitResult(Waiting.anyTrue(List.of(firstReply, confirmTerm(firstPeerIndex, term))));
+        }
+        return Collections.nCopies(reads.size(), confirmed);
+    }
+
+    private CompletableFuture<Boolean> confirmTerm(int peerIndex, long term) {
+        return peers.get(peerIndex)
+                .sendProbe()
+                .handle((reply, error) -> error == null && Peer.acceptsTerm(reply, term));
     }
 }

@@ -174,6 +174,7 @@ final class Peer implements AutoCloseable {
 
     CompletableFuture<ProbeReply> sendProbe() {
         ListenableFuture<ProbeReply> call = ReplicationGrpc.newFutureStub(controlChannel)
+                .withExecutor(MoreExecutors.directExecutor())
                 .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, SECONDS)
                 .probe(ProbeRequest.getDefaultInstance());
         CompletableFuture<ProbeReply> reply = new CompletableFuture<>();
@@ -195,7 +196,9 @@ final class Peer implements AutoCloseable {
         RaftMessage message = RaftMessage.newBuilder()
                 .setRequest(UnsafeByteOperations.unsafeWrap(request))
                 .build();
-        CallOptions callOptions = CallOptions.DEFAULT.withDeadlineAfter(RAFT_TIMEOUT_SECONDS, SECONDS);
+        CallOptions callOptions = CallOptions.DEFAULT
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(RAFT_TIMEOUT_SECONDS, SECONDS);
         Future<RaftMessage> reply = ClientCalls.futureUnaryCall(controlChannel.newCall(method, callOptions), message);
         try {
             return Waiting.awaitResult(reply, whileWaiting).getPayload().toByteArray();
@@ -209,7 +212,8 @@ final class Peer implements AutoCloseable {
         PackBatch batch = PackBatch.newBuilder()
                 .addAllPacks(Lists.transform(packs, RunPack::toMessage))
                 .build();
-        return trackTransfer(createPackStub().putPacks(batch));
+        return trackTransfer(
+                createPackStub().withExecutor(MoreExecutors.directExecutor()).putPacks(batch));
     }
 
     /** Completes with empty if the peer answers that it has no intact copy. */
