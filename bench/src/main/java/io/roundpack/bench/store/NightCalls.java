@@ -27,9 +27,7 @@ record NightCalls(RunCatalog catalog, int definitionBytes) {
     void runNight() throws IOException {
         RunInfo run = createRun();
         driveRun(run, COMMIT_COUNT);
-        if (!Boolean.getBoolean("roundpack.skipClaimAndClose")) {
-            catalog.closeRun(run.runId(), "optimal");
-        }
+        catalog.closeRun(run.runId(), "optimal");
         checkState(catalog.findRun(run.runId()).isPresent());
     }
 
@@ -45,7 +43,7 @@ record NightCalls(RunCatalog catalog, int definitionBytes) {
     void driveRun(RunInfo run, int commitCount) throws IOException {
         RunStore store = catalog.openStore(run.runId());
         store.readBlobs(run.attachmentIds());
-        long epoch = Boolean.getBoolean("roundpack.skipClaimAndClose") ? 1 : store.acquireEpoch();
+        long epoch = store.acquireEpoch();
         int firstRound = store.countCommits();
         BlobId parentId =
                 firstRound == 0 ? null : store.readCommit(firstRound - 1).manifestId();
@@ -53,12 +51,7 @@ record NightCalls(RunCatalog catalog, int definitionBytes) {
             List<Blob> blobs = List.of(
                     createBlob(BLOB_BYTES), createBlob(BLOB_BYTES), createBlob(round == 0 ? SPEC_BYTES : BLOB_BYTES));
             Commit commit = new Commit(round, parentId, blobs.get(0).id(), Lists.transform(blobs, Blob::id));
-            if (Boolean.getBoolean("roundpack.separatePut")) {
-                store.putBlobs(epoch, blobs);
-                store.commitRound(epoch, commit);
-            } else {
-                store.commitRound(epoch, commit, blobs);
-            }
+            store.commitRound(epoch, commit, blobs);
             parentId = commit.manifestId();
 
             checkState(catalog.findRun(run.runId()).isPresent());

@@ -36,33 +36,16 @@ final class Batcher<Q, R> {
     private final String name;
     private final Limits limits;
     private final Queue<Entry<Q, R>> queue = new ArrayDeque<>();
-    private final Handler<Q, R> handler;
-    private final Executor executor;
-    private final boolean unbatched;
     private long queuedBytes;
     private boolean stopped;
 
     Batcher(String name, Limits limits, Executor executor, Handler<Q, R> handler) {
         this.name = name;
         this.limits = limits;
-        this.handler = handler;
-        this.executor = executor;
-        unbatched = name.startsWith(System.getProperty("roundpack.unbatched", "none"));
         executor.execute(() -> handleBatches(handler));
     }
 
     synchronized CompletableFuture<R> submitRequest(Q request, int byteCount) {
-        if (unbatched) {
-            return CompletableFuture.supplyAsync(
-                    () -> {
-                        try {
-                            return handler.handleBatch(List.of(request)).get(0);
-                        } catch (IOException e) {
-                            throw new java.io.UncheckedIOException(e);
-                        }
-                    },
-                    executor);
-        }
         if (stopped) {
             return CompletableFuture.failedFuture(createStopError());
         }
@@ -92,10 +75,7 @@ final class Batcher<Q, R> {
                     batch.forEach(entry -> entry.result().completeExceptionally(error));
                 }
                 if (batch.size() > 1) {
-                    TimeUnit.NANOSECONDS.sleep(Long.getLong(
-                                    "roundpack.intervalNanos",
-                                    limits.minInterval().toNanos())
-                            - (System.nanoTime() - startNanos));
+                    TimeUnit.NANOSECONDS.sleep(limits.minInterval().toNanos() - (System.nanoTime() - startNanos));
                 }
             }
         } catch (InterruptedException e) {
