@@ -2,7 +2,6 @@ package io.roundpack.store.replicated;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,12 @@ import java.util.concurrent.TimeUnit;
  * with the time that the last one took. The interrupt of that thread fails all present and later requests.
  */
 final class Batcher<Q, R> {
+    // A batch costs far more CPU time than a request. So after a batch of several requests, the next one waits for
+    // that many intervals or until it is full. A single caller never waits. See journal/store-throughput.md.
+    private static final long INTERVAL_NANOS_PER_REQUEST = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int FULL_REQUEST_COUNT = 24;
+
     /** Processes one batch. An exception fails all of its requests. */
     @FunctionalInterface
     interface Handler<Q, R> {
@@ -23,25 +28,26 @@ final class Batcher<Q, R> {
         List<R> handleBatch(List<Q> requests) throws IOException;
     }
 
-    /**
-     * @param maxBatchBytes a larger request is a batch of its own
-     * @param maxQueuedBytes above this, new requests fail. Callers that block on their requests need no such limit
-     * @param minInterval the least time between the starts of a batch of several requests and of the next batch. It
-     *     bounds the CPU time that batches take under load, and does not delay a single caller
-     */
-    record Limits(int maxBatchBytes, long maxQueuedBytes, Duration minInterval) {}
-
     private record Entry<Q, R>(Q request, int byteCount, CompletableFuture<R> result) {}
 
     private final String name;
-    private final Limits limits;
+    private final int maxBatchBytes;
+    private final long maxQueuedBytes;
     private final Queue<Entry<Q, R>> queue = new ArrayDeque<>();
     private long queuedBytes;
+    /** The length of the queue at which the thread has to be woken. */
+    private int awaitedCount;
+
     private boolean stopped;
 
-    Batcher(String name, Limits limits, Executor executor, Handler<Q, R> handler) {
+    /**
+     * @param maxBatchBytes a larger request is a batch of its own
+     * @param maxQueuedBytes above this, new requests fail. Callers that block on their requests need no such limit
+     */
+    Batcher(String name, int maxBatchBytes, long maxQueuedBytes, Executor executor, Handler<Q, R> handler) {
         this.name = name;
-        this.limits = limits;
+        this.maxBatchBytes = maxBatchBytes;
+        this.maxQueuedBytes = maxQueuedBytes;
         executor.execute(() -> handleBatches(handler));
     }
 
@@ -49,22 +55,26 @@ final class Batcher<Q, R> {
         if (stopped) {
             return CompletableFuture.failedFuture(createStopError());
         }
-        if (queuedBytes > limits.maxQueuedBytes()) {
+        if (queuedBytes > maxQueuedBytes) {
             return CompletableFuture.failedFuture(new IOException(queuedBytes + " bytes are waiting for " + name));
         }
         Entry<Q, R> entry = new Entry<>(request, byteCount, new CompletableFuture<>());
         queue.add(entry);
         queuedBytes += byteCount;
-        notifyAll();
+        if (queue.size() == awaitedCount || queuedBytes >= maxBatchBytes) {
+            notifyAll();
+        }
         return entry.result();
     }
 
     private void handleBatches(Handler<Q, R> handler) {
         Thread.currentThread().setName(name);
+        long nextStartNanos = System.nanoTime();
         try {
             while (true) {
-                List<Entry<Q, R>> batch = takeBatch();
-                long startNanos = System.nanoTime();
+                List<Entry<Q, R>> batch = takeBatch(nextStartNanos);
+                nextStartNanos = System.nanoTime()
+                        + Math.min(MAX_INTERVAL_NANOS, (batch.size() - 1) * INTERVAL_NANOS_PER_REQUEST);
                 try {
                     List<R> results = handler.handleBatch(Lists.transform(batch, Entry::request));
                     for (int index = 0; index < batch.size(); index++) {
@@ -74,19 +84,21 @@ final class Batcher<Q, R> {
                     Throwable error = Thread.currentThread().isInterrupted() ? createStopError() : e;
                     batch.forEach(entry -> entry.result().completeExceptionally(error));
                 }
-                if (batch.size() > 1) {
-                    TimeUnit.NANOSECONDS.sleep(limits.minInterval().toNanos() - (System.nanoTime() - startNanos));
-                }
             }
         } catch (InterruptedException e) {
             failQueuedRequests();
         }
     }
 
-    private synchronized List<Entry<Q, R>> takeBatch() throws InterruptedException {
+    private synchronized List<Entry<Q, R>> takeBatch(long startNanos) throws InterruptedException {
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
+        awaitedCount = FULL_REQUEST_COUNT;
+        while (queue.size() < awaitedCount && queuedBytes < maxBatchBytes && startNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, startNanos - System.nanoTime());
+        }
+        awaitedCount = 1;
         while (queue.isEmpty()) {
             wait();
         }
@@ -95,7 +107,7 @@ final class Batcher<Q, R> {
         do {
             batchBytes += queue.element().byteCount();
             batch.add(queue.remove());
-        } while (!queue.isEmpty() && batchBytes + queue.element().byteCount() <= limits.maxBatchBytes());
+        } while (!queue.isEmpty() && batchBytes + queue.element().byteCount() <= maxBatchBytes);
         queuedBytes -= batchBytes;
         return batch;
     }

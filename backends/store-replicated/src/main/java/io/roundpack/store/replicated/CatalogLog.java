@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.RunHeader;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
@@ -19,9 +18,7 @@ import java.util.concurrent.Executor;
  * A call waits until it succeeds or the leadership ends.
  */
 final class CatalogLog {
-    private static final Batcher.Limits COMMAND_LIMITS =
-            new Batcher.Limits(RaftSettings.MAX_ENTRY_BYTES / 2, Long.MAX_VALUE, Duration.ofMillis(5));
-    private static final Batcher.Limits READ_LIMITS = new Batcher.Limits(0, Long.MAX_VALUE, Duration.ofMillis(5));
+    private static final int MAX_BATCH_BYTES = RaftSettings.MAX_ENTRY_BYTES / 2;
     private static final long HEDGE_MILLIS = 20;
     private static final int RUN_COUNTER_BITS = 32;
 
@@ -40,8 +37,8 @@ final class CatalogLog {
     CatalogLog(RaftSupervisor supervisor, List<Peer> peers, Executor executor) {
         this.supervisor = supervisor;
         this.peers = peers;
-        commands = new Batcher<>("log-writer", COMMAND_LIMITS, executor, this::appendBatch);
-        confirmations = new Batcher<>("read-confirmer", READ_LIMITS, executor, this::confirmTerms);
+        commands = new Batcher<>("log-writer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, this::appendBatch);
+        confirmations = new Batcher<>("read-confirmer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, this::confirmTerms);
     }
 
     Leadership getLeadership() throws NotLeaderException {

@@ -8,7 +8,6 @@ import io.roundpack.store.Blob;
 import io.roundpack.store.Pack;
 import io.roundpack.store.PackId;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,7 +22,6 @@ import java.util.concurrent.Executor;
  */
 final class PackReplicator {
     private static final int MAX_BATCH_BYTES = 8 << 20;
-    private static final Duration MIN_BATCH_INTERVAL = Duration.ofMillis(5);
     /** Bounds the memory that a slow or paused peer holds. It fetches the packs that it missed by itself. */
     private static final int MAX_UPLOAD_QUEUE_BYTES = 64 << 20;
 
@@ -41,16 +39,15 @@ final class PackReplicator {
     PackReplicator(DataDirectory directory, PackStore store, List<Peer> peers, Executor executor) {
         this.directory = directory;
         this.peers = peers;
-        Batcher.Limits localLimits = new Batcher.Limits(MAX_BATCH_BYTES, Long.MAX_VALUE, MIN_BATCH_INTERVAL);
-        localWrites = new Batcher<>("pack-writer", localLimits, executor, packs -> {
+        localWrites = new Batcher<>("pack-writer", MAX_BATCH_BYTES, Long.MAX_VALUE, executor, packs -> {
             store.writePacks(packs);
             lastLocalWriteNanos = System.nanoTime();
             return Collections.nCopies(packs.size(), true);
         });
-        Batcher.Limits uploadLimits = new Batcher.Limits(MAX_BATCH_BYTES, MAX_UPLOAD_QUEUE_BYTES, MIN_BATCH_INTERVAL);
         for (Peer peer : peers) {
             String name = "pack-uploader-" + peer.getMasterIndex();
-            uploads.add(new Batcher<>(name, uploadLimits, executor, packs -> uploadBatch(peer, packs)));
+            uploads.add(new Batcher<>(
+                    name, MAX_BATCH_BYTES, MAX_UPLOAD_QUEUE_BYTES, executor, packs -> uploadBatch(peer, packs)));
         }
     }
 
