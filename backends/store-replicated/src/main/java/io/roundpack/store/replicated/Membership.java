@@ -35,6 +35,10 @@ final class Membership {
                 && log.getExcludedIndex() != secondIndex;
     }
 
+    static boolean excludesMaster(LogState log, int index) {
+        return log.hasExcludedIndex() && log.getExcludedIndex() == index;
+    }
+
     /** Returns whether a master may be about to be excluded, although the log does not show it yet. */
     boolean isPreparingExclusion() {
         return preparingExclusion;

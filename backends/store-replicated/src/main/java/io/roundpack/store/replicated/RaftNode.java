@@ -126,14 +126,11 @@ final class RaftNode implements Closeable {
         LogState.Builder log = LogState.newBuilder();
         // Read before the last entry, which then covers every commit that preceded this configuration.
         RaftConfiguration members = division.getRaftConf();
-        if (members.getPreviousPeers().isEmpty()) {
-            IntStream.range(0, masterCount)
-                    .filter(index -> members.getPeer(RaftSettings.getPeerId(index)) == null)
-                    .forEach(log::setExcludedIndex);
-            log.setChangingMembers(members.getCurrentPeers().stream().anyMatch(RaftSettings::isProvisional));
-        } else {
-            log.setChangingMembers(true);
-        }
+        IntStream.range(0, masterCount)
+                .filter(index -> members.getPeer(RaftSettings.getPeerId(index)) == null)
+                .forEach(log::setExcludedIndex);
+        log.setChangingMembers(!members.getPreviousPeers().isEmpty()
+                || members.getCurrentPeers().stream().anyMatch(RaftSettings::isProvisional));
         TermIndex lastEntry =
                 Objects.requireNonNullElse(division.getRaftLog().getLastEntryTermIndex(), RecoveryGuard.EMPTY_LOG);
         // The log is empty after a snapshot has replaced it.
@@ -169,17 +166,16 @@ final class RaftNode implements Closeable {
     }
 
     /**
-     * Returns whether this log excludes one master, and a newer log holds only this master and its own. That change
-     * needed this master's acknowledgement, so the disk is an old copy. Ratis would refuse the vote that the peer needs.
+     * Returns whether this log excludes a master whose own log is newer and has it as a member. That log holds every
+     * commit of this one, and Ratis would refuse the vote that the peer may need.
      */
     boolean hasObsoleteMembers(List<Peer> peers) {
         List<ProbeReply> replies = listRepliesSinceStart(peers);
         LogState ownLog = describeLog();
-        return ownLog.hasExcludedIndex()
-                && replies.stream()
-                        .anyMatch(reply -> RecoveryGuard.isNewer(reply.getLog(), ownLog)
-                                && Membership.holdsOnly(reply.getLog(), masterIndex, reply.getMasterIndex())
-                                && reply.getLog().getExcludedIndex() != ownLog.getExcludedIndex());
+        return replies.stream()
+                .anyMatch(reply -> Membership.excludesMaster(ownLog, reply.getMasterIndex())
+                        && !Membership.excludesMaster(reply.getLog(), reply.getMasterIndex())
+                        && RecoveryGuard.isNewer(reply.getLog(), ownLog));
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

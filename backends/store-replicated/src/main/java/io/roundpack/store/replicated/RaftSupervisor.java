@@ -75,7 +75,7 @@ final class RaftSupervisor implements Closeable {
             } else if (!current.getGuard().isCaughtUp() && current.hasObsoleteMembers(peers)) {
                 node = null;
                 current.close();
-                replaceLog("The log in " + directory + " is an old copy");
+                replaceLog("The log in " + directory + " has obsolete members");
             } else if (!current.getGuard().isCaughtUp()) {
                 current.observePeers(peers);
             }

@@ -137,7 +137,13 @@ public final class Replica implements Closeable {
         // Read before the log, which shows the exclusion once it is prepared.
         boolean preparingExclusion = membership.isPreparingExclusion();
         RaftNode node = supervisor.findNode().orElse(null);
-        LogState log = node == null ? LogState.getDefaultInstance() : node.describeLog();
+        LogState log = LogState.getDefaultInstance();
+        try {
+            log = node == null ? log : node.describeLog();
+        } catch (IllegalStateException e) {
+            // Ratis has closed the log, and the supervisor is about to replace the node.
+            node = null;
+        }
         Role role = log.getLeader() ? Role.LEADER : Role.FOLLOWER;
         List<String> problems = new ArrayList<>();
         if (node == null) {
