@@ -3,7 +3,10 @@ package io.roundpack.packing.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
+import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceCertificates;
@@ -22,6 +25,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares with brute force the nodes and multipliers that the search's own choices rarely produce. */
 class CountSubtreeTest {
@@ -76,8 +81,7 @@ class CountSubtreeTest {
                 .filter(type -> instance.node.getCount(type) > 0)
                 .toArray();
         CountModel model = new CountModel(new Knapsack(prices, order), List.of());
-        NodeLp lp = new NodeLp(
-                model, new ColumnSet(model, IntStream.range(0, order.length).toArray()), new RatioTest(order.length));
+        NodeLp lp = createLp(model);
         long threshold = 3 + random.nextInt(8);
         double[] duals = new double[lp.rowCount];
         duals[0] = (random.nextInt(3) - 1.0) * random.nextInt(10) / PriceVector.HOST_DUAL_VALUE;
@@ -95,6 +99,33 @@ class CountSubtreeTest {
                 }
             }
         }
+    }
+
+    /** The type has four copies that fit together. With an upper bound of 0, its column has been dropped. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 4", "1, 1", "2, 3"})
+    void childIsEmptyExactlyIfNoCountWithinTheBoundsBelongsToIt(int lowerBound, int upperBound) {
+        PackingNode node =
+                new RootTypes(new Instance(new long[] {9}, new long[][] {{1}, {1}, {1}, {1}, {2}})).getNode();
+        CountModel model = new CountModel(
+                new Knapsack(PriceVector.roundPrices(node, new double[] {1, 1}, List.of()), new int[] {0, 1}),
+                List.of());
+        for (int limit = 0; limit <= 4; limit++) {
+            for (int childIndex = 0; childIndex < Branching.CHILD_COUNT; childIndex++) {
+                NodeLp lp = createLp(model);
+                lp.restrictColumn(0, lowerBound, upperBound);
+                lp.compactColumns();
+
+                assertThat(new Branching(0, limit).applyChild(model, lp, childIndex))
+                        .as("child %d of limit %d", childIndex, limit)
+                        .isEqualTo(childIndex == 0 ? upperBound > limit : lowerBound <= limit);
+            }
+        }
+    }
+
+    private static NodeLp createLp(CountModel model) {
+        return new NodeLp(
+                model, new ColumnSet(model, IntStream.range(0, model.size()).toArray()), new RatioTest(model.size()));
     }
 
     private static int countCopies(Pattern pattern, int type) {
