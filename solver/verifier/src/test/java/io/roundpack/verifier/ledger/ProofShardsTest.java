@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.NodeCertificate;
@@ -20,6 +21,7 @@ import io.roundpack.verifier.proto.TreePath;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +57,25 @@ class ProofShardsTest {
         assertThatThrownBy(() -> listShards(paths))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void listsEveryShardOfALargePricingTree() throws IOException {
+        ByteString certificate = TextFormat.parse("bound:2 prices {prices:1 order:0}", BoundCertificate.class)
+                .toByteString();
+        StoredBound bound = new StoredBound(
+                NodeCertificate.newBuilder()
+                        .setBound(2)
+                        .setCertificate(certificate)
+                        .build(),
+                true,
+                35_000_000);
+
+        List<ProofTask> tasks =
+                ImmutableList.copyOf(ProofShards.iterateShards(RULES, bound, (instance, definition) -> null));
+
+        assertThat(tasks).extracting(task -> task.getShard().getShardCount()).containsOnly(3);
+        assertThat(tasks).extracting(task -> task.getShard().getShardIndex()).containsExactly(0, 1, 2);
     }
 
     private static List<ProofTask> listShards(String paths) throws IOException {

@@ -1,5 +1,6 @@
 package io.roundpack.system.exactness;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.roundpack.engine.tree.NodeRange;
 import io.roundpack.engine.tree.SubtreeListWriter;
@@ -34,6 +35,7 @@ enum LedgerDefect {
     /** Every count stays correct, so only a comparison of paths detects this. */
     SUBTREE_REPLACED_WITH_SIBLING("recorded|not covered"),
     UNFINISHED_TREE_DECLARED_PROVEN("recorded as finished"),
+    TREE_DECLARED_PROVEN_WITHOUT_ITS_OPEN_SUBTREES("not covered"),
     /** Such a record has no certificates, so accepting it would skip the proof. */
     PACKING_SUBTREE_CLOSED_AS_PRICING_SUBTREE("never opened"),
     RAISED_LOWER_BOUND("lower_bound is|recorded as finished"),
@@ -105,6 +107,12 @@ enum LedgerDefect {
                                         .addEndedTrees(BoundTreeEnd.newBuilder()
                                                 .setTreeId(open.getTreeId())
                                                 .setOutcome(BoundTreeEnd.Outcome.PROVEN)));
+            case TREE_DECLARED_PROVEN_WITHOUT_ITS_OPEN_SUBTREES ->
+                UNFINISHED_TREE_DECLARED_PROVEN.plantDefect(run)
+                        && round.frontier()
+                                .removeIf(open -> open.getTreeId()
+                                        == Iterables.getLast(round.ledger().getEndedTreesList())
+                                                .getTreeId());
             case PACKING_SUBTREE_CLOSED_AS_PRICING_SUBTREE ->
                 editFirst(streamOpen(round, true), open -> {
                     round.ledger().addClosedBoundSubtrees(open);

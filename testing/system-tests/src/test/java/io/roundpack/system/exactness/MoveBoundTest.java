@@ -11,6 +11,7 @@ import io.roundpack.migration.fleet.MoveBound;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.verifier.output.MoveBoundCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compares the counting bound on moves with the best of all placements of small fleets. */
+/** Compares the counting bound on moves, of the solver and of the verifier, with the best of all placements of small fleets. */
 class MoveBoundTest {
     private static final int VM_COUNT = 6;
     private static final int CURRENT_HOST_COUNT = 3;
@@ -52,6 +53,8 @@ class MoveBoundTest {
                     assertThat(bound.computeBound(hostCount))
                             .as("%s on %d hosts", rows, hostCount)
                             .isLessThanOrEqualTo(minMoveCounts[hostCount]);
+                    assertThat(new MoveBoundCheck(workload).computeBound(hostCount))
+                            .isEqualTo(bound.computeBound(hostCount));
                     caseCount++;
                     tightCount += bound.computeBound(hostCount) == minMoveCounts[hostCount] ? 1 : 0;
                 }
