@@ -1,0 +1,78 @@
+# Mutating the conditions that a bound rests on
+
+**Problem.** Every test passed without `enumeration.isComplete() &&` in `EnumeratedPool`, which allows a false optimum, and
+without the annealing loop of `BlockSearch`. Two such conditions suggested more. No mutant revealed a fault in the product.
+
+**Method.** PIT 1.20.4 with its JUnit 5 plugin, from the command line, on the classes of 0.2.0: `REMOVE_CONDITIONALS` and
+`CONDITIONALS_BOUNDARY`, and `VOID_METHOD_CALLS` for the verifier and the engine, whose checks are calls. Each group ran against its
+module's unit tests and the in-process exactness tests nearest to it, not the whole suite, so "survived" overstates a little. A
+timeout counts as killed. About 15 core-hours, which is why PIT is not part of the build.
+
+| Group | Mutants | Survived before | After the first new tests |
+|---|---|---|---|
+| Verifier, `certificate` | 779 | 137 | 111 |
+| Verifier, `ledger` and `MoveBoundCheck` | 381 | 122 | 63 |
+| Engine: `merge`, `tree`, frontier and searchers | 421 | 32 | 27 |
+| Pricing tree, pool enumerator, `node` | 430 | 127 | 104 |
+| Pool: enumeration, prices, decisions, solver | 197 | 87 | 79 |
+| Packing tree | 200 | 109 | 103 |
+| Count tree | 392 | 138 | 136 |
+| `MoveBound`, `BlockSearch` | 45 | 23 | 18 |
+
+The totals say little, since most conditions in these classes choose speed. So the survivors were read and sorted by
+their effect. That sorting is model-labelled, and only the first table below was confirmed by running.
+
+## Survivors that mattered, now killed
+
+A star marks those whose tests came after the last column above. They were confirmed by editing the source, or by a small PIT run.
+
+| Class | Mutant | Test |
+|---|---|---|
+| `EnumeratedPool` | An interrupted enumeration counts as complete | `EnumeratedPoolTest` |
+| `PairDecision`, `PatternPool` | A decision admits other patterns | `EnumeratedPoolTest` |
+| `PoolEnumerator`, `PatternStack` | The budget is ignored; off by one at the threshold, the size limit or the end of a sibling range; a pruned node is entered | `PricingSubtreeTest`, `EnumeratedPoolTest` |
+| `PricingTree` | The end of a sibling range also limits deeper levels, which drops patterns; the path to the range is not checked | `PricingSubtreeTest` |
+| `CompletionTable` | A saturated entry prunes | `PricingSubtreeTest` |
+| `LagrangianBound`, `PriceVector` | Negative or huge multipliers, or a bound of 1, are accepted | `PricingSubtreeTest` |
+| `Branching` | The wrong child is empty; a dropped column empties both* | `CountSubtreeTest` |
+| `PackingTreeSearch` | A pool for another target closes nodes; the second of two siblings is lost | `PoolTreeSearchTest` |
+| `VolumeBound` | Any dimension, or none | `VolumeBoundTest` |
+| `BlockSearch` | The annealing loop never runs, or ignores the bound | `BlockSearchTest` |
+| `RoundMerger` | No check of the task id, the cover or a new incumbent; none of round 0's solution and bound* | `InvalidResultTest` |
+| `Cover` | Subtrees may follow a complete cover | `CoverTest` |
+| `PackingRules` | A claim above its certificate; a volume bound at an exact fit; a negative dimension | `CertificateBoundaryTest` |
+| `PriceArguments` | A sum that equals the capacity is missed; too many sums; unknown types | `CertificateBoundaryTest` |
+| `Knapsack`, `TypeTable` | A conflict with an unpriced type lands on position 0; unknown dimensions or types | `CertificateBoundaryTest` |
+| `ProofChecker` | Pool certificates are not proved at all | `CertificateBoundaryTest` |
+| `ProofShards` | Only the first shard of a large pricing tree is checked* | `ProofShardsTest` |
+| `LedgerAudit` | A weak bound prunes the root; a child's bound is the initial one; a false host count; a root lacks a child; the first subtree's bound stands for all* | `ForgedLedgerTest`, `CertificateBoundaryTest` |
+| `RoundCoverage` | The round that proves a tree need not cover it* | `ForgedLedgerTest` |
+| `BoundTrees` | A refuted or unfinished tree prunes; every other check of a lifetime | `BoundTreesTest` |
+| `ManifestChain` | A subtree is closed below the incumbent; nearly every other check | `ManifestChainTest` |
+| `NodeBounds`, `SubtreeSet`, `SubtreeCursor` | One sibling's bound stands for both; another branching covers a node; malformed lists | `SubtreeRecordsTest` |
+| `MoveBoundCheck` | Only reached through other processes, where PIT cannot see it* | `MoveBoundTest` |
+
+Two patterns explain most of these. The verifier was tested with forgeries of whole runs, which the first of several redundant checks
+rejects. The trees were tested from their roots, whereas the engine hands them ranges that it split itself.
+
+## Survivors that remain
+
+| Kind | Where |
+|---|---|
+| Equivalent | `<` against `<=` where both sides then agree (a zero profit or multiplier, an equal bound); shortcuts for empty cuts and conflicts; caches in `FilterCosts`, `PoolChecker`, `LedgerAudit` and `PackingTask`; buffer growth |
+| A weaker bound or less pruning, so only slower | `LinearTests`, `ChildFilter`, `SuffixTable`, `ChildIndex`, `NodeTable`, `CompletionTable`, column fixing in `ExactBound` and `CountNode`, group rows, decisions without a marker |
+| A choice among valid searches | `SizeClasses`, `BranchingRule`, `NodeSolver`, warm starts in `TreeNode`, cuts and enumeration timing in `PoolSolver`, `splitRoot`, `SliceScheduler`, blocked nodes, block selection in `BlockSearch` |
+| The mutant throws, or the engine or verifier rejects its output | A null argument in `PoolSolver`, negative indexes, the first index of a closed range in `PricingTree`, `Incumbent` and `RootTypes` |
+| No bound rests on it | Error texts, counts in reports, `RootPrices`, the depth of the published root certificate, blob sizes, interruption, the verifier's memory limit |
+| **Not equivalent, and not killed** | The second `findCounterexample` in `CountSearch.branchOnColumn`. It matters only after an LP fails numerically with every column fixed, which no test provokes. The verifier would reject that proof |
+
+`PoolTreeSearchTest` also passes if the pool never branches, because pricing then closes the node. That costs speed only.
+
+## What misled
+
+- PIT cannot redefine a record with an annotated component, and reports `RUN_ERROR` as killed. That hid the `EnumeratedPool` mutant
+  itself, on JDK 17 and 25. `--mutationUnitSize 1` avoids it.
+- A pool that a static fixture builds once is attributed to one test, so the construction of the verifier's `PatternPool` seemed untested.
+  Editing the source showed that `PoolCheckerTest` fails. Likewise, `ExactnessTest` kills the one survivor in `RoundCovers`.
+- For an operand of `||` other than the last, PIT's "replaced with false" makes the whole condition true. Several survivors
+  that read as "prunes everything" prune nothing.
