@@ -15,6 +15,7 @@ import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.output.proto.ResultRecord;
+import io.roundpack.planning.InputSummary;
 import io.roundpack.planning.RunReports;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.ProblemRecord;
@@ -202,7 +203,7 @@ public final class ResultFiles {
                             result.moves(),
                             result.bound(),
                             Stream.concat(
-                                            result.plan().getWorkload().describeHostSizes().stream(),
+                                            InputSummary.listWarnings(result.plan()).stream(),
                                             result.listCaveats().stream())
                                     .toList(),
                             directory.getRoundLog().getReports(),

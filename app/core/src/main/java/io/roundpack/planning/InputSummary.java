@@ -106,8 +106,8 @@ public final class InputSummary {
                         + " complete. " + PlanCsv.HOSTS_FILE_NAME + " lists their hosts with the action unchanged.");
     }
 
-    /** Returns the warnings about the hosts and rows that {@code plan} does not plan for as they are. */
-    static List<String> listWarnings(Plan plan) {
+    /** Returns the warnings about host sizes, and about the hosts and rows that {@code plan} leaves out. */
+    public static List<String> listWarnings(Plan plan) {
         Workload workload = plan.getWorkload();
         List<String> warnings = new ArrayList<>();
         workload.describeHostSizes().ifPresent(warnings::add);

@@ -141,6 +141,10 @@ public final class FleetFiles {
             selectWorstValue(results, "proof_check", List.of("failed", "owed", "passed"), total);
             selectWorstValue(results, "migration_phase", List.of("not_run", "incomplete", "complete"), total);
         }
+        if (results.stream().anyMatch(result -> result.hasField("bound_caveat"))) {
+            total.put(
+                    "bound_caveat", "The hosts of some clusters differ. Their bounds hold for the smallest size only.");
+        }
         // A stop with a cause needs attention, so it takes precedence over a limit, and that over optimality.
         JsonFields worstStop = results.stream()
                 .min(Comparator.<JsonFields, Boolean>comparing(

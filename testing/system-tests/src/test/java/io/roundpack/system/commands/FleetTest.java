@@ -141,6 +141,10 @@ class FleetTest extends CommandTestBase {
         assertThat(readRows("unplanned.csv"))
                 .endsWith("vCLS-1,agent,e1,stop,,east", "archive,stopped,e1,relocate,e2,east");
         assertThat(output.readResult().get("vms_to_relocate").intValue()).isEqualTo(1);
+        assertThat(output.readResult().get("bound_caveat").textValue()).contains("smallest size only");
+        assertThat(output.directory().resolve("clusters/1-east/report.html"))
+                .content()
+                .contains("the action relocate");
         harness.runCommand("verify", output, "--full", "--input", input);
         harness.startStandaloneChecker(output).expectExit(0);
 
