@@ -52,6 +52,9 @@ final class DemandParser {
         if (NumberParser.isInteger(cell.text()) && cell.text().length() <= MAX_LONG_DIGITS) {
             return convertAmount(cell, BigDecimal.valueOf(Long.parseLong(cell.text())), columnUnit);
         }
+        if (cell.isNumeric() && cell.text().endsWith("%")) {
+            return parsePercentage(cell);
+        }
         if (cell.text().equals(LabelChecker.KUBERNETES_NONE)) {
             return BigDecimal.ZERO;
         }
@@ -80,6 +83,15 @@ final class DemandParser {
                     return parseQuantity(cell, part);
                 })
                 .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    /** A workbook stores 45% as 0.45, which is a hundredth of what was meant if the capacity is in percent too. */
+    private BigDecimal parsePercentage(Cell cell) {
+        if (hostUnit.isNone() && resource.hostCapacity().stripTrailingZeros().scale() <= -2) {
+            throw cell.createError("is a percentage, which a workbook stores as a fraction of 1. Give the capacity"
+                    + " that way, as in --host " + resource.name() + "=1 for 100%, or format the cells as numbers.");
+        }
+        return parseQuantity(cell, cell.text().replace("%", "")).movePointLeft(2);
     }
 
     private BigDecimal parseQuantity(Cell cell, String quantity) {

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.math.Quantiles;
 import io.roundpack.model.InputOptions;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +107,7 @@ final class SummaryRows {
             Verdict verdict = verdicts.get(index);
             if (verdict == Verdict.SUMMARY || (verdict == Verdict.PLAUSIBLE && hasSummary)) {
                 summaryRows.add(candidate.row.number());
-            } else if (verdict != Verdict.VM) {
+            } else if (verdict != Verdict.VM || hasSummary) {
                 errors.add(createError(
                         candidate.row.number(),
                         candidate.sign.label(),
@@ -201,8 +203,12 @@ final class SummaryRows {
                 Math.abs(statistics.getSum() - amount.value) <= tolerance * (amount.isFractional ? end - start + 1 : 1);
             case AVERAGE -> Math.abs(statistics.getAverage() - amount.value) <= tolerance;
             default ->
-                amount.value == statistics.getCount()
-                        || (amount.value >= statistics.getMin() && amount.value <= statistics.getMax());
+                DoubleStream.of(
+                                statistics.getMin(),
+                                statistics.getMax(),
+                                statistics.getCount(),
+                                Quantiles.median().computeInPlace(Arrays.copyOfRange(values, start, end)))
+                        .anyMatch(statistic -> Math.abs(statistic - amount.value) <= tolerance);
         };
     }
 

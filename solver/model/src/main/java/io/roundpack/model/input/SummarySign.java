@@ -121,11 +121,14 @@ record SummarySign(Kind kind, String label, int labelColumn) {
             return null;
         }
         String lowerCase = text.toLowerCase(Locale.ROOT);
-        Kind kind = KINDS_BY_WORD.get(lowerCase);
+        Kind kind = KINDS_BY_WORD.get(WORD_SEPARATORS.trimFrom(lowerCase));
         if (kind == null && WORD_SEPARATORS.matchesAnyOf(text)) {
-            // In "Total average", the average is the more specific word.
             for (String word : WORD_SPLITTER.split(lowerCase)) {
-                kind = kind == null || kind == Kind.TOTAL ? KINDS_BY_WORD.getOrDefault(word, kind) : kind;
+                Kind wordKind = KINDS_BY_WORD.get(word);
+                // In "Total average" the second word decides, and "Max test" is a name.
+                if (wordKind != null && wordKind != Kind.EXTREME && (kind == null || kind == Kind.TOTAL)) {
+                    kind = wordKind;
+                }
             }
         }
         return kind == null ? null : new SummarySign(kind, text, column);

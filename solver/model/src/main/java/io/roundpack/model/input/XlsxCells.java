@@ -28,6 +28,12 @@ final class XlsxCells {
         STALE
     }
 
+    private enum Format {
+        NUMBER,
+        PERCENTAGE,
+        DATE
+    }
+
     /** A spreadsheet shows 15 digits, and stores 4.1 as 4.0999999999999996. */
     private static final MathContext DISPLAY_PRECISION = new MathContext(15);
 
@@ -44,7 +50,7 @@ final class XlsxCells {
     private static final Pattern DATE_FORMAT = Pattern.compile("(?i)(?=.*[dmyhs])[^0#?]*");
 
     private final SavedValues savedValues;
-    private final Map<Integer, Boolean> isDateByFormatId = new HashMap<>();
+    private final Map<Integer, Format> formatsById = new HashMap<>();
 
     XlsxCells(SavedValues savedValues) {
         this.savedValues = savedValues;
@@ -68,12 +74,16 @@ final class XlsxCells {
                 fields.add(Cell.UNCALCULATED);
             } else if (!(cell.getValue() instanceof BigDecimal number) || Math.abs(number.scale()) >= MAX_EXPONENT) {
                 fields.add(CharMatcher.whitespace().trimFrom(unescapeText(cell.getText())));
-            } else if (hasDateFormat(cell)) {
+            } else if (classifyFormat(cell) == Format.DATE) {
                 LocalDateTime date = cell.asDate();
                 fields.add((date.toLocalTime().equals(LocalTime.MIDNIGHT) ? date.toLocalDate() : date).toString());
             } else {
                 numericFields.set(fields.size());
-                fields.add(Resource.formatNumber(number.round(DISPLAY_PRECISION)));
+                BigDecimal rounded = number.round(DISPLAY_PRECISION);
+                fields.add(
+                        classifyFormat(cell) == Format.PERCENTAGE
+                                ? Resource.formatNumber(rounded.movePointRight(2)) + "%"
+                                : Resource.formatNumber(rounded));
             }
         }
         return new Row(rowNumber, fields, numericFields, formulas);
@@ -97,17 +107,21 @@ final class XlsxCells {
                 : text;
     }
 
-    private boolean hasDateFormat(org.dhatim.fastexcel.reader.Cell cell) {
+    private Format classifyFormat(org.dhatim.fastexcel.reader.Cell cell) {
         Integer formatId = cell.getDataFormatId();
-        return formatId != null
-                && isDateByFormatId.computeIfAbsent(formatId, id -> isDateFormat(id, cell.getDataFormatString()));
+        return formatId == null
+                ? Format.NUMBER
+                : formatsById.computeIfAbsent(formatId, id -> classifyFormat(id, cell.getDataFormatString()));
     }
 
-    private static boolean isDateFormat(int formatId, @Nullable String format) {
-        return format == null
-                ? DATE_FORMAT_ID.matcher(Integer.toString(formatId)).matches()
-                : DATE_FORMAT
-                        .matcher(FORMAT_LITERAL.matcher(format).replaceAll(""))
-                        .matches();
+    private static Format classifyFormat(int formatId, @Nullable String code) {
+        if (code == null) {
+            return DATE_FORMAT_ID.matcher(Integer.toString(formatId)).matches() ? Format.DATE : Format.NUMBER;
+        }
+        String symbols = FORMAT_LITERAL.matcher(code).replaceAll("");
+        if (symbols.contains("%")) {
+            return Format.PERCENTAGE;
+        }
+        return DATE_FORMAT.matcher(symbols).matches() ? Format.DATE : Format.NUMBER;
     }
 }

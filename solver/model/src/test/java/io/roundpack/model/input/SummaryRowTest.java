@@ -76,6 +76,7 @@ class SummaryRowTest {
                 "a;4;8/b;1;2/Total Commander;2;4",
                 "small;2;2/average;4;4/large;6;6",
                 "a;2;8/b;4;8/max;16;64",
+                "a;2;8/b;4;8/Max test;4;8",
                 "a;2;8/b;2;8/c;2;8/d;2;8"
             })
     void vmsThatResembleASummaryAreKept(String rows) {
@@ -92,6 +93,7 @@ class SummaryRowTest {
             a;3;4/b;6;20/c;4;9/Total;12;30                       | Total      | 5
             a;3;4/b;6;20/Subtotal;2;3/c;4;9                      | Subtotal   | 4
             a;3;4/b;6;20/Average;4.1;11                          | Average    | 4
+            a;5;9/b;6;9/x Total;11;18/c;1;1/y Total;2;2           | y Total    | 6
             a;2;8/b;2;8/mean;2;8                                 | mean       | 4
             a;2;8/b;4;8/max;4;8                                  | max        | 4
             """)
@@ -123,7 +125,7 @@ class SummaryRowTest {
                 "lab;=SUBTOTAL(9,$B$2:$B$3);",
                 "lab;=SUBTOTAL(109,Table1[cpu]);1",
                 ";=AVERAGE(B2:B3);8",
-                "Peak (max);=MAX(B2:B3);8"
+                "Max:;=MAX(B2:B3);8"
             })
     void formulaOverItsOwnColumnIsExcluded(String row) throws IOException {
         assertThat(listVmNames(readSheet(row))).containsExactly("a", "b");

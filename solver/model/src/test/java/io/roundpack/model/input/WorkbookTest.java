@@ -96,6 +96,16 @@ class WorkbookTest {
     }
 
     @Test
+    void percentageIsAFractionUnlessTheCapacityMayBeInPercent() throws IOException {
+        Path file = writeSheet("name;cpu\na;0.455~0.0%");
+
+        assertThat(WorkloadReader.readWorkload(file, createOptions("cpu=8")).computeTotalDemand(0))
+                .isEqualByComparingTo("0.455");
+        assertThatThrownBy(() -> WorkloadReader.readWorkload(file, createOptions("cpu=100")))
+                .hasMessageContainingAll("row 2: cpu \"45.5%\" is a percentage", "--host cpu=1 ");
+    }
+
+    @Test
     void escapedCharactersAreDecodedOnce() throws IOException {
         Path file = writeSheet("name;cpu;anti_affinity_group\nNAME;1;GROUPS");
         editPart(file, "xl/sharedStrings.xml", "NAME", "vm_x005F_x0041_");
