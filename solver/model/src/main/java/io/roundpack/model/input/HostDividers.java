@@ -24,7 +24,8 @@ final class HostDividers {
     static final Pattern CLUSTER_HEADER = Pattern.compile(
             "(parent|k8s|kubernetes|vmware|vsphere|vcenter|host|node|compute|esxi?|drs|hyperv|failover)*cluster(name|id)?");
     private static final Pattern BOUNDARY_HEADER = Pattern.compile(
-            ".*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host)(pool|group)|faultdomain)s?(name|id)?");
+            ".*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host)(pool|group)|faultdomain)s?(name|id)?"
+                    + "|(parent)?(pool|cell|site|location)(name|id)?");
     private static final Pattern BOUNDARY_VALUE = Pattern.compile("(?i)cluster|dmz");
 
     /** VMs move freely between hosts that differ in these. */

@@ -68,6 +68,24 @@ record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded, 
         }
     }
 
+    /** Returns the demands of {@code allCells}, which include this column's. Any other is rounded, or 0 if invalid. */
+    List<Long> extendDemands(List<Cell> allCells) {
+        List<Long> allDemands = new ArrayList<>(allCells.size());
+        int index = 0;
+        for (Cell cell : allCells) {
+            try {
+                allDemands.add(
+                        index < cells.size() && cells.get(index).row() == cell.row()
+                                ? demands.get(index++)
+                                : Math.round(parser.parseDemand(cell).doubleValue()
+                                        * resource.scale().doubleValue()));
+            } catch (RowException e) {
+                allDemands.add(0L);
+            }
+        }
+        return allDemands;
+    }
+
     Cell getCell(int row) {
         return cells.get(Collections.binarySearch(Lists.transform(cells, Cell::row), row));
     }

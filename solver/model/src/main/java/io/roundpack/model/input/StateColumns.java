@@ -17,6 +17,8 @@ final class StateColumns {
             POWER_HEADER
                     + "|(osextsts)?(vm|instance|server|connection|pod|run|runtime|current)?(state|status)|zustand|estado|\u00E9tat|statut|stato");
 
+    private static final Pattern STATE_WORD = Pattern.compile("stat[euo]|zustand|estado|[e\u00E9]tat");
+
     /** The state of something inside or beside the VM, which may be stopped while the VM runs. */
     private static final Pattern COMPONENT_HEADER = Pattern.compile(
             ".*(guest|tools|agent|service|backup|replica|heartbeat|monitor|health|ping|link|job|task|antivirus|firewall"
@@ -65,7 +67,10 @@ final class StateColumns {
                     case STOPPED -> true;
                     case OFF, FINISHED, UNREACHABLE, RETIRED -> hasStateHeader || holdsStates;
                     case UNKNOWN ->
-                        holdsStates || (hasStateHeader && states.size() > 1 && marksHostlessRows(cell, cells, hosts));
+                        holdsStates
+                                || (STATE_WORD.matcher(key).find()
+                                        && states.size() > 1
+                                        && marksHostlessRows(cell, cells, hosts));
                 })
                 // Of unknown words, the last to occur is the least likely to mean running.
                 .reduce((first, second) -> states.get(first.text()) == VmState.UNKNOWN ? second : first);

@@ -28,7 +28,7 @@ final class SummaryRows {
         VM,
         DOUBTFUL,
 
-        /** The numbers agree with the label, but are also those of another row, as a VM's may be. */
+        /** The numbers agree with the label, but are also those of other rows, as a VM's may be. */
         PLAUSIBLE,
         SUMMARY
     }
@@ -157,8 +157,8 @@ final class SummaryRows {
             if (matchesSection(kind, amounts, start, end)) {
                 if (kind == SummarySign.Kind.SUBTOTAL
                         || (kind != SummarySign.Kind.EXTREME
-                                && IntStream.range(start, end)
-                                        .noneMatch(row -> matchesSection(kind, amounts, row, row + 1)))) {
+                                && !IntStream.range(start, end)
+                                        .allMatch(row -> matchesSection(kind, amounts, row, row + 1)))) {
                     return Verdict.SUMMARY;
                 }
                 verdict = Verdict.PLAUSIBLE;

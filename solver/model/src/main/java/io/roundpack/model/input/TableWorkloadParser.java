@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
@@ -15,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one workload for each cluster from the columns of a CSV file or sheet that the options select. */
 final class TableWorkloadParser {
@@ -54,6 +57,7 @@ final class TableWorkloadParser {
         String nameHeader = headers.getHeader(ColumnHeaders.NAME);
         boolean hasNames = table.hasColumn(nameHeader);
         RowRoles roles = new TablePreparer(table, headers, options, errors).prepareTable(hosts.entries());
+        Table allRows = table.selectRows(row -> true);
         UnplannedRows unplannedRows = new UnplannedRows(table, roles, headers, hosts.entries(), reading, errors);
         List<Cell> nameCells = table.readColumn(nameHeader, ColumnHeaders.NAME);
         errors.setRowNames(nameCells);
@@ -70,8 +74,11 @@ final class TableWorkloadParser {
         if (!hasNames) {
             VmNames.checkNoNameColumn(table, reading, errors);
         }
-        UnlabelledTotals.checkRows(
-                nameCells, hasNames ? nameHeader : null, columns, ruleReader.getHosts(), reading, errors);
+        checkTotals(
+                nameCells,
+                hasNames ? nameHeader : null,
+                Sets.filter(
+                        UnlabelledTotals.findRows(table, allRows, headers, columns), row -> !roles.isExcluded(row)));
         List<String> names = VmNames.assignNames(nameCells, clusters, table, headers, errors);
         RuleColumns.checkVmColumns(table, ruleReader.getHosts(), clusters, reading, errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns);
@@ -167,6 +174,15 @@ final class TableWorkloadParser {
                     + " pass --ignore-column with its header.");
         }
         return new BigDecimal(cell.text().replace(',', '.')).longValueExact();
+    }
+
+    private void checkTotals(List<Cell> names, @Nullable String nameHeader, Set<Integer> totalRows) {
+        for (Cell name : names) {
+            if (totalRows.contains(name.row()) && !reading.literalValues().contains(name.text())) {
+                errors.addError(SummaryRows.createError(
+                        name.row(), name.text(), nameHeader, "equals the sum or the average of other rows"));
+            }
+        }
     }
 
     private void checkNames(List<Cell> names) {

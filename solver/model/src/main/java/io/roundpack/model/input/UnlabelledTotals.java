@@ -1,16 +1,15 @@
 package io.roundpack.model.input;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.DoubleMath;
 import com.google.common.math.LongMath;
-import io.roundpack.model.ReadOptions;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
+import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows whose numbers alone mark them as totals or averages. VMs of 2, 2 and 4 match by coincidence, so each
@@ -25,7 +24,11 @@ final class UnlabelledTotals {
     private static final double MIN_ISOLATED_BITS = 11;
 
     private static final double MAX_SECTION_BITS = 4;
-    private static final double MISSING_HOST_BITS = 4;
+    private static final double EMPTY_CELL_BITS = 5;
+    private static final double SEVERAL_SECTIONS_BITS = 2;
+
+    /** Bounds the cost of a table that repeats one pattern. */
+    private static final int MAX_WEIGHED_SECTION_COUNT = 20;
 
     /** An export rounds fractions, so that their sum differs from the rounded total. */
     private static final double RELATIVE_TOLERANCE = 1e-3;
@@ -49,24 +52,26 @@ final class UnlabelledTotals {
     }
 
     private final List<Column> columns = new ArrayList<>();
+    private final List<Row> rows;
     private final int rowCount;
-    private final IntPredicate hasHost;
 
-    /** {@code order} maps this class's row indexes to those of the arguments. */
-    private UnlabelledTotals(List<ResourceColumn> resources, List<Optional<String>> hosts, IntUnaryOperator order) {
-        rowCount = hosts.size();
-        hasHost = row -> hosts.get(order.applyAsInt(row)).isPresent();
-        for (ResourceColumn resource : resources) {
-            long[] demands = new long[rowCount];
+    /** {@code demands} has one list for each of {@code resources}, with an entry for each of {@code rows}. */
+    private UnlabelledTotals(List<Row> rows, List<ResourceColumn> resources, List<List<Long>> demands) {
+        this.rows = rows;
+        rowCount = rows.size();
+        for (int dimension = 0; dimension < resources.size(); dimension++) {
+            long[] values = Longs.toArray(demands.get(dimension));
             double[] prefixSums = new double[rowCount + 1];
             long step = 0;
             for (int row = 0; row < rowCount; row++) {
-                demands[row] = Math.max(0, resource.demands().get(order.applyAsInt(row)));
-                prefixSums[row + 1] = prefixSums[row] + demands[row];
-                step = step == 1 ? 1 : LongMath.gcd(step, demands[row]);
+                prefixSums[row + 1] = prefixSums[row] + values[row];
+                step = step == 1 ? 1 : LongMath.gcd(step, Math.max(0, values[row]));
             }
             Column column = new Column(
-                    demands, prefixSums, step, resource.resource().scale().bitLength() > 1);
+                    values,
+                    prefixSums,
+                    step,
+                    resources.get(dimension).resource().scale().bitLength() > 1);
             // Memory at 4 GiB for each core adds no evidence to the cores.
             if (step > 0 && columns.stream().noneMatch(other -> isProportional(column, other))) {
                 columns.add(column);
@@ -75,26 +80,31 @@ final class UnlabelledTotals {
     }
 
     /**
-     * Refuses the rows that total or average those above them, or those below them.
+     * Returns the numbers of the rows that total or average those above them, or those below them.
      *
-     * @param nameHeader null if {@code names} are row numbers
+     * @param allRows the table before its stopped and excluded rows were removed, which a total usually includes
+     * @param resources the columns of {@code table}
      */
-    static void checkRows(
-            List<Cell> names,
-            @Nullable String nameHeader,
-            List<ResourceColumn> resources,
-            List<Optional<String>> hosts,
-            ReadOptions options,
-            InputErrors errors) {
-        int rowCount = names.size();
-        for (IntUnaryOperator order : List.<IntUnaryOperator>of(row -> row, row -> rowCount - 1 - row)) {
-            for (int row : new UnlabelledTotals(resources, hosts, order).listSummaries()) {
-                Cell name = names.get(order.applyAsInt(row));
-                if (!options.literalValues().contains(name.text())) {
-                    errors.addError(SummaryRows.createError(
-                            name.row(), name.text(), nameHeader, "equals the sum or the average of other rows"));
-                }
-            }
+    static Set<Integer> findRows(Table table, Table allRows, ColumnHeaders headers, List<ResourceColumn> resources) {
+        Set<Integer> rowNumbers = new HashSet<>();
+        addRows(table.getRows(), resources, Lists.transform(resources, ResourceColumn::demands), rowNumbers);
+        if (allRows.getRows().size() > table.getRows().size()) {
+            List<List<Long>> demands = resources.stream()
+                    .map(resource -> resource.extendDemands(allRows.readColumn(
+                            headers.getHeader(resource.resource().name()), "")))
+                    .toList();
+            addRows(allRows.getRows(), resources, demands, rowNumbers);
+        }
+        return rowNumbers;
+    }
+
+    private static void addRows(
+            List<Row> rows, List<ResourceColumn> resources, List<List<Long>> demands, Set<Integer> rowNumbers) {
+        for (UnlabelledTotals totals : List.of(
+                new UnlabelledTotals(rows, resources, demands),
+                new UnlabelledTotals(Lists.reverse(rows), resources, Lists.transform(demands, Lists::reverse)))) {
+            totals.listSummaries()
+                    .forEach(row -> rowNumbers.add(totals.rows.get(row).number()));
         }
     }
 
@@ -108,25 +118,25 @@ final class UnlabelledTotals {
             return List.of();
         }
         int lastRow = rowCount - 1;
-        List<Integer> rows = new ArrayList<>(listSubtotals(rowCount, 0));
+        List<Integer> summaries = new ArrayList<>(listSubtotals(rowCount, 0));
         // A grand total is half of the sum of the rows and their subtotals.
-        if (rows.isEmpty() && matchesSum(lastRow, 0, lastRow, 2)) {
-            rows.addAll(listSubtotals(lastRow, weighSum(lastRow, 0)));
-            if (!rows.isEmpty()) {
-                rows.add(lastRow);
+        if (summaries.isEmpty() && matchesSum(lastRow, 0, lastRow, 2)) {
+            summaries.addAll(listSubtotals(lastRow, weighSum(lastRow, 0)));
+            if (!summaries.isEmpty()) {
+                summaries.add(lastRow);
             }
         }
-        if (rows.isEmpty()) {
+        if (summaries.isEmpty()) {
             for (int row = 2; row < lastRow; row++) {
                 if (matchesSum(row, 0, row, 1) && weighSum(row, 0) >= MIN_ISOLATED_BITS) {
-                    rows.add(row);
+                    summaries.add(row);
                 }
             }
         }
         if (matchesSum(lastRow, 0, lastRow, lastRow) && weighAverage(lastRow) >= MIN_ISOLATED_BITS) {
-            rows.add(lastRow);
+            summaries.add(lastRow);
         }
-        return rows;
+        return summaries;
     }
 
     /** Returns the last rows of sections that each end in their sum and together cover the rows before {@code end}. */
@@ -143,11 +153,12 @@ final class UnlabelledTotals {
             sections.add(new int[] {start, row});
             row = start - 1;
         }
-        double bits = initialBits;
-        for (int index = 0; index < sections.size() && bits < MIN_COVERING_BITS; index++) {
-            int[] section = sections.get(index);
-            bits += section[1] - section[0] == 1 ? 0 : weighSum(section[1], section[0]) + Math.min(index, 2);
-        }
+        double bits = sections.stream()
+                .filter(section -> section[1] - section[0] > 1)
+                .limit(MAX_WEIGHED_SECTION_COUNT)
+                .mapToDouble(section -> weighSum(section[1], section[0]))
+                .reduce(initialBits, Math::max);
+        bits += sections.size() > 1 ? SEVERAL_SECTIONS_BITS : 0;
         return bits < MIN_COVERING_BITS
                 ? List.of()
                 : sections.stream().map(section -> section[1]).toList();
@@ -163,9 +174,9 @@ final class UnlabelledTotals {
         return true;
     }
 
-    /** A sum is unlikely if it is no catalog size, has many terms, or lacks the host that its terms have. */
+    /** A sum is unlikely if it is no catalog size, has many terms, or lacks a cell that its terms have. */
     private double weighSum(int row, int start) {
-        double bits = Math.min(row - start - 3, MAX_SECTION_BITS) + weighMissingHost(row, start);
+        double bits = Math.min(row - start - 3, MAX_SECTION_BITS) + weighEmptyCells(row, start);
         for (Column column : columns) {
             long stepCount = column.demands[row] / column.step;
             boolean isCatalogSize = stepCount == 0
@@ -190,10 +201,16 @@ final class UnlabelledTotals {
                 bits += Arrays.stream(others).reduce(0, LongMath::gcd) > 2 * column.step ? 4 : 0;
             }
         }
-        return bits == 0 ? 0 : bits + weighMissingHost(row, 0);
+        return bits == 0 ? 0 : bits + weighEmptyCells(row, 0);
     }
 
-    private double weighMissingHost(int row, int start) {
-        return !hasHost.test(row) && IntStream.range(start, row).allMatch(hasHost) ? MISSING_HOST_BITS : 0;
+    private double weighEmptyCells(int row, int start) {
+        return IntStream.range(0, rows.get(start).fields().size())
+                        .anyMatch(column -> rows.get(row).getField(column).isEmpty()
+                                && rows.subList(start, row).stream()
+                                        .noneMatch(
+                                                other -> other.getField(column).isEmpty()))
+                ? EMPTY_CELL_BITS
+                : 0;
     }
 }

@@ -209,7 +209,8 @@ class ExportRuleTest {
 
     @Test
     void unknownStateOfExactlyTheVmsWithoutAHostIsRefused() {
-        assertRefusedUntilIgnored("name,cpu,current_host,Status\na,1,,seis\nb,1,h1,käib\n", "Status", "Status=seis");
+        assertRefusedUntilIgnored(
+                "name,cpu,current_host,Status VM\na,1,,seis\nb,1,h1,k\u00E4ib\n", "Status VM", "Status VM=seis");
     }
 
     @Test

@@ -69,6 +69,8 @@ class SummaryRowTest {
     @ValueSource(
             strings = {
                 "a;2;8/b;2;8/c;4;16",
+                "a;2;8/b;2;8/c;4;16/d;2;8/e;2;8/f;4;16/g;2;8/h;2;8/i;4;16",
+                "a;3;7/b;3;7/c;5;11/d;5;11",
                 "a;2;4/b;2;8/c;4;4/d;8;16",
                 "a;10;10/b;20;20/c;30;30/d;60;60",
                 "a;2;8/b;2;8/db-total;4;16",
@@ -87,19 +89,20 @@ class SummaryRowTest {
     @CsvSource(delimiter = '|', textBlock = """
             a;3;4/b;6;20/c;4;9/everything;13;33                  | everything | 5
             fleet;13;33/a;3;4/b;6;20/c;4;9                       | fleet      | 2
-            a;3;4/b;8;23/east;11;27/c;4;9/d;1;4/west;5;13        | west       | 7
+            a;3;4/b;8;23/east;11;27/c;4;9/d;1;4/west;5;13        | east       | 4
             a;3;4/b;6;20/c;4;9/d;9;50/e;7;2/all;29;85/added;1;1  | all        | 7
             a;2;4/b;8;32/c;4;16/typical;4.6667;17.3333           | typical    | 5
             a;3;4/b;6;20/c;4;9/Total;12;30                       | Total      | 5
             a;3;4/b;6;20/Subtotal;2;3/c;4;9                      | Subtotal   | 4
             a;3;4/b;6;20/Average;4.1;11                          | Average    | 4
             a;5;9/b;6;9/x Total;11;18/c;1;1/y Total;2;2           | y Total    | 6
+            a;3;8/b;8;62/east;11;70/c;4;16/west;4;16             | east       | 4
             a;2;8/b;2;8/mean;2;8                                 | mean       | 4
             a;2;8/b;4;8/max;4;8                                  | max        | 4
             """)
     void rowWithOnlyOneSignIsRefusedUntilAnOptionSettlesIt(String rows, String name, int row) {
         String text = createTable(rows);
-        List<String> names = List.of(name, "east");
+        List<String> names = List.of(name, "west");
 
         assertThatThrownBy(() -> readCsv(text, HOST))
                 .hasMessageContainingAll(
@@ -110,6 +113,15 @@ class SummaryRowTest {
         assertThat(listVmNames(readCsv(text, createOptions(HOST, reading -> reading.setExclude(filters)))))
                 .contains("a")
                 .doesNotContain(name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"running", "stopped"})
+    void totalOfCatalogSizesIsRefusedByItsEmptyCellAndIncludesStoppedVms(String state) {
+        String text = "name,cpu,state\na,2,running\nb,2,running\nc,4,%s\nd,8,running\nlab,16,".formatted(state);
+
+        assertThatThrownBy(() -> readCsv(text, "cpu=64")).hasMessageContaining("row 6: \"lab\" equals the sum");
+        assertThat(listVmNames(readCsv(text + "running", "cpu=64"))).contains("lab");
     }
 
     private Workload readSheet(String lastRow) throws IOException {
