@@ -110,7 +110,7 @@ final class ReadOptionsMixin {
     @Option(
             names = "--literal-value",
             paramLabel = "TEXT",
-            description = "Reads text that looks like a placeholder, such as 0, as a name.")
+            description = "Reads text that looks like a placeholder or a total as a name.")
     private List<String> literalValues = new ArrayList<>();
 
     ReadOptions toReadOptions() {
