@@ -242,6 +242,9 @@ def check_run(directory):
     check_result(result, host_count)
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
     check_plan(directory, instance, result, rows)
+    check_condition(result.get("proof_check") != "failed", "result.json records a failed proof check")
+    if instance["source"].get("rounded_resources"):
+        print("The next bound is for demands that were rounded up. `roundpack verify` checks the one for the exact ones.")
     if certificate["argument"] == "volume":
         print(check_volume_bound(instance, certificate))
     elif certificate["argument"] == "conflict_group":

@@ -12,6 +12,7 @@ import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
+import io.roundpack.output.ResultFiles.CheckedPlan;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
@@ -54,18 +55,23 @@ final class ResultWriter {
                         : rounds.get(rounds.size() - 1).totalWallTime().toNanos());
     }
 
-    /** As {@link #writeResult(RunDefinition, Stop, Optional, BooleanSupplier)}, with the run's cluster, if any, for a large check. */
+    /** As {@link #writeResult(RunDefinition, Stop, Optional, Runnable, BooleanSupplier)}, with the run's cluster, if any, for a large check. */
     RunResult writeResult(RunDefinition definition, Stop searchStop) throws IOException {
-        return writeResult(definition, searchStop, Optional.empty(), () -> false);
+        return writeResult(definition, searchStop, Optional.empty(), () -> {}, () -> false);
     }
 
     /**
      * Checks the last round's bound and plan, and writes them.
      *
      * @param backend runs a large proof check unless a cluster owns the run
+     * @param backendReleaser is called if the check needs no job, so that the workers stop while the files are written
      */
     RunResult writeResult(
-            RunDefinition definition, Stop searchStop, Optional<BatchBackend> backend, BooleanSupplier isStopRequested)
+            RunDefinition definition,
+            Stop searchStop,
+            Optional<BatchBackend> backend,
+            Runnable backendReleaser,
+            BooleanSupplier isStopRequested)
             throws IOException {
         List<RoundReport> rounds = directory.getRoundLog().finishLog();
         Stop stop = directory
@@ -83,12 +89,26 @@ final class ResultWriter {
         Optional<JobRunner> jobRunner =
                 client == null ? backend.map(JobRunner::forBackend) : Optional.of(client::runJob);
         Optional<CheckedBound> earlierVerdict = files.findEarlierVerdict(round.lowerBound());
-        CheckedBound bound = earlierVerdict.isPresent()
-                ? earlierVerdict.get()
-                : new BoundCheck(workload, directory.getRoundLog().getAuditedRun(), jobRunner, isStopRequested)
-                        .checkBound(round.lowerBound(), selectBudget(definition.getSpec(), round, stop));
-        RunResult result =
-                files.writeResult(workload, stop, bound, measureWallTime(round), deadlines.getTimeForResult());
+        CheckedPlan plan;
+        CheckedBound bound;
+        if (earlierVerdict.isPresent()) {
+            plan = files.preparePlan(workload, deadlines.getTimeForResult());
+            bound = earlierVerdict.get();
+        } else {
+            try (BoundCheck check = new BoundCheck(
+                    workload,
+                    directory.getRoundLog().getAuditedRun(),
+                    round.lowerBound(),
+                    selectBudget(definition.getSpec(), round, stop),
+                    jobRunner)) {
+                if (!check.usesJob()) {
+                    backendReleaser.run();
+                }
+                plan = files.preparePlan(workload, deadlines.getTimeForResult());
+                bound = check.awaitBound(isStopRequested);
+            }
+        }
+        RunResult result = files.writeResult(plan, stop, bound, measureWallTime(round));
         LOGGER.info(
                 "Run {} has the result of round {}: {}",
                 definition.getRunId(),

@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,20 +130,24 @@ public final class Run implements Closeable {
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
         boolean hasRound = directory.getStore().countCommits() > 0;
         Execution execution = launcher.startExecution(listener);
-        Stop stop;
+        Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
-            stop = monitor.runExecution(execution, selectCutoff(), hasRound, () -> reportRounds(listener));
-            if (monitor.hasExecutionReturned()) {
-                // The backend stays up for a large proof check.
-                return resultWriter.writeResult(
-                        launcher.getDefinition(), stop, execution.findBackend(), monitor::isStopRequested);
+            Stop stop = monitor.runExecution(execution, selectCutoff(), hasRound, () -> reportRounds(listener));
+            boolean hasReturned = monitor.hasExecutionReturned();
+            if (!hasReturned) {
+                executionShutdown = shutdown.get();
+                // Fences the abandoned thread, so that no round is committed after the result.
+                directory.getStore().acquireEpoch();
             }
+            return resultWriter.writeResult(
+                    launcher.getDefinition(),
+                    stop,
+                    execution.findBackend().filter(backend -> hasReturned),
+                    () -> executionShutdown = shutdown.get(),
+                    monitor::isStopRequested);
         } finally {
-            executionShutdown = execution.shutDown();
+            executionShutdown = shutdown.get();
         }
-        // Fences the abandoned thread, so that no round is committed after the result.
-        directory.getStore().acquireEpoch();
-        return resultWriter.writeResult(launcher.getDefinition(), stop, Optional.empty(), monitor::isStopRequested);
     }
 
     /** Stops the search, so that {@link #solve} returns the best result so far. Callable from any thread. */

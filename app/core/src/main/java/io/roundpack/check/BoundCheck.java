@@ -1,5 +1,7 @@
 package io.roundpack.check;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.base.Stopwatch;
 import io.grpc.Deadline;
 import io.roundpack.check.CheckedBound.Status;
@@ -7,29 +9,57 @@ import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
-import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.output.ArithmeticBound;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Proves the lower bound of a result as {@code verify --full} does, if that fits a budget.
- *
- * @param jobRunner runs a large check; without one, every check runs in this process
- * @param isStopRequested abandons a check after its first half second
- */
-public record BoundCheck(
-        Workload workload, AuditedRun run, Optional<JobRunner> jobRunner, BooleanSupplier isStopRequested) {
+/** Proves the lower bound of a result as {@code verify --full} does, in the background, if that fits a budget. */
+public final class BoundCheck implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BoundCheck.class);
+
+    private final Workload workload;
+    private final int ledgerBound;
+    private final Deadline deadline;
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    /** Yields the time until the claims were proved, or nothing if they do not fit the budget. */
+    private final FutureTask<Optional<Duration>> proof;
+
+    private final boolean usesJob;
+
+    /**
+     * Starts to check {@code ledgerBound}, the bound of the last round of {@code run}.
+     *
+     * @param jobRunner runs a large check; without one, every check runs in this process
+     */
+    public BoundCheck(
+            Workload workload, AuditedRun run, int ledgerBound, ProofBudget budget, Optional<JobRunner> jobRunner)
+            throws IOException {
+        this.workload = workload;
+        this.ledgerBound = ledgerBound;
+        this.deadline = Deadline.after(budget.wallTime().toNanos(), NANOSECONDS);
+        AuditedRun claims = selectClaims(workload, run, ledgerBound);
+        Duration estimate = claims.estimateProofTime();
+        this.usesJob = jobRunner.isPresent() && budget.fitsBatchJob(estimate);
+        this.proof = new FutureTask<>(() -> proveClaims(claims, estimate, budget, jobRunner.filter(runner -> usesJob))
+                ? Optional.of(stopwatch.elapsed())
+                : Optional.empty());
+        if (claims.needsSearch()) {
+            LOGGER.info("The proof check has an estimate of {} and {}", estimate, budget);
+            // No search and no backend can then delay the result.
+            Thread thread = new Thread(proof, "proof-check");
+            thread.setDaemon(true);
+            thread.start();
+        } else {
+            proof.run();
+        }
+    }
 
     /** Returns whether {@code lowerBound} holds for the exact demands only if the claims are proved again for them. */
     public static boolean dependsOnRounding(Workload workload, int lowerBound) {
@@ -44,71 +74,68 @@ public record BoundCheck(
                 : claims;
     }
 
-    /** Checks {@code ledgerBound}, the bound of the run's last round. */
-    public CheckedBound checkBound(int ledgerBound, ProofBudget budget) throws IOException {
-        Stopwatch stopwatch = Stopwatch.createStarted();
+    /** Returns false if the claims are undecided, and throws {@link VerificationException} if one is false. */
+    private static boolean proveClaims(
+            AuditedRun claims, Duration estimate, ProofBudget budget, Optional<JobRunner> jobRunner)
+            throws IOException, InterruptedException {
+        if (!claims.needsSearch()) {
+            return true;
+        }
+        ProofTasks tasks = new ProofTasks(claims);
+        int threadCount = Math.min(budget.slotCount(), Runtime.getRuntime().availableProcessors());
+        if (tasks.getSkippedSubtreeCount() > 0
+                || (jobRunner.isEmpty() && !budget.fitsCheck(estimate, threadCount, Duration.ZERO))) {
+            return false;
+        }
+        var unused = jobRunner.isPresent()
+                ? tasks.checkInJobs(jobRunner.get(), budget.wallTime())
+                : tasks.checkInProcess(threadCount);
+        return true;
+    }
+
+    public boolean usesJob() {
+        return usesJob;
+    }
+
+    /** Waits for the end of the check or of its budget. {@code isStopRequested} ends the wait within half a second. */
+    public CheckedBound awaitBound(BooleanSupplier isStopRequested) {
         int limitedBound = ArithmeticBound.limitBound(workload, ledgerBound);
         try {
-            if (proveClaims(selectClaims(workload, run, ledgerBound), budget)) {
-                return new CheckedBound(ledgerBound, Status.PASSED, "", stopwatch.elapsed());
+            Optional<Duration> proofTime = awaitProof(isStopRequested);
+            if (proofTime.isPresent()) {
+                return new CheckedBound(ledgerBound, Status.PASSED, "", proofTime.get());
             }
-        } catch (VerificationException e) {
-            if (limitedBound == ledgerBound) {
-                LOGGER.error("The proof check failed", e);
-                return CheckedBound.createFailure(workload, String.valueOf(e.getMessage()), stopwatch.elapsed());
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof VerificationException failure && limitedBound == ledgerBound) {
+                LOGGER.error("The proof check failed", failure);
+                return CheckedBound.createFailure(workload, String.valueOf(failure.getMessage()), stopwatch.elapsed());
             }
-            LOGGER.info("The bound {} does not carry over to the exact demands: {}", ledgerBound, e.getMessage());
+            // The backend failed, or the bound does not carry over to the exact demands.
+            LOGGER.info("The proof check of bound {} has no result: {}", ledgerBound, e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
         return new CheckedBound(
                 limitedBound, limitedBound < ledgerBound ? Status.PASSED : Status.OWED, "", stopwatch.elapsed());
     }
 
-    /** Returns false if the claims are undecided, and throws {@link VerificationException} if one is false. */
-    private boolean proveClaims(AuditedRun claims, ProofBudget budget) throws IOException {
-        if (claims.listPriceBounds().isEmpty() && claims.closedSubtreeCount() == 0) {
-            return true;
+    private Optional<Duration> awaitProof(BooleanSupplier isStopRequested)
+            throws ExecutionException, InterruptedException {
+        while (true) {
+            try {
+                return proof.get(
+                        Math.min(ProofBudget.MIN_TIME.toNanos(), deadline.timeRemaining(NANOSECONDS)), NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (deadline.isExpired() || isStopRequested.getAsBoolean()) {
+                    return Optional.empty();
+                }
+            }
         }
-        ProofTasks tasks = new ProofTasks(claims);
-        Duration estimate = claims.estimateProofTime();
-        int threadCount = Math.min(budget.slotCount(), Runtime.getRuntime().availableProcessors());
-        LOGGER.info("The proof check has an estimate of {} and the budget {}", estimate, budget);
-        if (tasks.getSkippedSubtreeCount() > 0) {
-            return false;
-        } else if (jobRunner.isPresent() && budget.fitsBatchJob(estimate)) {
-            return awaitCheck(() -> tasks.checkInJobs(jobRunner.get(), budget.wallTime()), budget.wallTime());
-        }
-        return budget.fitsCheck(estimate, threadCount, Duration.ZERO)
-                && awaitCheck(() -> tasks.checkInProcess(threadCount), budget.wallTime());
     }
 
-    /** Runs {@code check} on another thread, so that no search and no backend can delay the result. */
-    private boolean awaitCheck(Callable<ProofCounts> check, Duration timeLimit) {
-        FutureTask<ProofCounts> future = new FutureTask<>(check);
-        Thread thread = new Thread(future, "proof-check");
-        thread.setDaemon(true);
-        thread.start();
-        Deadline deadline = Deadline.after(timeLimit.toNanos(), TimeUnit.NANOSECONDS);
-        try {
-            do {
-                try {
-                    future.get(
-                            Math.min(ProofBudget.MIN_TIME.toNanos(), deadline.timeRemaining(TimeUnit.NANOSECONDS)),
-                            TimeUnit.NANOSECONDS);
-                    return true;
-                } catch (TimeoutException e) {
-                    LOGGER.debug("The proof check has {} left", deadline);
-                }
-            } while (!deadline.isExpired() && !isStopRequested.getAsBoolean());
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof VerificationException failure) {
-                throw failure;
-            }
-            LOGGER.warn("The proof check did not finish", e.getCause());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        } finally {
-            future.cancel(true);
-        }
-        return false;
+    /** Cancels the searches and the job of an unfinished check. */
+    @Override
+    public void close() {
+        proof.cancel(true);
     }
 }

@@ -13,6 +13,9 @@ import java.time.Duration;
  */
 public record ProofBudget(Duration wallTime, Duration workTime, int slotCount, Duration launchCost) {
     static final Duration MIN_TIME = Duration.ofMillis(500);
+    /** A command has no optimizing compiler, so its own threads take several times the estimate. */
+    private static final Duration MIN_JOB_TIME = Duration.ofMillis(150);
+
     private static final int COST_DIVISOR = 3;
 
     /** Returns the budget after a run that took {@code runWallTime} and {@code runWorkerTime}. */
@@ -34,9 +37,9 @@ public record ProofBudget(Duration wallTime, Duration workTime, int slotCount, D
         return new ProofBudget(newWallTime, newWallTime.multipliedBy(slotCount), slotCount, launchCost);
     }
 
-    /** Returns whether a check of {@code estimate} on one core fits as a batch job, and is too large for one task. */
+    /** Returns whether a check of {@code estimate} on one core fits as a batch job, and is large enough for one. */
     boolean fitsBatchJob(Duration estimate) {
-        return estimate.compareTo(MIN_TIME) > 0 && fitsCheck(estimate, slotCount, launchCost);
+        return estimate.compareTo(MIN_JOB_TIME) > 0 && fitsCheck(estimate, slotCount, launchCost);
     }
 
     boolean fitsCheck(Duration estimate, int coreCount, Duration delay) {

@@ -74,14 +74,19 @@ public final class ResultFiles {
     }
 
     /**
-     * Checks and writes the result of the last round, and returns it. After a full migration round, the plan depends only on the store.
+     * A plan that the verifier has accepted.
+     *
+     * @param content the stored plans from which {@code delivered} was selected
+     */
+    public record CheckedPlan(DeliveredPlan delivered, ByteString content) {}
+
+    /**
+     * Returns the plan of the last round. After a full migration round, it depends only on the store.
      *
      * @param remainingTime the time until the files must be on disk
-     * @throws IOException also if the verifier rejects the plan. Then no file has changed.
+     * @throws IOException also if the verifier rejects the plan
      */
-    public RunResult writeResult(
-            Workload workload, Stop stop, CheckedBound checkedBound, Duration wallTime, Duration remainingTime)
-            throws IOException {
+    public CheckedPlan preparePlan(Workload workload, Duration remainingTime) throws IOException {
         List<RoundReport> rounds = directory.getRoundLog().getReports();
         RoundReport round = rounds.get(rounds.size() - 1);
         CommittedRun run = new CommittedRun(directory.getStore());
@@ -95,19 +100,29 @@ public final class ResultFiles {
                     plans,
                     remainingTime.toNanos() / FALLBACK_NANOS_PER_WORK_UNIT);
         }
-        ResultDecoder decoder = new ResultDecoder(definition, workload, rounds);
-        DeliveredPlan delivered;
+
         try {
             AuditedOutput.checkInstance(workload, directory.getRoundLog().getAuditedRun());
-            delivered = decoder.decodePlan(plans);
+            DeliveredPlan delivered = new ResultDecoder(definition, workload, rounds).decodePlan(plans);
             PlanCheck.checkFiles(delivered);
             PlanCheck.checkTradeOffs(delivered, plans);
+            return new CheckedPlan(delivered, plans);
         } catch (VerificationException | BadInputException e) {
             throw new IOException(
                     "The verifier rejects the plan of round " + round.round() + " (" + e.getMessage()
                             + "), so it was not written.",
                     e);
         }
+    }
+
+    /** Writes the result of the last round, and returns it. */
+    public RunResult writeResult(CheckedPlan plan, Stop stop, CheckedBound checkedBound, Duration wallTime)
+            throws IOException {
+        DeliveredPlan delivered = plan.delivered();
+        Workload workload = delivered.plan().getWorkload();
+        List<RoundReport> rounds = directory.getRoundLog().getReports();
+        RoundReport round = rounds.get(rounds.size() - 1);
+        ResultDecoder decoder = new ResultDecoder(definition, workload, rounds);
         CheckedBound bound = checkedBound.confirmPlacement(workload, round.lowerBound(), countFewestHosts(delivered));
         ResultRecord.Builder record = ResultRecord.newBuilder()
                 .setSearchMissing(RunOutcomes.isSearchMissing(directory))
@@ -117,12 +132,14 @@ public final class ResultFiles {
                 .setStop(RunStop.newBuilder().setReason(stop.reason()))
                 .setCause(stop.cause())
                 .setWallNanos(wallTime.toNanos())
-                .setPlans(plans);
+                .setPlans(plan.content());
         directory.getMaxGap().ifPresent(record::setMaxGap);
-        Stop resultStop = selectStop(decoder.createResult(delivered, record.build()), problem);
+        Stop resultStop = selectStop(
+                decoder.createResult(delivered, record.build()),
+                ProblemRecord.parseFrom(definition.getSpec().getProblem()));
         record.setStop(RunStop.newBuilder().setReason(resultStop.reason())).setCause(resultStop.cause());
         RunResult result = decoder.createResult(delivered, record.build());
-        writeFiles(result, record.build(), run.readRootCertificate(round.round()));
+        writeFiles(result, record.build(), new CommittedRun(directory.getStore()).readRootCertificate(round.round()));
         return result;
     }
 

@@ -10,7 +10,8 @@ class ProofBudgetTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             # wall, worker, launch and check milliseconds; fits a job; fits two cores
-            900,   100,    0,     400,   false, true
+            900,   100,    0,     100,   false, true
+            900,   100,    0,     400,   true,  true
             900,   100,    0,     600,   false, false
             30000, 240000, 0,     60000, true,  false
             30000, 240000, 0,     81000, false, false

@@ -48,10 +48,11 @@ class ResultFilesTest {
         RunFile runFile = OutputDirectory.readRunFile(directory);
 
         try (OutputDirectory output = OutputDirectory.openRun(directory, runFile)) {
-            new ResultFiles(output, runFile.getDefinition(), report -> {
-                        throw new OutOfMemoryError("Java heap space");
-                    })
-                    .writeResult(workload, result.stop(), result.bound(), result.wallTime(), Duration.ZERO);
+            ResultFiles files = new ResultFiles(output, runFile.getDefinition(), report -> {
+                throw new OutOfMemoryError("Java heap space");
+            });
+            files.writeResult(
+                    files.preparePlan(workload, Duration.ZERO), result.stop(), result.bound(), result.wallTime());
         }
 
         assertThat(auditFiles().plan().getHostCount()).isEqualTo(2);

@@ -138,7 +138,7 @@ public final class VerifyCommand implements Callable<Integer> {
                         e, "lower_bound (" + lowerBound + ") is not proven for the exact demands");
             }
         }
-        boolean needsSearch = !run.listPriceBounds().isEmpty() || run.closedSubtreeCount() > 0;
+        boolean needsSearch = run.needsSearch();
         if (needsSearch) {
             String claims = "price certificates in the ledger: "
                     + run.listPriceBounds().size() + ", closed packing subtrees: " + run.closedSubtreeCount();

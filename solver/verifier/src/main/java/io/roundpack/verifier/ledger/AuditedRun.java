@@ -38,12 +38,17 @@ public record AuditedRun(
      * A bound whose certificate is in the ledger.
      *
      * @param needsSearch whether the bound rests on a search, as opposed to arithmetic that the audit has checked
-     * @param estimatedNodeCount the solver's effort; an untrusted hint for dividing the work
+     * @param estimatedNodeCount the solver's effort in nodes of typical cost; an untrusted hint for dividing the work
      */
     public record StoredBound(NodeCertificate certificate, boolean needsSearch, long estimatedNodeCount) {}
 
     public List<StoredBound> listPriceBounds() {
         return storedBounds.stream().filter(StoredBound::needsSearch).toList();
+    }
+
+    /** Returns whether any claim is open. */
+    public boolean needsSearch() {
+        return !listPriceBounds().isEmpty() || closedSubtreeCount > 0;
     }
 
     /** Returns only the claims that {@code lowerBound} rests on: one certificate of the root if that suffices, else all. */
@@ -80,8 +85,9 @@ public record AuditedRun(
         for (Manifest manifest : manifests) {
             for (TaskKindRecord kind : manifest.getTaskKindsList()) {
                 if (kind.getKind().equals(MAIN_TREE_KIND)) {
-                    // A work unit is about a nanosecond.
-                    time = time.plusNanos(kind.getWorkUnits()
+
+                    time = time.plusNanos(ProofShards.NANOS_PER_WORK_UNIT
+                            * kind.getWorkUnits()
                             / kind.getTaskCount()
                             * listClosingTasks(manifest).size());
                 }

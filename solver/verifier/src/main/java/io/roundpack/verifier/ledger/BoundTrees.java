@@ -8,6 +8,7 @@ import io.roundpack.records.ledger.BoundTreeEnd.Outcome;
 import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.records.ledger.TreeSubtrees;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 
 /** The lifetime of every bound tree of a run. */
 final class BoundTrees {
+    private static final String BOUND_TREE_KIND = "bound_tree";
     private final List<Tree> trees = new ArrayList<>();
 
     static final class Tree {
@@ -24,6 +26,7 @@ final class BoundTrees {
         int endRound = Integer.MAX_VALUE;
         boolean isProven;
         long estimatedNodeCount;
+        long estimatedWorkUnits;
 
         private Tree(BoundTreeRecord record, int openRound) {
             this.record = record;
@@ -41,13 +44,18 @@ final class BoundTrees {
     }
 
     /** Applies the ledger of the next round, and returns the trees that it declares proven. */
-    List<Tree> applyLedger(int round, RoundLedger ledger) {
+    List<Tree> applyLedger(int round, RoundLedger ledger, List<TaskKindRecord> taskKinds) {
+        long workUnits = taskKinds.stream()
+                .filter(kind -> kind.getKind().equals(BOUND_TREE_KIND))
+                .mapToLong(TaskKindRecord::getWorkUnits)
+                .sum();
         long nodeCount = ledger.getTasksList().stream()
                 .mapToLong(TaskRecord::getBoundNodeCount)
                 .sum();
         for (TreeSubtrees closed : ledger.getClosedBoundSubtreesList()) {
-            getLiveTree(closed.getTreeId(), round).estimatedNodeCount +=
-                    nodeCount / ledger.getClosedBoundSubtreesCount();
+            Tree tree = getLiveTree(closed.getTreeId(), round);
+            tree.estimatedNodeCount += nodeCount / ledger.getClosedBoundSubtreesCount();
+            tree.estimatedWorkUnits += workUnits / ledger.getClosedBoundSubtreesCount();
         }
         List<Tree> provenTrees = new ArrayList<>();
         for (BoundTreeEnd end : ledger.getEndedTreesList()) {

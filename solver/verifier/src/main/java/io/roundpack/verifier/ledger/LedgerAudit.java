@@ -166,11 +166,11 @@ public final class LedgerAudit {
         closedSubtreeCount += ledger.getTasksList().stream()
                 .mapToLong(TaskRecord::getClosedBoundsCount)
                 .sum();
-        for (BoundTrees.Tree tree : boundTrees.applyLedger(round, ledger)) {
+        for (BoundTrees.Tree tree : boundTrees.applyLedger(round, ledger, manifest.getTaskKindsList())) {
             storedBounds.add(new StoredBound(
                     BoundTrees.toCertificate(tree.record),
                     checkTree(rules, tree.record).isPresent(),
-                    tree.estimatedNodeCount));
+                    ProofShards.estimateNodeCount(tree)));
         }
         for (int treeId : ledger.getPruningTreeIdsList()) {
             int bound = treeId == INITIAL_BOUND_ID

@@ -1,6 +1,7 @@
 package io.roundpack.verifier.ledger;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.StepRecord;
 import io.roundpack.verifier.VerificationException;
@@ -25,16 +26,25 @@ final class ProofShards {
 
     private static final Duration SHARD_TIME = Duration.ofMillis(500);
 
+    /** The solver's work unit is about a nanosecond, and the verifier searches at about half its speed. */
+    static final int NANOS_PER_WORK_UNIT = 2;
+
     private ProofShards() {}
 
-    static Duration estimateTime(StoredBound bound) {
-        return SHARD_TIME.dividedBy(getShardNodeCount(bound)).multipliedBy(bound.estimatedNodeCount());
+    /** The cost of a node varies tenfold with the instance, so the solver's work counts too, if the run records it. */
+    static long estimateNodeCount(BoundTrees.Tree tree) {
+        long nanosPerNode = SHARD_TIME.toNanos() / getShardNodeCount(tree.record.getDefinition());
+        return Math.max(tree.estimatedNodeCount, NANOS_PER_WORK_UNIT * tree.estimatedWorkUnits / nanosPerNode);
     }
 
-    private static long getShardNodeCount(StoredBound bound) {
-        return PackingRules.isCountTree(bound.certificate().getCertificate())
-                ? COUNT_NODES_PER_SHARD
-                : PRICING_NODES_PER_SHARD;
+    static Duration estimateTime(StoredBound bound) {
+        return SHARD_TIME
+                .dividedBy(getShardNodeCount(bound.certificate().getCertificate()))
+                .multipliedBy(bound.estimatedNodeCount());
+    }
+
+    private static long getShardNodeCount(ByteString certificate) {
+        return PackingRules.isCountTree(certificate) ? COUNT_NODES_PER_SHARD : PRICING_NODES_PER_SHARD;
     }
 
     /** The paths of a count tree are chosen here, once, so that its shards cover the root whichever process runs them. */
@@ -42,8 +52,11 @@ final class ProofShards {
             PackingRules rules, StoredBound bound, CountTreeProducer.Factory producers) {
         NodeCertificate certificate = bound.certificate();
         boolean isCountTree = PackingRules.isCountTree(certificate.getCertificate());
-        int shardCount =
-                (int) Longs.constrainToRange(bound.estimatedNodeCount() / getShardNodeCount(bound), 1, MAX_SHARD_COUNT);
+        int shardCount = (int) Longs.constrainToRange(
+                bound.estimatedNodeCount()
+                        / getShardNodeCount(bound.certificate().getCertificate()),
+                1,
+                MAX_SHARD_COUNT);
         List<List<StepRecord>> paths = isCountTree && shardCount > 1
                 ? splitRoot(rules, certificate, producers, shardCount * PATHS_PER_SHARD)
                 : List.of(List.of());

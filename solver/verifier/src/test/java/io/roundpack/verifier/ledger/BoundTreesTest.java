@@ -7,6 +7,7 @@ import com.google.protobuf.TextFormat;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +47,6 @@ class BoundTreesTest {
     }
 
     private void applyLedger(int round, String text) throws IOException {
-        var unused = trees.applyLedger(round, TextFormat.parse(text, RoundLedger.class));
+        var unused = trees.applyLedger(round, TextFormat.parse(text, RoundLedger.class), List.of());
     }
 }

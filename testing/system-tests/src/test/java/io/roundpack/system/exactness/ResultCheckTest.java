@@ -149,8 +149,13 @@ class ResultCheckTest {
                 jobSizes.add(request.getTaskInputsCount());
                 return JobRunner.forBackend(cluster).runJob(request);
             };
-            bound = new BoundCheck(run.workload(), large, Optional.of(runner), () -> false)
-                    .checkBound(3, new ProofBudget(time, time, 2, Duration.ZERO));
+            bound = new BoundCheck(
+                            run.workload(),
+                            large,
+                            3,
+                            new ProofBudget(time, time, 2, Duration.ZERO),
+                            Optional.of(runner))
+                    .awaitBound(() -> false);
         }
 
         assertThat(jobSizes).containsExactly(4);
@@ -159,8 +164,9 @@ class ResultCheckTest {
     }
 
     private static CheckedBound checkBound(LocalRun run, Optional<JobRunner> runner, Duration time) throws IOException {
-        return new BoundCheck(run.workload(), run.auditLedger(), runner, () -> false)
-                .checkBound(4, new ProofBudget(time, time, 2, Duration.ZERO));
+        return new BoundCheck(
+                        run.workload(), run.auditLedger(), 4, new ProofBudget(time, time, 2, Duration.ZERO), runner)
+                .awaitBound(() -> false);
     }
 
     @Test
