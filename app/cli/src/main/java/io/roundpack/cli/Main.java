@@ -49,12 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         abbreviateSynopsis = true,
         usageHelpWidth = 100,
         exitCodeListHeading = "%nExit status:%n",
-        exitCodeList = {
-            "0:Success",
-            "1:Any failure other than bad input",
-            "2:Bad input",
-            "3-8:solve, resume and fetch wrote a result whose outcome, in result.json, is not executable"
-        },
+        exitCodeList = {"0:Success", "1:Any failure other than bad input", "2:Bad input"},
         footerHeading = "%nExamples:%n",
         footer = {
             "  roundpack solve vms.csv --host cpu=64,memory=512 --output runs/tonight",

@@ -156,9 +156,7 @@ final class ClusterExecution implements Execution {
         }
         if (mode != StartMode.CREATE) {
             // Detects an outage sooner than the calls below.
-            Deadline probeDeadline = createProbeDeadline();
-            var unused = client.getLeaderStatus(
-                    mode == StartMode.RESUME ? probeDeadline : probeDeadline.minimum(deadlines.cutoff()));
+            var unused = client.getLeaderStatus(createProbeDeadline());
         }
         submission.submitRun(deadlines.search());
         if (mode != StartMode.CREATE) {

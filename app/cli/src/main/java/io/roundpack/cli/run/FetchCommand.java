@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "fetch",
         description = "Copy a run's result and proof from its cluster into an output directory.",
+        exitCodeList = {RunPresenter.EXIT_STATUSES},
         footer = {
             "  roundpack fetch runs/tonight",
             "  roundpack fetch 20270108-020000-5f3a9c1e --output runs/tonight --cluster m1:7400,m2:7400,m3:7400"

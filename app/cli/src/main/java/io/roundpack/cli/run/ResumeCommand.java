@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "resume",
         description = "Continue a run from its last committed round, or attach to it on its cluster.",
+        exitCodeList = {RunPresenter.EXIT_STATUSES},
         footer = {"  roundpack resume runs/tonight", "  roundpack resume runs/tonight --deadline 10m"})
 public final class ResumeCommand implements Callable<Integer> {
     @Parameters(paramLabel = "DIR", description = "The run's output directory.")

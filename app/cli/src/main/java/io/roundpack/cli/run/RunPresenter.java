@@ -30,6 +30,11 @@ import picocli.CommandLine.Option;
 
 /** The progress lines, the summary and the exit status of the commands that write a result. */
 final class RunPresenter {
+    /** For the help. picocli splits it at the first colon. */
+    static final String EXIT_STATUSES =
+            "0-8:0 if the plan may be executed, 1 for a failure or an exceeded limit, 2 for bad input,"
+                    + " 3 and 4 for --max-hosts, 5 if no search ran, 6 if cancelled elsewhere, 7 if hosts are missing, 8 if some clusters have no plan.";
+
     @Option(
             names = {"-q", "--quiet"},
             description = "Print only warnings and errors.")

@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "solve",
         description = "Place the VMs of a file on the fewest hosts, with a proven lower bound.",
+        exitCodeList = {RunPresenter.EXIT_STATUSES},
         footer = {
             "  roundpack solve vms.csv --host cpu=64,memory=512GiB --output runs/tonight",
             "  roundpack solve instance.vbp --output runs/test --deadline 60s --workers 8",

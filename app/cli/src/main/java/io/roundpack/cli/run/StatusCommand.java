@@ -1,6 +1,9 @@
 package io.roundpack.cli.run;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.Console;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
@@ -17,7 +20,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -56,25 +64,52 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private void printFleet(Path directory) throws IOException {
-        List<String> names = FleetIndex.readIndex(directory).clusterNames();
-        List<RunState> states = new ArrayList<>();
+        FleetIndex index = FleetIndex.readIndex(directory);
+        List<RunState> states = readStates(run.listRuns());
         List<Map<String, Object>> clusters = new ArrayList<>();
-        for (RunArgument clusterRun : run.listRuns()) {
-            RunState state = readState(clusterRun);
+        for (RunState state : states) {
             Map<String, Object> cluster = new LinkedHashMap<>();
-            String name = names.get(states.size());
+            String name = index.clusterNames().get(clusters.size());
             cluster.put("name", json ? name : BadInputException.quoteText(name));
             cluster.putAll(state.summary().toFields());
-            states.add(state);
             clusters.add(cluster);
         }
         Map<String, Object> fields = FleetStatus.combineStates(directory, states);
+        if (!index.listRefusedClusters().isEmpty()) {
+            fields.replace("status", "feasible");
+            fields.put(
+                    "refused_clusters",
+                    index.listRefusedClusters().stream()
+                            .map(cluster -> json ? cluster.name() : BadInputException.quoteText(cluster.name()))
+                            .toList());
+        }
         if (json) {
             fields.put("clusters", clusters);
         }
         printFields(fields);
         if (!json) {
             Console.printTable(List.of("name", "state", "hosts", "lower_bound", "gap", "rounds", "run_id"), clusters);
+        }
+    }
+
+    /** Each run may wait for an unreachable cluster, so they all do at once. */
+    private static List<RunState> readStates(List<RunArgument> runs) throws IOException {
+        ExecutorService executor = Executors.newCachedThreadPool();
+        try {
+            List<Future<RunState>> futures = runs.stream()
+                    .map(run -> executor.submit(() -> readState(run)))
+                    .toList();
+            List<RunState> states = new ArrayList<>();
+            for (Future<RunState> future : futures) {
+                states.add(Uninterruptibles.getUninterruptibly(future));
+            }
+            return states;
+        } catch (ExecutionException e) {
+            Throwable cause = Objects.requireNonNull(e.getCause());
+            Throwables.throwIfUnchecked(cause);
+            throw new IOException(cause.getMessage(), cause);
+        } finally {
+            executor.shutdown();
         }
     }
 
@@ -131,12 +166,21 @@ public final class StatusCommand implements Callable<Integer> {
                         ? remote.withResult(local)
                         : remote.active() ? local.withCause(remote.cause()) : local;
             } catch (IOException e) {
+                if (RunDeletedException.isRunMissing(e)
+                        && !status.locked()
+                        && OutputDirectory.wasSubmitted(directory)) {
+                    List<String> command =
+                            new ArrayList<>(StopText.selectCommand(StopReason.DETACHED, local.remainingMillis() <= 0));
+                    command.addAll(List.of("--backend", "local"));
+                    return new RunState(local.withCause("The run has been deleted from its cluster."), command);
+                }
                 Console.printWarning(
                         "This is the state of the output directory, not of the cluster. " + e.getMessage());
             }
         }
         boolean needsFetch = !summary.active()
-                && !(summary.stop().equals(local.stop()) && summary.lastRound().equals(local.lastRound()));
+                && !(summary.stop().map(Stop::reason).equals(local.stop().map(Stop::reason))
+                        && summary.lastRound().equals(local.lastRound()));
         if (status.locked() || needsFetch) {
             return new RunState(summary, List.of(needsFetch ? "fetch" : "status"));
         }

@@ -76,6 +76,7 @@ class ExitStatusTest extends CommandTestBase {
         assertThat(output.readResult().get("migrations").intValue()).isOne();
         assertOutcome(harness.startCommand("resume", output), 8, "clusters_refused");
         harness.runCommand("verify", output, "--input", input);
+        assertThat(readStatus(output).findValuesAsText("status")).containsExactly("feasible", "optimal");
         harness.startStandaloneChecker(output).expectExit(0);
     }
 
@@ -160,6 +161,9 @@ class ExitStatusTest extends CommandTestBase {
             assertThat(harness.startCommand("resume", output).expectExit(1).readStderr())
                     .contains("has been deleted");
             assertThat(cluster.getClient().listRuns()).isEmpty();
+            JsonNode status = readStatus(output);
+            assertThat(status.get("cause").textValue()).contains("has been deleted");
+            assertThat(status.get("next_command").textValue()).endsWith("--backend local");
             assertThat(output.directory().resolve("result.json")).hasContent(result);
             assertOutcome(harness.startCommand("resume", output, "--backend=local"), 0, "executable");
         }
