@@ -18,6 +18,6 @@ record Leadership(RaftNode node, long term) {
 
     /** Waits for as long as this term lasts. */
     <T> T awaitResult(Future<T> future) throws IOException {
-        return Waiting.awaitResult(future, this::checkCurrent);
+        return Waiting.awaitResult(future, Waiting.CALLER_CHECK_INTERVAL, this::checkCurrent);
     }
 }

@@ -139,7 +139,7 @@ final class PackReplicator {
     private void awaitLocalWrite(Leadership leader, CompletableFuture<Boolean> localWrite) throws IOException {
         long startNanos = System.nanoTime();
         try {
-            Waiting.awaitResult(localWrite, () -> {
+            Waiting.awaitResult(localWrite, Waiting.CALLER_CHECK_INTERVAL, () -> {
                 leader.checkCurrent();
                 long nowNanos = System.nanoTime();
                 if (Math.min(nowNanos - startNanos, nowNanos - lastLocalWriteNanos)

@@ -201,7 +201,9 @@ final class Peer implements AutoCloseable {
                 .withDeadlineAfter(RAFT_TIMEOUT_SECONDS, SECONDS);
         Future<RaftMessage> reply = ClientCalls.futureUnaryCall(controlChannel.newCall(method, callOptions), message);
         try {
-            return Waiting.awaitResult(reply, whileWaiting).getPayload().toByteArray();
+            return Waiting.awaitResult(reply, Waiting.CHECK_INTERVAL, whileWaiting)
+                    .getPayload()
+                    .toByteArray();
         } catch (IOException e) {
             reply.cancel(true);
             throw new IOException(describeError(e), e);

@@ -272,6 +272,7 @@ final class RaftNode implements Closeable {
                     throw new CompletionException(new NotLeaderException("The masters did not confirm the log entry: "
                             + (error == null ? reply.getException() : Throwables.getRootCause(error))));
                 }),
+                Waiting.CHECK_INTERVAL,
                 check);
     }
 

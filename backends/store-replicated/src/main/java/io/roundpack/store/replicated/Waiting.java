@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Blocking waits that a condition ends, instead of a timeout that overload would exceed. */
 final class Waiting {
-    private static final long CHECK_INTERVAL_MILLIS = 100;
+    /** For the callers of the store. There may be thousands, whose checks must not add to an overload. */
+    static final Duration CALLER_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+
     private static final int MAX_BACKOFF_EXPONENT = 8;
 
     /** Ends a wait by throwing. */
@@ -30,15 +35,15 @@ final class Waiting {
 
     @CanIgnoreReturnValue
     static <T> T awaitResult(Future<T> future) throws IOException {
-        return awaitResult(future, () -> {});
+        return awaitResult(future, CALLER_CHECK_INTERVAL, () -> {});
     }
 
-    /** Runs {@code check} at intervals until {@code future} is done. */
+    /** Runs {@code check} after each {@code interval} until {@code future} is done. */
     @CanIgnoreReturnValue
-    static <T> T awaitResult(Future<T> future, Check check) throws IOException {
+    static <T> T awaitResult(Future<T> future, Duration interval, Check check) throws IOException {
         while (true) {
             try {
-                return future.get(CHECK_INTERVAL_MILLIS, MILLISECONDS);
+                return future.get(interval.toMillis(), MILLISECONDS);
             } catch (TimeoutException e) {
                 check.checkCondition();
             } catch (ExecutionException | CancellationException e) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -129,6 +130,23 @@ class MasterExclusionTest extends ReplicaFixture {
         cluster.stopMaster(leader);
         cluster.healNetwork();
 
+        commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void leaderElectedDuringAnExclusionReadmitsTheMaster() throws IOException {
+        int leader = startCluster(3);
+        cluster.delayReplies(ReplicationGrpc.getAppendEntriesMethod(), Duration.ofSeconds(1));
+        cluster.stopMaster((leader + 1) % 3);
+        ReplicaCluster.waitUntil(
+                () -> !cluster.getStatus((leader + 2) % 3).problem().isEmpty());
+
+        cluster.stopAll();
+        cluster.healNetwork();
+        cluster.startAll(StartMode.JOIN);
+
+        cluster.stopMaster(cluster.waitForRecovery());
         commitRounds(1);
         assertNoCommitIsLost();
     }

@@ -3,8 +3,10 @@ package io.roundpack.store.replicated;
 import static io.roundpack.store.RunStoreContract.createBlob;
 import static io.roundpack.store.RunStoreContract.writeRound;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.store.BlobId;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
@@ -98,8 +100,35 @@ class OverloadTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    @Test
+    void attachmentsAreKeptWhileTheirRunIsBeingCreatedAndNoLonger() throws Exception {
+        int leader = startCluster(3);
+        RunCatalog catalog = cluster.getCatalog(leader);
+        cluster.failCalls(ReplicationGrpc.getPutPacksMethod());
+        Future<RunInfo> abandoned = callers.submit(() -> createRun(catalog, "abandoned"));
+        ReplicaCluster.waitUntil(() -> listPacks(leader).size() == 3);
+        Future<RunInfo> slow = callers.submit(() -> createRun(catalog, "slow"));
+        ReplicaCluster.waitUntil(() -> listPacks(leader).size() == 4);
+
+        abandoned.cancel(true);
+        await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> {
+            // Each log entry tells the masters which run numbers have expired.
+            catalog.openStore(RUN_ID).acquireEpoch();
+            return listPacks(leader).size() == 3;
+        });
+        cluster.healNetwork();
+
+        List<BlobId> attachmentIds = slow.get().attachmentIds();
+        assertThat(catalog.openStore("slow").readBlobs(attachmentIds)).containsExactly(createBlob("slow"));
+        assertThat(cluster.getStatus(leader).fetchedPackCount()).isZero();
+    }
+
+    private static RunInfo createRun(RunCatalog catalog, String runId) throws IOException {
+        return catalog.createRun(runId, ByteString.EMPTY, List.of(createBlob(runId)), TIME_LIMIT);
+    }
+
     private static RunInfo runNight(RunCatalog catalog, String runId) throws IOException {
-        catalog.createRun(runId, ByteString.EMPTY, List.of(createBlob(runId)), TIME_LIMIT);
+        createRun(catalog, runId);
         RunStore store = catalog.openStore(runId);
         writeRound(store, store.acquireEpoch(), store.countCommits());
         return catalog.closeRun(runId, "optimal");
