@@ -75,3 +75,6 @@ Thread CPU time of one read of 20,000 rows after `warmUp`, in ms, as the median 
 The middle column is from an earlier series of 5. Each distinct demand is now parsed once, items without groups skip two streams,
 and row names are indexed only for an error. These were measured together, because each is below the noise. Searching every cell for rule
 phrases had been an eighth of the profile; it now stops after 30 distinct values, except in notes.
+
+A repeat on the final code, with more load on the machine, gave 713 against 699, 925 against 894, and 1,535 against 1,532. Both series
+together show parity within the noise, not a gain.
