@@ -21,7 +21,7 @@ final class AdmissionQueue<T> {
     /** Enough jobs to keep the workers of a small cluster busy while their drivers merge and commit. */
     private static final int MIN_NEW_RUN_COUNT = 64;
     /** A run's memory is known only once it is loaded, so this bounds the excess over the limit. */
-    private static final int MAX_LOADING_COUNT = 32;
+    private static final int MAX_LOADING_COUNT = 64;
 
     /** A run that is still queued this long before its deadline is ended with its committed rounds. */
     private static final long MIN_EXPIRY_LEAD_NANOS = Duration.ofSeconds(1).toNanos();

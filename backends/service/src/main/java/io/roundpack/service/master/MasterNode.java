@@ -24,11 +24,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** One master. A single port serves clients, workers and the other masters. */
 public final class MasterNode implements Closeable {
     /** Most of them wait for commits, which the store writes in groups. */
-    private static final int DRIVER_THREAD_COUNT = 64;
+    private static final int DRIVER_THREAD_COUNT = 128;
 
     private final Closer resources;
 
@@ -66,8 +67,10 @@ public final class MasterNode implements Closeable {
             RunWatches watches = new RunWatches();
             ScheduledExecutorService driverThreads = DaemonThreads.createPool("driver", DRIVER_THREAD_COUNT);
             resources.register(driverThreads::shutdown);
+            LeaderHost host =
+                    new LeaderHost(catalog, batchMaster, metrics, watches, crashPoints, new AtomicReference<>());
             DriverContext context = new DriverContext(
-                    new LeaderHost(catalog, batchMaster, metrics, watches, crashPoints),
+                    host,
                     function,
                     new TrialProcess(
                             options.runs().trialCommand(), options.runs().getRunHeapBytes()),
@@ -82,6 +85,11 @@ public final class MasterNode implements Closeable {
 
             List<BindableService> services = new ArrayList<>(batchMaster.getServices());
             services.add(replica.getService());
+            if (LeasedDriverService.ENABLED) {
+                LeasedDriverService leases = new LeasedDriverService(host, context, options, credentials);
+                host.leases().set(leases);
+                services.add(leases);
+            }
             services.add(new RunService(
                     supervisor,
                     new RunQueries(catalog, function, supervisor, watches),

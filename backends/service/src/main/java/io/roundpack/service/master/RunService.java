@@ -57,8 +57,8 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
     private final long maxPendingBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
     private final Executor statusThreads = DaemonThreads.createPool("status-call", 2);
-    private final Executor readThreads = DaemonThreads.createPool("read-call", 16);
-    private final Executor writeThreads = DaemonThreads.createPool("write-call", 32);
+    private final Executor readThreads = DaemonThreads.createPool("read-call", 32);
+    private final Executor writeThreads = DaemonThreads.createPool("write-call", 64);
 
     RunService(
             RunSupervisor supervisor,
@@ -184,7 +184,7 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         return result;
     }
 
-    private static <T> void respond(StreamObserver<T> response, CompletableFuture<T> result) {
+    static <T> void respond(StreamObserver<T> response, CompletableFuture<T> result) {
         // With a handler, gRPC discards the response to a cancelled call and does not throw.
         ((ServerCallStreamObserver<T>) response).setOnCancelHandler(() -> {});
         var unused = result.whenComplete((value, failure) -> {
