@@ -96,7 +96,7 @@ public final class ColumnGeneration {
     /** Solves the master on the columns so far to a vertex. The work grows with the cube of the type count. */
     public void solveMasterExactly(WorkBudget budget) {
         if (simplex == null) {
-            simplex = new SimplexMaster(node, columns, prices);
+            simplex = new SimplexMaster(node, columns, prices, random);
         }
         simplex.solveLp(budget);
     }

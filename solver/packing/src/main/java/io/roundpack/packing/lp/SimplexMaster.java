@@ -3,67 +3,162 @@ package io.roundpack.packing.lp;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
-import io.roundpack.packing.simplex.DualSimplex;
-import io.roundpack.packing.simplex.LinearProgram;
-import io.roundpack.packing.simplex.SparseVectors;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Solves the covering LP to a vertex. Columns may be added between solves but not removed. */
+/**
+ * Solves the covering LP to a vertex by the primal simplex method with a dense basis inverse. A pivot is quadratic in
+ * the row count, so it suits nodes of a few hundred types. Columns may be added between solves but not removed.
+ */
 final class SimplexMaster {
-    /** Random costs prevent degenerate pivots. They only lower the prices. */
-    private static final double PERTURBATION = 1e-8;
+    private static final double TOLERANCE = 1e-9;
+    private static final double MIN_PIVOT = 1e-7;
+    /** Random right-hand sides prevent degenerate pivots. They do not change which prices are feasible. */
+    private static final double PERTURBATION = 1e-6;
 
-    private static final int MAX_ITERATIONS_PER_ROW = 50;
+    private static final int MAX_PIVOTS_PER_ROW = 50;
 
-    private final PackingNode node;
     private final MasterColumns columns;
     private final double[] prices;
+    private final int[] rowTypes;
+    private final int[] rowByType;
+    private final double[][] inverse;
+    /** A column, or the complement of a row for that row's surplus. */
     private final int[] basis;
-    private final double[] weights;
 
-    SimplexMaster(PackingNode node, MasterColumns columns, double[] prices) {
-        this.node = node;
+    private final double[] basicValues;
+    private final double[] direction;
+    private int cursor;
+    private long work;
+
+    /** Starts from the basis of single-copy hosts and pivots toward the current values of {@code columns}. */
+    SimplexMaster(PackingNode node, MasterColumns columns, double[] prices, SeededRandom random) {
         this.columns = columns;
         this.prices = prices;
-        basis = IntStream.range(0, prices.length).toArray();
-        weights = Arrays.stream(basis).mapToDouble(row -> 1).toArray();
-        Arrays.stream(basis).filter(type -> node.getCount(type) > 0).forEach(type -> columns.add(Pattern.of(type), 0));
-    }
-
-    /** Updates the prices and the values of the columns in place, and keeps the basis for the next solve. */
-    void solveLp(WorkBudget budget) {
-        DualSimplex simplex = new DualSimplex(createProgram(), basis, weights, budget);
-        simplex.solveLp(Double.MAX_VALUE, MAX_ITERATIONS_PER_ROW * prices.length, budget);
-        Arrays.setAll(prices, simplex::getDual);
-        System.arraycopy(simplex.computeValues(), prices.length, columns.values, 0, columns.size());
-    }
-
-    /** No optimal solution reaches an upper bound, so the duals are those of the unbounded LP. */
-    private LinearProgram createProgram() {
-        SparseVectors matrix = new SparseVectors();
-        double[] costs = new double[prices.length + columns.size()];
-        double[] upperBounds = new double[costs.length];
-        double[] demands = Arrays.stream(node.copyCounts()).asDoubleStream().toArray();
-        for (int type = 0; type < prices.length; type++) {
-            matrix.addEntry(type, -1);
-            matrix.finishVector();
-            upperBounds[type] = (demands[type] + 1) * node.countItems();
+        rowTypes = IntStream.range(0, prices.length)
+                .filter(type -> node.getCount(type) > 0)
+                .toArray();
+        rowByType = new int[prices.length];
+        inverse = new double[rowTypes.length][rowTypes.length];
+        basis = new int[rowTypes.length];
+        basicValues = new double[rowTypes.length];
+        direction = new double[rowTypes.length];
+        Arrays.fill(prices, 0);
+        for (int row = 0; row < rowTypes.length; row++) {
+            Pattern single = Pattern.of(rowTypes[row]);
+            columns.add(single, 0);
+            rowByType[rowTypes[row]] = row;
+            inverse[row][row] = 1;
+            basis[row] = columns.getIndex(single);
+            basicValues[row] = node.getCount(rowTypes[row]) - PERTURBATION * random.nextDouble();
+            prices[rowTypes[row]] = 1;
         }
-        for (int column = prices.length; column < costs.length; column++) {
-            Pattern pattern = columns.getPattern(column - prices.length);
-            for (int index = 0, copyCount = 1; index < pattern.size(); index++, copyCount++) {
-                int type = pattern.getType(index);
-                if (index + 1 == pattern.size() || pattern.getType(index + 1) != type) {
-                    matrix.addEntry(type, copyCount);
-                    upperBounds[column] = Math.max(upperBounds[column], demands[type] / copyCount + 0.1);
-                    copyCount = 0;
+        int[] support = IntStream.range(0, columns.size())
+                .filter(column -> columns.values[column] > 0)
+                .toArray();
+        for (int pivotCount = 0; pivotCount < 2 * support.length; pivotCount++) {
+            int entering = support[0];
+            double bestGain = 0;
+            for (int column : support) {
+                double gain = computeGain(column);
+                if (gain > bestGain) {
+                    bestGain = gain;
+                    entering = column;
                 }
             }
-            matrix.finishVector();
-            costs[column] = 1 - PERTURBATION * new SeededRandom(pattern.hashCode()).nextDouble();
+            if (bestGain <= TOLERANCE || !applyPivot(entering, bestGain)) {
+                break;
+            }
         }
-        return new LinearProgram(matrix, costs, upperBounds, demands);
+    }
+
+    /** Updates the prices and the values of the columns in place. */
+    void solveLp(WorkBudget budget) {
+        int pivotCount = 0;
+        while (pivotCount < MAX_PIVOTS_PER_ROW * rowTypes.length && improveBasis()) {
+            pivotCount++;
+        }
+        Arrays.fill(columns.values, 0);
+        for (int row = 0; row < basis.length; row++) {
+            if (basis[row] >= 0) {
+                columns.values[basis[row]] = Math.max(0, basicValues[row]);
+            }
+        }
+        budget.charge(work);
+        work = 0;
+    }
+
+    /** Pivots on the best variable of the next block that has an improving one. Returns false at the optimum. */
+    private boolean improveBasis() {
+        int variableCount = rowTypes.length + columns.size();
+        int entering = 0;
+        double bestGain = TOLERANCE;
+        for (int scanned = 0;
+                scanned < variableCount && (scanned < 8 * rowTypes.length || bestGain == TOLERANCE);
+                scanned++) {
+            cursor = cursor + 1 < columns.size() ? cursor + 1 : -rowTypes.length;
+            double gain = computeGain(cursor);
+            if (gain > bestGain) {
+                bestGain = gain;
+                entering = cursor;
+            }
+        }
+        return bestGain > TOLERANCE && applyPivot(entering, bestGain);
+    }
+
+    /** Returns the negated reduced cost. */
+    private double computeGain(int variable) {
+        work += 5;
+        return variable < 0 ? -prices[rowTypes[~variable]] : columns.computeDualValue(variable, prices) - 1;
+    }
+
+    private boolean applyPivot(int entering, double gain) {
+        int leavingRow = -1;
+        double minRatio = Double.POSITIVE_INFINITY;
+        for (int row = 0; row < basis.length; row++) {
+            direction[row] = multiplyColumn(inverse[row], entering);
+            if (direction[row] > MIN_PIVOT && basicValues[row] < minRatio * direction[row]) {
+                minRatio = basicValues[row] / direction[row];
+                leavingRow = row;
+            }
+        }
+        if (leavingRow < 0) {
+            return false;
+        }
+        double[] pivotRow = inverse[leavingRow];
+        double scale = 1 / direction[leavingRow];
+        for (int index = 0; index < pivotRow.length; index++) {
+            pivotRow[index] *= scale;
+            prices[rowTypes[index]] -= gain * pivotRow[index];
+        }
+        for (int row = 0; row < basis.length; row++) {
+            if (row != leavingRow && Math.abs(direction[row]) > 1e-13) {
+                subtractMultiple(inverse[row], pivotRow, direction[row]);
+                basicValues[row] = Math.max(0, basicValues[row] - minRatio * direction[row]);
+                work += 20 + pivotRow.length / 4;
+            }
+        }
+        basis[leavingRow] = entering;
+        basicValues[leavingRow] = minRatio;
+        work += 10L * basis.length;
+        return true;
+    }
+
+    private double multiplyColumn(double[] inverseRow, int variable) {
+        if (variable < 0) {
+            return -inverseRow[~variable];
+        }
+        double sum = 0;
+        for (int entry = columns.offsets[variable]; entry < columns.offsets[variable + 1]; entry++) {
+            sum += inverseRow[rowByType[columns.entries[entry]]];
+        }
+        return sum;
+    }
+
+    private static void subtractMultiple(double[] target, double[] source, double factor) {
+        for (int index = 0; index < target.length; index++) {
+            target[index] -= factor * source[index];
+        }
     }
 }
