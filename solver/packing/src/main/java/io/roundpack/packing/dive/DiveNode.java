@@ -64,32 +64,6 @@ final class DiveNode {
                 Arrays.stream(types).map(type -> rootTypes[type]).toArray());
     }
 
-    /** Returns this node with one type per copy. Each column takes consecutive copies from a random one on. */
-    DiveNode splitTypes(SeededRandom random) {
-        int[] firstItems = new int[residual.getTypeCount()];
-        int[] types = new int[residual.countItems()];
-        for (int type = 0, item = 0; type < firstItems.length; item += residual.getCount(type), type++) {
-            firstItems[type] = item;
-            Arrays.fill(types, item, item + residual.getCount(type), type);
-        }
-        List<WarmStart.Column> columns = new ArrayList<>();
-        for (WarmStart.Column column : solution.getColumns()) {
-            int rotation = random.nextInt(1 << 30);
-            int[] items = column.pattern().toArray();
-            Arrays.setAll(
-                    items, index -> firstItems[items[index]] + (rotation + index) % residual.getCount(items[index]));
-            columns.add(new WarmStart.Column(Pattern.of(items), 0));
-        }
-        double[] prices = solution.copyPrices();
-        return new DiveNode(
-                fixedHosts,
-                residual.selectTypes(types, Arrays.stream(types).map(type -> 1).toArray()),
-                new WarmStart(
-                        columns,
-                        Arrays.stream(types).mapToDouble(type -> prices[type]).toArray()),
-                Arrays.stream(types).map(type -> rootTypes[type]).toArray());
-    }
-
     DiveNode withSolution(WarmStart newSolution) {
         return new DiveNode(fixedHosts, residual, newSolution, rootTypes);
     }
@@ -109,20 +83,13 @@ final class DiveNode {
                 .ifPresent(patterns -> incumbent.offer(appendHosts(patterns)));
     }
 
-    /** Offers the placement that local search finds with one host fewer than {@code incumbent}, if any. */
-    void completeByLocalSearch(List<Pattern> start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
-        LocalSearch.completePlacement(
-                        residual, start, incumbent.getHostCount() - 1 - fixedHosts.size(), random.nextLong(), budget)
-                .ifPresent(patterns -> incumbent.offer(appendHosts(patterns)));
-    }
-
     /** Offers the placement that adds the items outside {@code start} by first fit. */
     void completeByFirstFit(List<Pattern> start, Incumbent incumbent) {
         incumbent.offer(appendHosts(FirstFitDecreasing.repairPatterns(residual, start)));
     }
 
     /** Returns the fixed hosts followed by {@code patterns}, over root types. */
-    List<Pattern> appendHosts(List<Pattern> patterns) {
+    private List<Pattern> appendHosts(List<Pattern> patterns) {
         List<Pattern> hosts = new ArrayList<>(fixedHosts);
         for (Pattern pattern : patterns) {
             hosts.add(Pattern.of(Arrays.stream(pattern.toArray())
@@ -157,7 +124,7 @@ final class DiveNode {
         return !incumbent.isOptimal() && estimateHostCount() - MAX_ESTIMATE_ERROR < incumbent.getHostCount() - 1;
     }
 
-    double estimatePatternSize() {
+    private double estimatePatternSize() {
         return Math.max(1, residual.countItems() / Math.max(1, solution.computeObjective(residual)));
     }
 

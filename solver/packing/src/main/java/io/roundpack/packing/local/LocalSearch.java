@@ -27,12 +27,11 @@ public final class LocalSearch {
     /** Only a placement with fewer hosts is of interest. */
     private int upperBound;
 
-    private LocalSearch(
-            PackingNode node, List<Pattern> start, int lowerBound, int upperBound, long seed, WorkBudget budget) {
+    private LocalSearch(PackingNode node, List<Pattern> start, int lowerBound, long seed, WorkBudget budget) {
         items = new ScaledItems(node);
         hosts = start;
         this.lowerBound = Math.max(1, lowerBound);
-        this.upperBound = upperBound;
+        upperBound = start.size();
         random = new SeededRandom(seed);
         this.budget = budget;
     }
@@ -43,28 +42,14 @@ public final class LocalSearch {
      */
     public static Optional<List<Pattern>> reduceHosts(
             PackingNode node, List<Pattern> start, int lowerBound, long seed, WorkBudget budget) {
-        return new LocalSearch(node, start, lowerBound, start.size(), seed, budget).searchPlacement();
+        return new LocalSearch(node, start, lowerBound, seed, budget).searchPlacement();
     }
 
     /**
-     * Returns a feasible placement on at most {@code hostCount} hosts, if one is found within {@code budget}.
-     *
-     * @param partial the hosts to start from, all of which may change. Copies that they lack are added; surplus copies
-     *     are dropped, and so are the smallest hosts if there are more than {@code hostCount}.
-     */
-    public static Optional<List<Pattern>> completePlacement(
-            PackingNode node, List<Pattern> partial, int hostCount, long seed, WorkBudget budget) {
-        if (node.countItems() == 0 && hostCount >= 0) {
-            return Optional.of(List.of());
-        }
-        return new LocalSearch(node, partial, hostCount, hostCount + 1, seed, budget).searchPlacement();
-    }
-
-    /**
-     * Like {@link #completePlacement}, with only the overload search, which {@code prices} guide.
+     * Returns a feasible placement on at most {@code hostCount} hosts, if the overload search finds one within {@code budget}.
      *
      * @param prices by type, from the pattern LP of {@code node}
-     * @param partial at most {@code hostCount} patterns
+     * @param partial at most {@code hostCount} patterns, all of which may change. Missing copies are added and surplus ones dropped.
      */
     public static Optional<List<Pattern>> repairPlacement(
             PackingNode node,

@@ -62,7 +62,7 @@ public final class ColumnGeneration {
                 }
             }
         }
-        HeuristicPricer pricer = new HeuristicPricer(node, prices, random, null);
+        HeuristicPricer pricer = new HeuristicPricer(node, prices, random);
         maxDualValue = 0;
         long overrunWork = MAX_OVERRUN_WORK_PER_MOVE * moveCount * prices.length;
         long initialWork = budget.getUsed();

@@ -8,13 +8,12 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds patterns of high dual value under fixed prices by a random walk. Each move removes a few entries and adds the best pair
  * of types that fits.
  */
-public final class HeuristicPricer {
+final class HeuristicPricer {
     private static final double WALK_TOLERANCE = 0.05;
     private static final int RANDOM_ENTRY_PERCENT = 10;
     private static final int MAX_CANDIDATE_COUNT = 512;
@@ -23,10 +22,8 @@ public final class HeuristicPricer {
 
     private static final double MAX_REPORTED_EXCESS_SHARE = 0.5;
     private static final int MAX_WINDOW_COUNT = 5;
-    /** Tiny types complete a pattern in thousands of nearly equal ways. Patterns of up to 3 entries are exempt. */
-    private static final int MAX_COLLECTED_PER_MOVE = 48;
 
-    /** Per move, unless it collects patterns. Among nearly equal types, every candidate passes the filter. */
+    /** Per move. Among nearly equal types, every candidate passes the filter. */
     private static final int MAX_PARTNER_WORK = 1500;
 
     private static final int MOVE_WORK = 450;
@@ -36,36 +33,22 @@ public final class HeuristicPricer {
     private static final int SETUP_WORK = 10_000;
     private static final int SETUP_WORK_PER_TYPE = 120;
 
-    /** Receives the patterns above a threshold that the moves of a walk come across, possibly more than once. */
-    public interface PatternCollector {
-        double getMinDualValue();
-
-        void add(Pattern pattern, double dualValue);
-    }
-
     private final SeededRandom random;
     private final RankedTypes ranked;
     private final MutablePattern pattern;
     private final int[] removedRanks = new int[3];
-    private final @Nullable PatternCollector collector;
-    /** A direct-mapped cache of the hashes of the partial patterns whose completions were collected. */
-    private final int[] collectedHashes;
 
     /** For each type, how much more excess dual value the reported patterns that hold it may have. */
     private final double[] excessAllowances;
 
-    private int collectedCount;
-
-    public HeuristicPricer(
-            PackingNode node, double[] prices, SeededRandom random, @Nullable PatternCollector collector) {
+    HeuristicPricer(PackingNode node, double[] prices, SeededRandom random) {
         this.random = random;
-        this.collector = collector;
+
         ranked = new RankedTypes(node, prices);
         pattern = new MutablePattern(node, ranked);
         excessAllowances = new double[prices.length];
         Arrays.setAll(excessAllowances, type -> MAX_REPORTED_EXCESS_SHARE * prices[type] * node.getCount(type));
         pattern.work += SETUP_WORK + (long) SETUP_WORK_PER_TYPE * prices.length;
-        collectedHashes = new int[collector == null ? 0 : 256 * Math.min(1024, Integer.highestOneBit(prices.length))];
     }
 
     /**
@@ -74,7 +57,7 @@ public final class HeuristicPricer {
      *
      * @return the dual value of that pattern, or {@code minDualValue}
      */
-    public double walk(
+    double walk(
             Pattern start,
             int anchorType,
             int moveCount,
@@ -104,7 +87,7 @@ public final class HeuristicPricer {
         }
         if (bestPattern != null) {
             sink.accept(bestPattern);
-            if (collector == null && bestDualValue > 1) {
+            if (bestDualValue > 1) {
                 recordExcess(bestPattern, anchorType, bestDualValue - 1);
             }
         }
@@ -142,7 +125,7 @@ public final class HeuristicPricer {
         if (addsRandomEntry) {
             addIfPresent(pattern.findFirstFit(random.nextInt(ranked.types.length), Double.NEGATIVE_INFINITY));
         }
-        boolean hasMoved = (collector == null || markCollected()) && addBestPair(minDualValue - pattern.getDualValue());
+        boolean hasMoved = addBestPair(minDualValue - pattern.getDualValue());
         pattern.tabuRank = NONE;
         if (hasMoved) {
             for (int rank = pattern.findFirstFit(0, 0); rank != NONE; rank = pattern.findFirstFit(rank, 0)) {
@@ -162,40 +145,34 @@ public final class HeuristicPricer {
     /** Adds the one or two types of the highest total price found, if that exceeds {@code minGain}. */
     private boolean addBestPair(double minGain) {
         double[] prices = ranked.prices;
-        long partnerWork = collector == null ? MAX_PARTNER_WORK : Long.MAX_VALUE;
+        long partnerWork = MAX_PARTNER_WORK;
         long packedResidual = pattern.packResidual();
         int bestFirst = pattern.findFirstFit(0, minGain);
         int bestSecond = NONE;
         double bestGain = bestFirst == NONE ? minGain : prices[bestFirst];
-        double collectedGain =
-                collector == null ? Double.POSITIVE_INFINITY : collector.getMinDualValue() - pattern.getDualValue();
-        collectedCount = 0;
-        collectCompletions(0);
-        double scannedGain = Math.min(bestGain, collectedGain);
-        int surplusRankCount = ranked.countRanksAbove(scannedGain / 2) - MAX_CANDIDATE_COUNT;
+        int surplusRankCount = ranked.countRanksAbove(bestGain / 2) - MAX_CANDIDATE_COUNT;
         int firstRank = surplusRankCount > MAX_CANDIDATE_COUNT ? random.nextInt(surplusRankCount) & -64 : 0;
         for (int scanned = 0;
-                scanned < MAX_CANDIDATE_COUNT && partnerWork > 0 && 2 * prices[firstRank] > scannedGain;
+                scanned < MAX_CANDIDATE_COUNT && partnerWork > 0 && 2 * prices[firstRank] > bestGain;
                 firstRank += 64) {
             long candidates = pattern.findCandidates(packedResidual, firstRank);
-            int windowCount = countWindows(firstRank, scannedGain);
+            int windowCount = countWindows(firstRank, bestGain);
             scanned += Long.bitCount(candidates);
             pattern.work += WORD_WORK + (CANDIDATE_WORK + (long) WINDOW_WORK * windowCount) * Long.bitCount(candidates);
             while (partnerWork > 0
-                    && (candidates = ranked.skipUnpairable(
-                                    candidates, firstRank, packedResidual, scannedGain, windowCount))
+                    && (candidates =
+                                    ranked.skipUnpairable(candidates, firstRank, packedResidual, bestGain, windowCount))
                             != 0) {
                 int first = firstRank + Long.numberOfTrailingZeros(candidates);
                 candidates &= candidates - 1;
                 long previousWork = pattern.work;
-                int second = findPartner(first, scannedGain);
+                int second = findPartner(first, bestGain);
                 partnerWork -= pattern.work - previousWork;
                 if (second != NONE && prices[first] + prices[second] > bestGain) {
                     bestGain = prices[first] + prices[second];
                     bestFirst = first;
                     bestSecond = second;
                 }
-                scannedGain = collectedCount < MAX_COLLECTED_PER_MOVE ? Math.min(bestGain, collectedGain) : bestGain;
             }
         }
         addIfPresent(bestFirst);
@@ -218,9 +195,7 @@ public final class HeuristicPricer {
         }
         pattern.addEntry(first);
         int second = pattern.findFirstFit(first, minGain - ranked.prices[first]);
-        if (second != NONE) {
-            collectCompletions(second);
-        }
+
         pattern.removeEntry(pattern.size() - 1);
         return second;
     }
@@ -228,29 +203,6 @@ public final class HeuristicPricer {
     private void addIfPresent(int rank) {
         if (rank != NONE) {
             pattern.addEntry(rank);
-        }
-    }
-
-    /** Returns whether the current partial pattern is new to the cache, and adds it. */
-    private boolean markCollected() {
-        long hash = pattern.computeHash();
-        int slot = (int) (hash >>> 40) & (collectedHashes.length - 1);
-        boolean isNew = collectedHashes[slot] != (int) hash;
-        collectedHashes[slot] = (int) hash;
-        return isNew;
-    }
-
-    /** Reports each pattern of the current entries and one more type from {@code fromRank} on. */
-    private void collectCompletions(int fromRank) {
-        for (int rank = fromRank; collector != null && collectedCount < MAX_COLLECTED_PER_MOVE; rank++) {
-            rank = pattern.findFirstFit(rank, collector.getMinDualValue() - pattern.getDualValue());
-            if (rank == NONE) {
-                return;
-            }
-            pattern.addEntry(rank);
-            collector.add(pattern.toPattern(), pattern.getDualValue());
-            collectedCount += pattern.size() > 3 ? 1 : 0;
-            pattern.removeEntry(pattern.size() - 1);
         }
     }
 }

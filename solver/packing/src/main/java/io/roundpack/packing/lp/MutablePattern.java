@@ -63,16 +63,6 @@ final class MutablePattern {
         return ranked.index.packResidual(residual);
     }
 
-    /** Returns a hash that does not depend on the order of the entries. */
-    long computeHash() {
-        long hash = 1;
-        for (int position = 0; position < size; position++) {
-            long mixed = (entries[position] + 1) * 0x9E3779B97F4A7C15L;
-            hash += (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
-        }
-        return hash;
-    }
-
     Pattern toPattern() {
         int[] types = new int[size];
         for (int position = 0; position < size; position++) {

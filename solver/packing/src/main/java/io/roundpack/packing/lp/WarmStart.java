@@ -6,9 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** An immutable snapshot of a pattern LP: its columns and the price of each type. */
 public final class WarmStart {
@@ -62,15 +60,6 @@ public final class WarmStart {
                 .sorted(Comparator.comparingDouble(column -> -column.value()))
                 .flatMap(column -> Collections.nCopies((int) Math.round(column.value()), column.pattern()).stream())
                 .toList();
-    }
-
-    public WarmStart removeColumns(List<Pattern> patterns) {
-        Set<Pattern> removed = new HashSet<>(patterns);
-        return new WarmStart(
-                columns.stream()
-                        .filter(column -> !removed.contains(column.pattern()))
-                        .toList(),
-                prices);
     }
 
     /** Sums the values of equal columns and keeps the {@code count} with the highest value plus dual value. */

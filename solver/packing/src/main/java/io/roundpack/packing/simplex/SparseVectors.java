@@ -29,10 +29,6 @@ public final class SparseVectors {
         starts[vectorCount] = entryCount;
     }
 
-    int getVectorCount() {
-        return vectorCount;
-    }
-
     int getEntryCount() {
         return entryCount;
     }

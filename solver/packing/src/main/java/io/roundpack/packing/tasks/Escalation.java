@@ -24,7 +24,6 @@ public final class Escalation {
     private static final TaskKind LOCAL_SEARCH = new LocalSearchTasks();
     private static final TaskKind BACKTRACKING_DIVE = new BacktrackingDiveTasks();
     private static final TaskKind RECOMBINATION = new RecombinationTasks();
-    private static final TaskKind STAGED_DIVE = new StagedDiveTasks();
 
     /**
      * In the order in which the kinds take slots and conclude a round. Kinds that can use only a few slots come first, and
@@ -51,11 +50,7 @@ public final class Escalation {
             new Rule(LOCAL_SEARCH, Escalation::needsLocalSearch, 0.05),
             new Rule(BACKTRACKING_DIVE, Escalation::needsIndependentDives, 0.5),
             new Rule(BACKTRACKING_DIVE, PlanningContext::mayImproveIncumbent, 0.08),
-            new Rule(RECOMBINATION, Escalation::needsRecombination, 0.45),
-            new Rule(
-                    STAGED_DIVE,
-                    context -> context.mayImproveIncumbent() && isLateSearch(context),
-                    context -> hasLargePatterns(context) ? 0.2 : 0.35));
+            new Rule(RECOMBINATION, Escalation::needsRecombination, 0.45));
 
     /** The search rounds that are left to the kinds whose rounds do not build on each other. */
     private static final int EARLY_ROUND_COUNT = 2;

@@ -14,7 +14,9 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -76,7 +78,7 @@ class LocalSearchTest {
         PackingNode node = new RootTypes(new Instance(
                         new long[] {Long.MAX_VALUE}, new long[][] {{half}, {half + 1}, {1}}))
                 .getNode();
-        assertThat(LocalSearch.completePlacement(node, List.of(), 1, 1, new WorkBudget(5_000_000)))
+        assertThat(LocalSearch.reduceHosts(node, FirstFitDecreasing.packItems(node), 1, 1, new WorkBudget(5_000_000)))
                 .isEmpty();
     }
 
@@ -86,7 +88,13 @@ class LocalSearchTest {
         List<Pattern> partial =
                 new ArrayList<>(planted.rootTypes.groupItems(planted.hosts).subList(0, 20));
         partial.add(partial.get(0));
-        List<Pattern> patterns = LocalSearch.completePlacement(planted.node, partial, 30, 1, new WorkBudget(AMPLE_WORK))
+        List<Pattern> patterns = LocalSearch.repairPlacement(
+                        planted.node,
+                        new double[planted.node.getTypeCount()],
+                        partial,
+                        30,
+                        new SeededRandom(1),
+                        new WorkBudget(AMPLE_WORK))
                 .orElseThrow();
         assertFeasiblePlacement(planted.node, patterns);
         assertThat(patterns).hasSizeLessThanOrEqualTo(30);
@@ -98,20 +106,23 @@ class LocalSearchTest {
                 .getNode()
                 .applyTogether(0, 1)
                 .applyApart(2, 2);
-        assertThat(LocalSearch.completePlacement(node, List.of(), 2, 1, new WorkBudget(5_000_000)))
-                .isEmpty();
-        assertFeasiblePlacement(
-                node,
-                LocalSearch.completePlacement(node, List.of(), 3, 1, new WorkBudget(AMPLE_WORK))
-                        .orElseThrow());
+        List<Pattern> singles = IntStream.range(0, node.getTypeCount())
+                .boxed()
+                .flatMap(type -> Collections.nCopies(node.getCount(type), Pattern.of(type)).stream())
+                .toList();
+        List<Pattern> patterns = LocalSearch.reduceHosts(node, singles, 2, 1, new WorkBudget(5_000_000))
+                .orElseThrow();
+        assertFeasiblePlacement(node, patterns);
+        assertThat(patterns).hasSize(3);
     }
 
     @Test
     void stopsSoonAfterTheBudgetIsExhausted() {
         PackingNode node = new PlantedInstance(4, new Shape(50, 6, 5, 1000, 1000), 1).node;
         WorkBudget budget = new WorkBudget(100_000_000);
-        assertThat(LocalSearch.completePlacement(node, List.of(), 49, 1, budget))
-                .isEmpty();
+        assertThat(LocalSearch.reduceHosts(node, FirstFitDecreasing.packItems(node), 49, 1, budget)
+                        .orElseThrow())
+                .hasSizeGreaterThan(49);
         assertThat(budget.getUsed()).isBetween(100_000_000L, 102_000_000L);
     }
 
