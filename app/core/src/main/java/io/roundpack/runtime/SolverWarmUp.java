@@ -15,7 +15,6 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Runs the kernels of round 1 on a throwaway instance, so that the JIT compiler has optimized them when a task needs them.
@@ -72,7 +71,7 @@ final class SolverWarmUp {
         WarmStart solution = WarmStartRecords.toWarmStart(WarmStartRecords.toRecord(lp.createSnapshot(2)));
         WorkBudget treeBudget = new WorkBudget(COUNT_TREE_BUDGET);
         while (!treeBudget.isExhausted()) {
-            new CountRepair(PriceVector.roundPrices(root, lp.copyPrices(), List.of()), treeBudget)
+            new CountRepair(PriceVector.roundPrices(root, lp.copyPrices()), treeBudget)
                     .repairPrices(
                             PriceVector.HOST_DUAL_VALUE,
                             PriceVector.HOST_DUAL_VALUE / 10,

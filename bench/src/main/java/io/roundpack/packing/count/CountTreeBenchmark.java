@@ -98,7 +98,7 @@ public class CountTreeBenchmark {
         for (int iteration = 0; iteration < 160; iteration++) {
             lp.runIteration(iteration < 80 ? 0.05 : 0.005, 5, budget);
         }
-        PriceVector prices = PriceVector.roundPrices(node, lp.copyPrices(), List.of());
+        PriceVector prices = PriceVector.roundPrices(node, lp.copyPrices());
         SizeClasses classes = new SizeClasses(prices, budget);
         return new CountModel(new Knapsack(prices, classes.order), classes.rows);
     }

@@ -56,7 +56,7 @@ public final class CountProver {
      * violate to it. Returns false if {@code budget} ran out in a tree.
      */
     public boolean attemptProof(ColumnGeneration lp, int maxBound, WorkBudget budget) {
-        PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices(), List.of());
+        PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices());
         int target = Math.min(maxBound, prices.computeBound(RootProver.PRICING_THRESHOLD));
         if (target <= bound) {
             return true;

@@ -7,7 +7,6 @@ import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
-import io.roundpack.packing.pricing.CertificateDraft;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
@@ -24,7 +23,6 @@ public final class RootProver {
      */
     public record Goal(int minBound, int maxBound, double maxWork) {}
 
-    private static final int HEURISTIC_PASS_COUNT = 4;
     private static final double INITIAL_STEP_SIZE = 0.03;
     private static final long INITIAL_LP_WORK_PER_TYPE = 400_000;
     private static final double FINAL_STEP_SIZE = 0.0002;
@@ -63,12 +61,6 @@ public final class RootProver {
         } while (budget.getRemaining() > lpWork / 4);
     }
 
-    /** Tunes the present prices of {@code lp}, and returns whether they promise no higher bound than is proposed. */
-    public boolean attemptProof(ColumnGeneration lp, WorkBudget budget) {
-        PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices(), List.of());
-        return proposeCertificate(prices, lp.createSnapshot(2), budget, violatedPatterns.andThen(lp::addColumn));
-    }
-
     /** Long steps cross the flat parts of the objective, and short ones leave few known patterns above a dual value of 1. */
     private static void annealPrices(ColumnGeneration lp, WorkBudget budget) {
         double totalWork = (double) budget.getRemaining();
@@ -83,60 +75,22 @@ public final class RootProver {
         }
     }
 
-    /** Adds columns and cuts to {@code master} until it proves the lowest useful bound, or neither helps any more. */
-    public void runCutLp(CutMaster master, WorkBudget budget) {
-        Consumer<Pattern> columns = violatedPatterns.andThen(master::addColumn);
-        long previousTotal = 0;
-        while (master.solveLp(budget)) {
-            WarmStart solution = master.getSolution();
-            ColumnGeneration heuristic = new ColumnGeneration(root, solution.limitColumns(0), random);
-            for (int pass = 0; pass < HEURISTIC_PASS_COUNT; pass++) {
-                heuristic.generateColumns(MOVE_COUNT, budget);
-            }
-            heuristic.createSnapshot(4).getColumns().forEach(column -> master.addColumn(column.pattern()));
-            PriceVector prices = master.roundPrices();
-            long total = prices.computeTotal();
-            long deficit = (goal.minBound() - 1) * PRICING_THRESHOLD - total;
-            WorkBudget slice = budget.createSlice(budget.getRemaining() / 3);
-            if (deficit < 0) {
-                if (proposeCertificate(prices, master.getSolution(), slice, columns)) {
-                    return;
-                }
-                master.addCuts(budget);
-                continue;
-            }
-            CertificateDraft draft = new CertificateDraft(prices, random);
-            draft.selectMultipliers(PRICING_THRESHOLD, slice);
-            draft.repairPrices(PRICING_THRESHOLD, slice.createSlice(200_000L * root.getTypeCount()), columns);
-            boolean hasSettled =
-                    prices.computeTotal() == total && Math.abs(total - previousTotal) < HOST_DUAL_VALUE / 10_000;
-            if (!master.addCuts(budget) && hasSettled) {
-                return;
-            }
-            previousTotal = total;
-        }
-    }
-
-    /** Proposes the highest bound that is cheap enough, and returns whether {@code prices} promise no higher one. */
-    private boolean proposeCertificate(
-            PriceVector prices, WarmStart solution, WorkBudget budget, Consumer<Pattern> columns) {
+    /** Proposes the highest bound that is cheap enough, and returns whether the prices of {@code lp} promise no higher one. */
+    public boolean attemptProof(ColumnGeneration lp, WorkBudget budget) {
+        PriceVector prices = PriceVector.roundPrices(root, lp.copyPrices());
         int promisedBound = Math.min(goal.maxBound(), prices.computeBound(PRICING_THRESHOLD));
-        solution.getColumns().forEach(column -> prices.repairPrices(column.pattern(), HOST_DUAL_VALUE));
-        budget.charge(200L * solution.getColumns().size());
+        List<WarmStart.Column> columns = lp.createSnapshot(2).getColumns();
+        columns.forEach(column -> prices.repairPrices(column.pattern(), HOST_DUAL_VALUE));
+        budget.charge(200L * columns.size());
         Goal remaining =
                 new Goal(getBound() + 1, Math.min(promisedBound, prices.computeBound(HOST_DUAL_VALUE)), goal.maxWork());
         if (remaining.minBound() <= remaining.maxBound()) {
             new CertificateTuner(prices, random)
-                    .tuneCertificate(remaining, budget, columns)
-                    .ifPresent(this::offerProposal);
+                    .tuneCertificate(remaining, budget, violatedPatterns.andThen(lp::addColumn))
+                    .filter(proposal -> proposal.certificate().getBound() > getBound())
+                    .ifPresent(proposal -> best = proposal);
         }
         return getBound() >= promisedBound;
-    }
-
-    private void offerProposal(Proposal proposal) {
-        if (proposal.certificate().getBound() > getBound()) {
-            best = proposal;
-        }
     }
 
     private int getBound() {

@@ -1,4 +1,4 @@
-/** Finds the prices for a root bound: as strong as the LP with cuts allows, and as cheap to prove as its slack allows. */
+/** Finds the prices for a root bound: as strong as the LP allows, and as cheap to prove as its slack allows. */
 @NullMarked
 package io.roundpack.packing.bound;
 

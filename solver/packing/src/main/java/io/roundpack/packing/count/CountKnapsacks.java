@@ -45,7 +45,7 @@ public final class CountKnapsacks {
         double[] prices = Arrays.stream(commonPrices)
                 .mapToDouble(price -> price == 0 ? 0 : Math.max(1.0 / HOST_DUAL_VALUE, scale * (double) price))
                 .toArray();
-        classes = new SizeClasses(PriceVector.roundPrices(node, prices, List.of()), budget);
+        classes = new SizeClasses(PriceVector.roundPrices(node, prices), budget);
     }
 
     /** Returns the tree of the knapsack with {@code prices}, which are non-negative and indexed by type. */
@@ -67,7 +67,7 @@ public final class CountKnapsacks {
                     .toArray();
             double[] shares = new double[typePrices.length];
             Arrays.setAll(shares, type -> (double) typePrices[type] / HOST_DUAL_VALUE);
-            prices = PriceVector.roundPrices(node, shares, List.of());
+            prices = PriceVector.roundPrices(node, shares);
             search = new CountSearch(new CountModel(new Knapsack(prices, order), classes.rows));
         }
 

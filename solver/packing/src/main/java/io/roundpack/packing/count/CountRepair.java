@@ -33,7 +33,7 @@ public final class CountRepair {
     private final CountSearch search;
     private final SizeClasses classes;
 
-    /** Creates a repair that modifies {@code prices}, which must have no cuts and a positive total. */
+    /** Creates a repair that modifies {@code prices}, which must have a positive total. */
     public CountRepair(PriceVector prices, WorkBudget budget) {
         this(prices, null, budget);
     }

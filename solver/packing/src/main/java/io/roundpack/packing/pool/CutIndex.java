@@ -5,7 +5,6 @@ import java.util.function.IntPredicate;
 
 /** Computes the non-zero coefficients of a pattern in a list of cuts. Not thread-safe. */
 final class CutIndex {
-    private final PatternPool pool;
     private final int[] denominators;
     /** For each type, pairs of a cut and the type's numerator in it. */
     private final int[][] entriesByType;
@@ -18,13 +17,13 @@ final class CutIndex {
     long work;
 
     /** Indexes the cuts of {@code allCuts} whose index {@code filter} accepts. */
-    CutIndex(PatternPool pool, List<RankOneCut> allCuts, IntPredicate filter) {
-        this.pool = pool;
+    CutIndex(int typeCount, List<RankOneCut> allCuts, IntPredicate filter) {
+
         denominators = allCuts.stream().mapToInt(RankOneCut::denominator).toArray();
         sums = new int[allCuts.size()];
         cuts = new int[allCuts.size() + 1];
         coefficients = new int[allCuts.size()];
-        int[] lengths = new int[pool.counts.length];
+        int[] lengths = new int[typeCount];
         for (int cut = 0; cut < allCuts.size(); cut++) {
             if (filter.test(cut)) {
                 allCuts.get(cut).types().forEach(type -> lengths[type] += 2);
@@ -45,11 +44,20 @@ final class CutIndex {
         }
     }
 
-    /** Fills {@link #cuts} and {@link #coefficients} for {@code pattern}, and returns their length. */
-    int computeCoefficients(int pattern) {
+    /** Returns the sum of {@code penalties} times the coefficients of the pattern from {@code types[start]} on. */
+    long computePenalty(int[] types, int start, int end, long[] penalties) {
+        long penalty = 0;
+        for (int entry = penalties.length == 0 ? -1 : computeCoefficients(types, start, end) - 1; entry >= 0; entry--) {
+            penalty = Math.addExact(penalty, Math.multiplyExact(penalties[cuts[entry]], coefficients[entry]));
+        }
+        return penalty;
+    }
+
+    /** Fills {@link #cuts} and {@link #coefficients} for the pattern from {@code types[start]} on, and returns their length. */
+    int computeCoefficients(int[] types, int start, int end) {
         int touchedCount = 0;
-        for (int entry = pool.starts[pattern]; entry < pool.starts[pattern + 1]; entry++) {
-            int[] entries = entriesByType[pool.types[entry]];
+        for (int entry = start; entry < end; entry++) {
+            int[] entries = entriesByType[types[entry]];
             for (int index = 0; index < entries.length; index += 2) {
                 int cut = entries[index];
                 int sum = sums[cut];
@@ -63,8 +71,8 @@ final class CutIndex {
         for (int index = 0; index < touchedCount; index++) {
             coefficients[index] = sums[cuts[index]] / denominators[cuts[index]];
         }
-        for (int entry = pool.starts[pattern]; entry < pool.starts[pattern + 1]; entry++) {
-            int[] entries = entriesByType[pool.types[entry]];
+        for (int entry = start; entry < end; entry++) {
+            int[] entries = entriesByType[types[entry]];
             for (int index = 0; index < entries.length; index += 2) {
                 sums[entries[index]] = 0;
             }

@@ -44,16 +44,18 @@ record EnumeratedPool(
             LpStart previous,
             int target,
             WorkBudget budget) {
+        PoolPrices prices = PoolPrices.fromArgument(definition.getPrices());
+        CutIndex index = new CutIndex(root.getTypeCount(), prices.cuts(), cut -> true);
         PoolEnumerator.Enumeration enumeration = PoolEnumerator.enumeratePatterns(
                 root,
                 definition.getPrices(),
                 definition.getMinDualValue(),
                 MAX_SIZE,
+                pattern -> index.computePenalty(pattern.toArray(), 0, pattern.size(), prices.penalties()),
                 pattern -> decisions.stream().allMatch(decision -> decision.admitsPattern(pattern)),
                 budget);
         LpStart start = previous.replacePatterns(enumeration.patterns(), new int[0], budget);
-        long gap = PoolPrices.fromArgument(definition.getPrices())
-                .evaluatePatterns(start.pool(), start.patterns(), target, budget)
+        long gap = prices.evaluatePatterns(start.pool(), start.patterns(), target, budget)
                 .gap();
         long maxGap = PriceVector.HOST_DUAL_VALUE - enumeration.minDualValue();
         PoolArgument argument = PoolArgument.newBuilder()

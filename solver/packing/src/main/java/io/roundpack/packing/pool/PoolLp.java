@@ -226,7 +226,7 @@ final class PoolLp {
                 upperBounds[row] = demands[row] + 1;
             }
         }
-        CutIndex index = new CutIndex(pool, cuts, cut -> true);
+        CutIndex index = new CutIndex(typeCount, cuts, cut -> true);
         for (int column = rowCount; column < costs.length; column++) {
             int pattern = columnPatterns[column - rowCount];
             for (int entry = pool.starts[pattern], copyCount = 1;
@@ -237,7 +237,8 @@ final class PoolLp {
                     copyCount = 0;
                 }
             }
-            for (int entry = index.computeCoefficients(pattern) - 1; entry >= 0; entry--) {
+            int cutCount = index.computeCoefficients(pool.types, pool.starts[pattern], pool.starts[pattern + 1]);
+            for (int entry = cutCount - 1; entry >= 0; entry--) {
                 columns.addEntry(typeCount + index.cuts[entry], index.coefficients[entry]);
             }
             columns.finishVector();

@@ -86,7 +86,7 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
             gap = Math.addExact(
                     gap, Math.multiplyExact(penalties[cut], cuts.get(cut).computeLimit(pool.counts)));
         }
-        CutIndex index = new CutIndex(pool, cuts, cut -> penalties[cut] > 0);
+        CutIndex index = new CutIndex(prices.length, cuts, cut -> penalties[cut] > 0);
         long[] reducedCosts = new long[patterns.length];
         for (int position = 0; position < patterns.length; position++) {
             int pattern = patterns[position];
@@ -94,9 +94,8 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
             for (int entry = pool.starts[pattern]; entry < pool.starts[pattern + 1]; entry++) {
                 cost -= prices[pool.types[entry]];
             }
-            for (int entry = cuts.isEmpty() ? -1 : index.computeCoefficients(pattern) - 1; entry >= 0; entry--) {
-                cost = Math.addExact(cost, Math.multiplyExact(penalties[index.cuts[entry]], index.coefficients[entry]));
-            }
+            cost = Math.addExact(
+                    cost, index.computePenalty(pool.types, pool.starts[pattern], pool.starts[pattern + 1], penalties));
             if (cost < 0) {
                 gap = Math.subtractExact(gap, Math.multiplyExact(cost, pool.computeHostLimit(pattern)));
             }

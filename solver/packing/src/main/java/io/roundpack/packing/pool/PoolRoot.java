@@ -1,7 +1,7 @@
 package io.roundpack.packing.pool;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.packing.bound.CutMaster;
+import io.roundpack.packing.bound.PreciseMaster;
 import io.roundpack.packing.hints.PoolRootPart;
 import io.roundpack.packing.hints.PoolRootRecord;
 import io.roundpack.packing.hints.PoolTreeRecord;
@@ -68,15 +68,15 @@ public final class PoolRoot {
             PackingNode root, WarmStart start, PoolRootPart part, SeededRandom random, WorkBudget budget) {
         int target = part.getTarget();
         PoolTreeRecord.Builder result = PoolTreeRecord.newBuilder().setAttemptedTarget(target);
-        CutMaster master = new CutMaster(root, start, List.of());
-        if (!master.solveLp(budget)) {
+        double[] lpPrices = PreciseMaster.computePrices(root, start, budget).orElse(null);
+        if (lpPrices == null) {
             return result.build();
         }
-        double[] prices = Arrays.stream(master.getSolution().copyPrices())
+        double[] prices = Arrays.stream(lpPrices)
                 .map(price -> price < MIN_PRICE ? 0 : price)
                 .toArray();
-        CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices, List.of()), random);
-        double gap = Math.max(0, target - master.getSolution().computeObjective(root));
+        CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices), random);
+        double gap = Math.max(0, target - new WarmStart(List.of(), lpPrices).computeObjective(root));
         double coreGap = selectCoreGap(draft, gap + NodeRelaxation.CORE_MARGIN, budget);
         if (coreGap < Math.min(gap, MIN_CORE_GAP)) {
             double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);
@@ -89,6 +89,7 @@ public final class PoolRoot {
                 pricing,
                 EnumeratedPool.computeMinDualValue(coreGap),
                 CORE_SIZE,
+                pattern -> 0,
                 pattern -> true,
                 budget.createSlice(budget.getRemaining() * 2 / 3));
         long enumerationWork = budget.getUsed() - initialWork;

@@ -61,15 +61,12 @@ final class PatternStack {
         }
     }
 
-    /** Returns the current pattern's dual value net of penalties. The pruning rules ignore penalties. */
     long getDualValue() {
-        return knapsack.priceVector.cuts.isEmpty()
-                ? nodes.dualValues[depth]
-                : knapsack.priceVector.computeDualValue(toPattern());
+        return nodes.dualValues[depth];
     }
 
     boolean isAboveThreshold() {
-        return nodes.dualValues[depth] > threshold && getDualValue() > threshold;
+        return getDualValue() > threshold;
     }
 
     /** Returns the number of nodes created so far. */

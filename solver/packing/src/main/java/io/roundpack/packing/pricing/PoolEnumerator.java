@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Lists the patterns of highest dual value by searching a pricing tree to its end. */
 public final class PoolEnumerator {
@@ -30,12 +31,15 @@ public final class PoolEnumerator {
     /**
      * Lists the non-empty feasible patterns of priced types that {@code filter} accepts and whose dual value is at least
      * {@code minDualValue}. Raises that threshold as far as needed to list at most {@code maxCount}.
+     *
+     * @param penalties what the cuts of {@code prices} take from a pattern's dual value; the pruning rules ignore them
      */
     public static Enumeration enumeratePatterns(
             PackingNode node,
             PriceArgument prices,
             long minDualValue,
             int maxCount,
+            ToLongFunction<Pattern> penalties,
             Predicate<Pattern> filter,
             WorkBudget budget) {
         BoundCertificate certificate =
@@ -51,11 +55,14 @@ public final class PoolEnumerator {
             hasMore = stack.advance(0, knapsack.size(), Math.min(BestPatterns.WORK_QUANTUM, budget.getRemaining()));
             stack.chargeWork(budget);
             if (hasMore && stack.isAboveThreshold()) {
-                budget.charge(WORK_PER_PATTERN);
-                unfilteredCount++;
                 Pattern pattern = stack.toPattern();
-                if (filter.test(pattern)) {
-                    entries.add(new Entry(pattern, stack.getDualValue()));
+                long dualValue = stack.getDualValue() - penalties.applyAsLong(pattern);
+                if (dualValue > threshold) {
+                    budget.charge(WORK_PER_PATTERN);
+                    unfilteredCount++;
+                    if (filter.test(pattern)) {
+                        entries.add(new Entry(pattern, dualValue));
+                    }
                 }
             }
             if (entries.size() > maxCount + (hasMore ? maxCount / 2 : 0)) {

@@ -23,7 +23,7 @@ public final class PriceCertificates {
      * @param prices indexed by type; a full host has a dual value of about 1, and a negative price counts as 0
      */
     public static Optional<BoundCertificate> createCertificate(PackingNode node, double[] prices, int bound) {
-        PriceVector rounded = PriceVector.roundPrices(node, prices, List.of());
+        PriceVector rounded = PriceVector.roundPrices(node, prices);
         Knapsack knapsack = Knapsack.sortByPrice(rounded, 1);
         if (bound < 2 || knapsack.size() == 0 || knapsack.prices[0] > rounded.computeThreshold(bound)) {
             return Optional.empty();
@@ -32,10 +32,9 @@ public final class PriceCertificates {
                 knapsack, MultiplierSelector.selectInitial(knapsack, new WorkBudget(Long.MAX_VALUE)), bound));
     }
 
-    /** Returns the prices and cuts of {@code certificate}. Only the verifier reads the relaxations of release 0.1.0. */
+    /** Returns the prices of {@code certificate}. Only the verifier reads the cuts and relaxations of earlier releases. */
     public static PriceVector readPrices(PackingNode node, BoundCertificate certificate) {
-        PriceArgument argument = certificate.getPrices();
-        return new PriceVector(node, Longs.toArray(argument.getPricesList()), argument.getCutsList());
+        return new PriceVector(node, Longs.toArray(certificate.getPrices().getPricesList()));
     }
 
     public static Knapsack readKnapsack(PackingNode node, BoundCertificate certificate) {
@@ -58,7 +57,7 @@ public final class PriceCertificates {
     }
 
     static BoundCertificate toCertificate(Knapsack knapsack, List<LagrangianBound> bounds, int bound) {
-        PriceArgument.Builder argument = PriceArgument.newBuilder().addAllCuts(knapsack.priceVector.cuts);
+        PriceArgument.Builder argument = PriceArgument.newBuilder();
         for (LagrangianBound lagrangian : bounds) {
             MultiplierVector.Builder vector = argument.addMultipliersBuilder();
             Arrays.stream(lagrangian.multipliers).forEach(vector::addValues);

@@ -2,61 +2,41 @@ package io.roundpack.packing.pricing;
 
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
-import io.roundpack.records.packing.SubsetRowCut;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 
-/** Integer prices of a node's types, with the penalties of subset-row cuts. */
+/** Integer prices of a node's types. */
 public final class PriceVector {
     /** The integer price that stands for an LP price of 1. */
     public static final int HOST_DUAL_VALUE = 1 << 24;
 
     public final PackingNode node;
-    final List<SubsetRowCut> cuts;
     private final long[] prices;
-    /** Empty if there are no cuts. */
-    private final List<BitSet> cutsByType = new ArrayList<>();
 
-    PriceVector(PackingNode node, long[] prices, List<SubsetRowCut> cuts) {
+    PriceVector(PackingNode node, long[] prices) {
         this.node = node;
         this.prices = prices;
-        this.cuts = cuts;
-        for (int type = 0; type < prices.length && !cuts.isEmpty(); type++) {
-            cutsByType.add(new BitSet());
-        }
-        for (int cut = 0; cut < cuts.size(); cut++) {
-            for (int type : cuts.get(cut).getTypesList()) {
-                cutsByType.get(type).set(cut);
-            }
-        }
     }
 
     /** Rounds LP prices, by which a full host has a dual value of about 1. A negative price counts as 0. */
-    public static PriceVector roundPrices(PackingNode node, double[] prices, List<SubsetRowCut> cuts) {
+    public static PriceVector roundPrices(PackingNode node, double[] prices) {
         long[] rounded = new long[node.getTypeCount()];
         Arrays.setAll(rounded, type -> Math.round(Math.max(0, prices[type]) * HOST_DUAL_VALUE));
-        return new PriceVector(node, rounded, cuts);
+        return new PriceVector(node, rounded);
     }
 
     public PriceVector copy() {
-        return new PriceVector(node, prices.clone(), cuts);
+        return new PriceVector(node, prices.clone());
     }
 
     public long getPrice(int type) {
         return prices[type];
     }
 
-    /** Returns the dual value of all the node's VMs, net of penalties. */
+    /** Returns the dual value of all the node's VMs. */
     public long computeTotal() {
         long total = 0;
         for (int type = 0; type < prices.length; type++) {
             total = Math.addExact(total, Math.multiplyExact(prices[type], node.getCount(type)));
-        }
-        for (SubsetRowCut cut : cuts) {
-            int copyCount = cut.getTypesList().stream().mapToInt(node::getCount).sum();
-            total = Math.subtractExact(total, Math.multiplyExact(cut.getPenalty(), copyCount / 2));
         }
         return total;
     }
@@ -76,19 +56,10 @@ public final class PriceVector {
         return Math.toIntExact(Math.floorDiv(computeTotal() - 1, threshold) + 1);
     }
 
-    /** Returns the dual value of {@code pattern}, net of penalties. */
     public long computeDualValue(Pattern pattern) {
         long dualValue = 0;
-        BitSet oddCuts = new BitSet();
         for (int index = 0; index < pattern.size(); index++) {
             dualValue = Math.addExact(dualValue, prices[pattern.getType(index)]);
-            if (!cuts.isEmpty()) {
-                BitSet typeCuts = cutsByType.get(pattern.getType(index));
-                for (int cut = typeCuts.nextSetBit(0); cut >= 0; cut = typeCuts.nextSetBit(cut + 1)) {
-                    dualValue -= oddCuts.get(cut) ? cuts.get(cut).getPenalty() : 0;
-                    oddCuts.flip(cut);
-                }
-            }
         }
         return dualValue;
     }

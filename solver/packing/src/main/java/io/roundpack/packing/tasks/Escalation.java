@@ -14,7 +14,6 @@ import java.util.List;
 public final class Escalation {
     private static final TaskKind COUNT_PROVER = new CountProverTasks();
     private static final TaskKind PRICING_PROVER = new PricingProverTasks();
-    private static final TaskKind CUT_PROVER = new CutProverTasks();
     private static final TaskKind REPAIR = new RepairTasks();
     private static final TaskKind ROOT_TREE = new RootTreeTasks();
     private static final TaskKind POOL_TREE = new PoolTreeTasks();
@@ -33,7 +32,6 @@ public final class Escalation {
             new Rule(COUNT_PROVER, Escalation::needsCountProver, 1),
             new Rule(PRICING_PROVER, Escalation::needsPricingProver, 1),
             new Rule(PRICING_PROVER, PricingProverTasks::mayReplaceTree, 1),
-            new Rule(CUT_PROVER, CutProverTasks::mayProveBound, 1),
             new Rule(REPAIR, context -> context.hints().getProof().hasRepair(), 1),
             new Rule(ROOT_TREE, PlanningContext::hasOpenRootTree, 1),
             new Rule(POOL_TREE, PoolTreeTasks::needsRoot, 1),

@@ -1,6 +1,6 @@
 package io.roundpack.packing.tasks;
 
-import io.roundpack.packing.bound.CutMaster;
+import io.roundpack.packing.bound.PreciseMaster;
 import io.roundpack.packing.hints.OpenGapRecord;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PoolRootPart;
@@ -192,7 +192,7 @@ final class PoolTreeTasks implements TaskKind {
                 && gap <= parameters.getMaxPoolGap()
                 && context.getPatternSize() <= parameters.getMaxPoolPatternSize()
                 && root.getTypeCount() > parameters.getMaxSmallTypeCount()
-                && root.getTypeCount() <= CutMaster.MAX_TYPE_COUNT
+                && root.getTypeCount() <= PreciseMaster.MAX_TYPE_COUNT
                 && singleTypeCount >= parameters.getMinPoolSingleTypeShare() * root.getTypeCount();
     }
 

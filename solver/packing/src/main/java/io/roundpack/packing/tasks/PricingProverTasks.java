@@ -76,7 +76,7 @@ final class PricingProverTasks implements TaskKind {
     }
 
     /** Returns the goal of any bound above the proven one, with a tree of the size that this attempt admits. */
-    static ProofGoal.Builder createGoal(PlanningContext context, RoundDraft round) {
+    private static ProofGoal.Builder createGoal(PlanningContext context, RoundDraft round) {
 
         PricingProverRecord history = context.hints().getPricingProver();
         int lowerBound = context.getClaimedBound();
@@ -101,18 +101,15 @@ final class PricingProverTasks implements TaskKind {
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
-        RootProver prover = createProver(task, input.getPricingProver());
-        prover.runProximalLp(task.getRootStart(), budget);
-        task.summary.setHasPricingAttempt(true);
-        prover.getProposal().ifPresent(task::reportProposal);
-    }
-
-    static RootProver createProver(TaskContext task, ProofGoal goal) {
-        return new RootProver(
+        ProofGoal goal = input.getPricingProver();
+        RootProver prover = new RootProver(
                 task.root,
                 new RootProver.Goal(goal.getMinBound(), goal.getMaxBound(), goal.getMaxWork()),
                 task.random,
                 task::addRootColumn);
+        prover.runProximalLp(task.getRootStart(), budget);
+        task.summary.setHasPricingAttempt(true);
+        prover.getProposal().ifPresent(task::reportProposal);
     }
 
     @Override

@@ -35,7 +35,7 @@ class CountSubtreeTest {
     void nodeAtAnyPathIsRefutedIfItHoldsACounterexample(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
-        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, List.of());
+        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices);
         long bestDualValue = knapsack.patterns.stream()
                 .mapToLong(prices::computeDualValue)
                 .max()
@@ -76,7 +76,7 @@ class CountSubtreeTest {
         RandomKnapsack instance = new RandomKnapsack(random);
         double[] units = new double[instance.prices.length];
         Arrays.setAll(units, type -> (1.0 + random.nextInt(3)) / PriceVector.HOST_DUAL_VALUE);
-        PriceVector prices = PriceVector.roundPrices(instance.node, units, List.of());
+        PriceVector prices = PriceVector.roundPrices(instance.node, units);
         int[] order = IntStream.range(0, units.length)
                 .filter(type -> instance.node.getCount(type) > 0)
                 .toArray();
@@ -108,8 +108,7 @@ class CountSubtreeTest {
         PackingNode node =
                 new RootTypes(new Instance(new long[] {9}, new long[][] {{1}, {1}, {1}, {1}, {2}})).getNode();
         CountModel model = new CountModel(
-                new Knapsack(PriceVector.roundPrices(node, new double[] {1, 1}, List.of()), new int[] {0, 1}),
-                List.of());
+                new Knapsack(PriceVector.roundPrices(node, new double[] {1, 1}), new int[] {0, 1}), List.of());
         for (int limit = 0; limit <= 4; limit++) {
             for (int childIndex = 0; childIndex < Branching.CHILD_COUNT; childIndex++) {
                 NodeLp lp = createLp(model);

@@ -32,7 +32,7 @@ class CountTreeTest {
     void isRefutedExactlyIfBruteForceFindsACounterexampleUnderAnyBudget(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
-        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, List.of());
+        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices);
         long bestDualValue = findBestDualValue(knapsack, prices);
         Assume.that(bestDualValue > 0);
         // The highest true bound, or the lowest false one.
@@ -53,7 +53,7 @@ class CountTreeTest {
     void repairLeavesNoPatternAboveTheThreshold(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
-        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, List.of());
+        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices);
         long bestDualValue = findBestDualValue(knapsack, prices);
         Assume.that(bestDualValue > 1);
         long threshold = random.nextInt(2) == 0 ? bestDualValue - 1 : bestDualValue * 3 / 4;
@@ -74,8 +74,7 @@ class CountTreeTest {
         PackingNode node = new RootTypes(new Instance(new long[] {100_000, 1_000_000}, demands)).getNode();
         double[] units = new double[node.getTypeCount()];
         Arrays.setAll(units, type -> Math.floor(node.getDemand(type, 0) / 2000.0) / 49);
-        BoundCertificate certificate =
-                CountRepair.createCertificate(PriceVector.roundPrices(node, units, List.of()), 52, budget);
+        BoundCertificate certificate = CountRepair.createCertificate(PriceVector.roundPrices(node, units), 52, budget);
 
         BoundTreeResult result = new CountTree(node, certificate).search(Subtree.ROOT, budget, pattern -> {});
 

@@ -4,7 +4,6 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Lists the feasible patterns of a node that reach a given dual value. */
@@ -30,7 +29,7 @@ public final class PatternEnumerator {
         long[] integerPrices = new long[node.getTypeCount()];
         Arrays.setAll(integerPrices, type -> (long) Math.ceil(Math.max(0, prices[type]) * PriceVector.HOST_DUAL_VALUE));
         long threshold = (long) Math.ceil(Math.max(0, minDualValue) * PriceVector.HOST_DUAL_VALUE) - 1;
-        Knapsack knapsack = Knapsack.sortByPrice(new PriceVector(node, integerPrices, List.of()), 0);
+        Knapsack knapsack = Knapsack.sortByPrice(new PriceVector(node, integerPrices), 0);
         PatternStack stack = new PatternStack(knapsack, MultiplierSelector.selectInitial(knapsack, budget));
         stack.reset(threshold);
         BestPatterns patterns = new BestPatterns(stack, maxCount);

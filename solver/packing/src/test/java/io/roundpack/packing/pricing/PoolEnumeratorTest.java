@@ -42,6 +42,6 @@ class PoolEnumeratorTest {
             prices.addPrices(1000 + type).addOrder(type);
         }
         return PoolEnumerator.enumeratePatterns(
-                node, prices.build(), 4000, maxCount, filter, new WorkBudget(Long.MAX_VALUE / 2));
+                node, prices.build(), 4000, maxCount, pattern -> 0, filter, new WorkBudget(Long.MAX_VALUE / 2));
     }
 }

@@ -11,15 +11,11 @@ import io.roundpack.packing.node.RandomInstances;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.BoundCertificate;
-import io.roundpack.records.packing.SubsetRowCut;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -29,10 +25,10 @@ class PriceRepairTest {
     private final WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
 
     @Property(tries = 1500, seed = "1")
-    void treeWithCutsIsRefutedExactlyIfANetDualValueExceedsTheThreshold(@ForAll long seed) {
+    void treeIsRefutedExactlyIfADualValueExceedsTheThreshold(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
-        BoundCertificate certificate = createCertificateWithCuts(knapsack, random);
+        BoundCertificate certificate = createCertificate(knapsack, random);
 
         BoundTreeResult result =
                 new PricingTree(knapsack.node, certificate).search(Subtree.ROOT, budget, pattern -> {});
@@ -44,7 +40,7 @@ class PriceRepairTest {
     void separatelyRepairedPartsCombineToATrueCertificate(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
-        BoundCertificate original = createCertificateWithCuts(knapsack, random);
+        BoundCertificate original = createCertificate(knapsack, random);
         double share = random.nextDouble();
 
         BoundCertificate combined = PriceRepair.combineParts(
@@ -71,7 +67,7 @@ class PriceRepairTest {
         PackingNode node = new RootTypes(RandomInstances.create(1, 120, 5, 1000, 4)).getNode();
         double[] prices = WarmStart.createCold(node).copyPrices();
         Arrays.setAll(prices, type -> 1.2 * prices[type]);
-        int bound = PriceVector.roundPrices(node, prices, List.of()).computeBound(PriceVector.HOST_DUAL_VALUE) - 1;
+        int bound = PriceVector.roundPrices(node, prices).computeBound(PriceVector.HOST_DUAL_VALUE) - 1;
         BoundCertificate original =
                 PriceCertificates.createCertificate(node, prices, bound).orElseThrow();
         WorkBudget wholePass = new WorkBudget(Long.MAX_VALUE);
@@ -103,17 +99,8 @@ class PriceRepairTest {
                 .repaired();
     }
 
-    private BoundCertificate createCertificateWithCuts(RandomKnapsack knapsack, SeededRandom random) {
-        List<SubsetRowCut> cuts = Stream.generate(() -> SubsetRowCut.newBuilder()
-                        .addAllTypes(IntStream.range(0, knapsack.prices.length)
-                                .filter(type -> random.nextInt(2) == 0)
-                                .boxed()
-                                .toList())
-                        .setPenalty(random.nextInt(PriceVector.HOST_DUAL_VALUE / 8))
-                        .build())
-                .limit(random.nextInt(3))
-                .toList();
-        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices, cuts);
+    private BoundCertificate createCertificate(RandomKnapsack knapsack, SeededRandom random) {
+        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices);
         int bound = prices.computeBound(PriceVector.HOST_DUAL_VALUE);
         Assume.that(bound >= 2);
         CertificateDraft draft = new CertificateDraft(prices, random);

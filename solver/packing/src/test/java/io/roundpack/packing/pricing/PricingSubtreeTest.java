@@ -18,13 +18,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Compares with brute force what a search from the root never sees: any sibling range, cuts, and very large prices. */
+/** Compares with brute force what a search from the root never sees: any sibling range, penalties, and very large prices. */
 class PricingSubtreeTest {
     /** At the larger scale, dual values exceed the int lanes of the pruning rules. */
     private static final double[] PRICE_SCALES = {1, 1, 300};
@@ -76,14 +77,19 @@ class PricingSubtreeTest {
         RandomKnapsack knapsack = new RandomKnapsack(random);
         BoundCertificate certificate = createCertificate(knapsack, 2, random);
         PriceVector prices = PriceCertificates.readPrices(knapsack.node, certificate);
+        long cutPenalty =
+                random.nextInt(2) * prices.getPrice(certificate.getPrices().getOrder(0)) / 2;
+        ToLongFunction<Pattern> penalties = pattern -> cutPenalty
+                * (Arrays.stream(pattern.toArray()).filter(type -> type < 3).count() / 2);
         Pattern boundary = knapsack.patterns.get(random.nextInt(knapsack.patterns.size()));
         int maxCount = 1 + random.nextInt(40);
 
         PoolEnumerator.Enumeration pool = PoolEnumerator.enumeratePatterns(
                 knapsack.node,
                 certificate.getPrices(),
-                Math.max(1, prices.computeDualValue(boundary) + random.nextInt(2)),
+                Math.max(1, prices.computeDualValue(boundary) - penalties.applyAsLong(boundary) + random.nextInt(2)),
                 maxCount,
+                penalties,
                 pattern -> true,
                 new WorkBudget(Long.MAX_VALUE / 2));
 
@@ -92,7 +98,8 @@ class PricingSubtreeTest {
                 .hasSizeLessThanOrEqualTo(maxCount)
                 .containsExactlyInAnyOrderElementsOf(knapsack.patterns.stream()
                         .filter(pattern -> Arrays.stream(pattern.toArray()).allMatch(type -> prices.getPrice(type) > 0))
-                        .filter(pattern -> prices.computeDualValue(pattern) >= pool.minDualValue())
+                        .filter(pattern -> prices.computeDualValue(pattern) - penalties.applyAsLong(pattern)
+                                >= pool.minDualValue())
                         .toList());
     }
 
@@ -111,7 +118,7 @@ class PricingSubtreeTest {
         assertThatIllegalArgumentException().isThrownBy(() -> new PricingTree(node, certificate.build()));
     }
 
-    /** Returns a claim that may be false. Half of them have a cut. */
+    /** Returns a claim that may be false. */
     private static BoundCertificate createCertificate(RandomKnapsack knapsack, int bound, SeededRandom random) {
         double scale = PRICE_SCALES[random.nextInt(PRICE_SCALES.length)];
         Optional<BoundCertificate> created = PriceCertificates.createCertificate(
@@ -119,19 +126,7 @@ class PricingSubtreeTest {
                 Arrays.stream(knapsack.prices).map(price -> scale * price).toArray(),
                 bound);
         Assume.that(created.isPresent());
-        BoundCertificate.Builder certificate = created.get().toBuilder();
-        List<Integer> types = certificate.getPrices().getOrderList().stream()
-                .limit(3)
-                .sorted()
-                .toList();
-        if (random.nextInt(2) == 0) {
-            long minPrice = types.stream()
-                    .mapToLong(certificate.getPrices()::getPrices)
-                    .min()
-                    .orElseThrow();
-            certificate.getPricesBuilder().addCutsBuilder().addAllTypes(types).setPenalty(minPrice / 2);
-        }
-        return certificate.build();
+        return created.get();
     }
 
     /** The path may be infeasible, pruned or already above the threshold. */

@@ -7,7 +7,6 @@ import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PriceArgument;
-import io.roundpack.records.packing.SubsetRowCut;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,21 +60,16 @@ public final class RandomKnapsack {
         int[] allCopies = IntStream.range(0, node.getTypeCount())
                 .flatMap(type -> IntStream.generate(() -> type).limit(node.getCount(type)))
                 .toArray();
-        long total = computeNetDualValue(certificate.getPrices(), allCopies);
+        long total = sumPrices(certificate.getPrices(), allCopies);
         return total > 0
                 && patterns.stream()
-                        .allMatch(pattern -> computeNetDualValue(certificate.getPrices(), pattern.toArray())
-                                        * (certificate.getBound() - 1)
-                                < total);
+                        .allMatch(pattern ->
+                                sumPrices(certificate.getPrices(), pattern.toArray()) * (certificate.getBound() - 1)
+                                        < total);
     }
 
-    private static long computeNetDualValue(PriceArgument argument, int[] types) {
-        long dualValue = Arrays.stream(types).mapToLong(argument::getPrices).sum();
-        for (SubsetRowCut cut : argument.getCutsList()) {
-            dualValue -= cut.getPenalty()
-                    * (Arrays.stream(types).filter(cut.getTypesList()::contains).count() / 2);
-        }
-        return dualValue;
+    private static long sumPrices(PriceArgument argument, int[] types) {
+        return Arrays.stream(types).mapToLong(argument::getPrices).sum();
     }
 
     private void addPatterns(int[] prefix, int firstType) {

@@ -48,7 +48,7 @@ class StrategyTest {
             a tree would prove the incumbent | 2 | 400 | 190 | phase: PROOF proof {certificate {bound: 200} work: 1e7 open_round_count: 0} | bound_tree
             a short proof is under way | 5 | 32 | 195 | phase: SEARCH root_lp {objective: 197.2} proof {certificate {bound: 197} work: 1e10 repair {}} | repair
             the prices were refuted | 5 | 32 | 199 | phase: SEARCH root_lp {objective: 199.5} count_prover {lacks_catalogue: true} proof {certificate {bound: 200} work: 1e12 repair {}} | repair root_lp
-            dives have failed | 6 | 400 | 199 | phase: SEARCH search_round_count: 4 root_lp {objective: 198.2} | backtracking_dive cut_prover local_search recombination root_lp
+            dives have failed | 6 | 400 | 199 | phase: SEARCH search_round_count: 4 root_lp {objective: 198.2} | backtracking_dive local_search recombination root_lp
             """)
     void plansTheKindsThatHaveWork(
             String situation, int round, int slotCount, int lowerBound, @Nullable String hints, String expectedKinds)

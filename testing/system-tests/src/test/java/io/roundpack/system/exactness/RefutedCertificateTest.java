@@ -1,6 +1,5 @@
 package io.roundpack.system.exactness;
 
-import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -26,7 +25,6 @@ import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
-import io.roundpack.records.packing.SubsetRowCut;
 import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.runtime.VerifierChecks;
 import io.roundpack.search.FrontierSummary;
@@ -42,7 +40,6 @@ import io.roundpack.verifier.ledger.ProofChecker;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,7 +63,6 @@ class RefutedCertificateTest {
 
     enum Kind {
         PRICING_TREE,
-        PRICING_TREE_WITH_CUTS,
         COUNT_TREE
     }
 
@@ -211,13 +207,7 @@ class RefutedCertificateTest {
             WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
             double[] prices = new double[root.getTypeCount()];
             Arrays.setAll(prices, type -> 1.0 / 3 + (type < 3 ? 0.1 + random.nextDouble() / 4 : 0));
-            List<SubsetRowCut> cuts = kind == Kind.PRICING_TREE_WITH_CUTS
-                    ? List.of(SubsetRowCut.newBuilder()
-                            .addAllTypes(List.of(0, 4, 5))
-                            .setPenalty(HOST_DUAL_VALUE / 50)
-                            .build())
-                    : List.of();
-            PriceVector vector = PriceVector.roundPrices(root, prices, cuts);
+            PriceVector vector = PriceVector.roundPrices(root, prices);
             int bound = HOST_COUNT + random.nextInt(2);
             if (kind == Kind.COUNT_TREE) {
                 return CountRepair.createCertificate(vector, bound, budget);

@@ -24,7 +24,7 @@ enum SolverMode {
     WHOLE_SOLVER,
     /** The two trees alone must find and prove the optimum. */
     TREES_ONLY,
-    /** The packing tree runs on pattern pools, with no cut prover and no search for placements beside it. */
+    /** The packing tree runs on pattern pools, with no search for placements beside it. */
     POOL_TREE,
     /** Budgets of a few work units make every subtree cross many rounds. */
     TINY_BUDGETS,

@@ -46,13 +46,12 @@ class TaskKindQualityTest {
     @CsvSource(delimiter = '|', textBlock = """
             # kind            | shape        | VMs | rounds | hosts | bound | other disabled kinds
             opening           | CATALOGUE    | 600 | 2      | 82 | 82 |
-            count_prover      | CATALOGUE    | 600 | 3      | 82 | 82 | opening pricing_prover cut_prover
+            count_prover      | CATALOGUE    | 600 | 3      | 82 | 82 | opening pricing_prover
             root_lp           | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover local_search
-            pricing_prover    | HEAVY_TAILED | 300 | 8      | 86 | 86 | opening count_prover cut_prover pool_tree packing_tree
-            cut_prover        | ODD_CYCLES   | 6   | 8      | 4 | 4 | packing_tree
+            pricing_prover    | HEAVY_TAILED | 300 | 8      | 86 | 86 | opening count_prover pool_tree packing_tree
             local_search      | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover root_lp
             backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover local_search root_lp packing_tree
-            recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover cut_prover pool_tree local_search backtracking_dive root_lp packing_tree
+            recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover pool_tree local_search backtracking_dive root_lp packing_tree
             """)
     void theKindNarrowsTheGap(
             String kind,
