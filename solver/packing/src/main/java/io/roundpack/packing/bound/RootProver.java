@@ -62,7 +62,7 @@ public final class RootProver {
     }
 
     /** Long steps cross the flat parts of the objective, and short ones leave few known patterns above a dual value of 1. */
-    private static void annealPrices(ColumnGeneration lp, WorkBudget budget) {
+    public static void annealPrices(ColumnGeneration lp, WorkBudget budget) {
         double totalWork = (double) budget.getRemaining();
         while (!budget.isExhausted()) {
             double remainingShare = budget.getRemaining() / totalWork;

@@ -1,11 +1,12 @@
 package io.roundpack.packing.pool;
 
 import com.google.common.primitives.Ints;
-import io.roundpack.packing.bound.PreciseMaster;
+import io.roundpack.packing.bound.RootProver;
 import io.roundpack.packing.hints.PoolRootPart;
 import io.roundpack.packing.hints.PoolRootRecord;
 import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.hints.PseudoCostRecord;
+import io.roundpack.packing.lp.ColumnGeneration;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.PackingNode;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 /** Solves the root LP with cuts over a core of patterns, and estimates the size of the tree below it. */
 public final class PoolRoot {
     private static final int CORE_SIZE = 80_000;
+    private static final long LP_WORK_PER_TYPE = 1_200_000;
     /** A type with a lower price is left out: it would multiply the patterns and add nothing to the bound. */
     private static final double MIN_PRICE = 1e-4;
     /** The reduced cost for which the multipliers are chosen. */
@@ -68,15 +70,14 @@ public final class PoolRoot {
             PackingNode root, WarmStart start, PoolRootPart part, SeededRandom random, WorkBudget budget) {
         int target = part.getTarget();
         PoolTreeRecord.Builder result = PoolTreeRecord.newBuilder().setAttemptedTarget(target);
-        double[] lpPrices = PreciseMaster.computePrices(root, start, budget).orElse(null);
-        if (lpPrices == null) {
-            return result.build();
-        }
-        double[] prices = Arrays.stream(lpPrices)
+        // Every part must solve the same LP, so the seed is not the task's.
+        ColumnGeneration master = new ColumnGeneration(root, start, new SeededRandom(target));
+        RootProver.annealPrices(master, budget.createSlice(LP_WORK_PER_TYPE * root.getTypeCount()));
+        double[] prices = Arrays.stream(master.copyPrices())
                 .map(price -> price < MIN_PRICE ? 0 : price)
                 .toArray();
         CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices), random);
-        double gap = Math.max(0, target - new WarmStart(List.of(), lpPrices).computeObjective(root));
+        double gap = Math.max(0, target - master.getObjective());
         double coreGap = selectCoreGap(draft, gap + NodeRelaxation.CORE_MARGIN, budget);
         if (coreGap < Math.min(gap, MIN_CORE_GAP)) {
             double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);

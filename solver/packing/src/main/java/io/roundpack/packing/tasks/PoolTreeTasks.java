@@ -1,6 +1,5 @@
 package io.roundpack.packing.tasks;
 
-import io.roundpack.packing.bound.PreciseMaster;
 import io.roundpack.packing.hints.OpenGapRecord;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PoolRootPart;
@@ -39,6 +38,7 @@ final class PoolTreeTasks implements TaskKind {
 
     private static final double MAX_WEIGHT = 20;
     private static final int MAX_ROOT_TASK_COUNT = 12;
+    private static final int MAX_TYPE_COUNT = 2000;
     private static final double MAX_ESTIMATE_ERROR = 5;
 
     private static final long EXTENSION_FACTOR = 4;
@@ -192,7 +192,7 @@ final class PoolTreeTasks implements TaskKind {
                 && gap <= parameters.getMaxPoolGap()
                 && context.getPatternSize() <= parameters.getMaxPoolPatternSize()
                 && root.getTypeCount() > parameters.getMaxSmallTypeCount()
-                && root.getTypeCount() <= PreciseMaster.MAX_TYPE_COUNT
+                && root.getTypeCount() <= MAX_TYPE_COUNT
                 && singleTypeCount >= parameters.getMinPoolSingleTypeShare() * root.getTypeCount();
     }
 
