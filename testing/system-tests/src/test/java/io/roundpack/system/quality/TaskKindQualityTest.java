@@ -36,6 +36,8 @@ class TaskKindQualityTest {
         CATALOGUE,
         /** Five log-normal demands at about three VMs per host. */
         HEAVY_TAILED,
+        /** The same at about 2.6 VMs per host. */
+        SPARSE,
         /** Five log-normal demands at about 25 VMs per host. */
         DENSE,
         /** Two triples in which any two VMs, and no VMs of different triples, share a host. The LP value is 3. */
@@ -49,6 +51,10 @@ class TaskKindQualityTest {
             count_prover      | CATALOGUE    | 600 | 3      | 82 | 82 | opening pricing_prover
             root_lp           | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover local_search
             pricing_prover    | HEAVY_TAILED | 300 | 8      | 86 | 86 | opening count_prover pool_tree packing_tree
+            repair            | HEAVY_TAILED | 272 | 4      | 78 | 76 |
+            root_tree         | HEAVY_TAILED | 300 | 6      | 87 | 86 | opening count_prover local_search backtracking_dive recombination
+            pool_tree         | SPARSE       | 316 | 5      | 122 | 122 |
+            packing_tree      | ODD_CYCLES   | 6   | 4      | 4 | 4 |
             local_search      | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover root_lp
             backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover local_search root_lp packing_tree
             recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover pool_tree local_search backtracking_dive root_lp packing_tree
@@ -123,6 +129,7 @@ class TaskKindQualityTest {
         int medianSize = switch (shape) {
             case CATALOGUE -> 6_000;
             case DENSE -> 3_400;
+            case SPARSE -> 28_000;
             case HEAVY_TAILED, ODD_CYCLES -> 22_000;
         };
         for (long[] row : demands) {
