@@ -55,7 +55,7 @@ class TaskKindQualityTest {
             root_tree         | HEAVY_TAILED | 300 | 6      | 87 | 86 | opening count_prover local_search backtracking_dive recombination
             pool_tree         | SPARSE       | 316 | 5      | 122 | 122 |
             packing_tree      | ODD_CYCLES   | 6   | 4      | 4 | 4 |
-            local_search      | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover root_lp
+            local_search      | HEAVY_TAILED | 269 | 2      | 74 | 72 | backtracking_dive root_lp pricing_prover count_prover
             backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover local_search root_lp packing_tree
             recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover pool_tree local_search backtracking_dive root_lp packing_tree
             """)
