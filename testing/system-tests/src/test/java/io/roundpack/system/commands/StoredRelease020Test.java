@@ -20,6 +20,7 @@ class StoredRelease020Test extends CommandTestBase {
     @CsvSource({
         "count-tree, 42, 42,",
         "pool-tree, 29, 29,",
+        "cut-prover, 4, 4,",
         "current-hosts, 8, 8,",
         "move-limit, 10, 8, current-hosts.csv",
         "clusters, 5, 5, clusters.csv"
@@ -52,7 +53,7 @@ class StoredRelease020Test extends CommandTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"open-count-tree, 42", "open-pool-tree, 29"})
+    @CsvSource({"open-count-tree, 42", "open-pool-tree, 29", "open-cut-prover, 4"})
     void anUnfinishedRunResumesFromItsLastRound(String name, int optimum) throws IOException {
         copyDirectory(DIRECTORY.resolve(name));
         List<String> digests = output.readStateDigests();
