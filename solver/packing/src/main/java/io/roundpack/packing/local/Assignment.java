@@ -29,7 +29,7 @@ final class Assignment {
     }
 
     /** Assigns each item to its entry of {@code hosts}, which is below {@code hostCount} or {@link #NO_HOST}. */
-    private Assignment(ScaledItems items, int[] hosts, int hostCount) {
+    Assignment(ScaledItems items, int[] hosts, int hostCount) {
         this.items = items;
         this.hostCount = hostCount;
         node = items.node;
@@ -62,6 +62,15 @@ final class Assignment {
 
     int getHostCount() {
         return hostCount;
+    }
+
+    /** Returns the initial host count, which {@link #addHost} must not exceed. */
+    int getHostLimit() {
+        return itemsByHost.length;
+    }
+
+    int getHost(int item) {
+        return hostByItem[item];
     }
 
     /** Returns the live list, which callers may reorder but not otherwise modify. */
@@ -105,7 +114,7 @@ final class Assignment {
         }
     }
 
-    /** Moves {@code outgoing} from {@code host} to {@code otherHost}, and {@code incoming} back. */
+    /** Moves {@code outgoing} from {@code host} to {@code otherHost}, which may be {@link #NO_HOST}, and {@code incoming} back. */
     void exchangeItems(int host, IntList outgoing, int otherHost, IntList incoming) {
         for (int index = 0; index < outgoing.size(); index++) {
             moveItem(outgoing.get(index), otherHost);
@@ -114,7 +123,9 @@ final class Assignment {
             moveItem(incoming.get(index), host);
         }
         updateExcesses(host);
-        updateExcesses(otherHost);
+        if (otherHost != NO_HOST) {
+            updateExcesses(otherHost);
+        }
     }
 
     /** Returns the number of conflicting pairs on {@code host} once {@code incoming} has replaced {@code outgoing}. */
@@ -152,28 +163,40 @@ final class Assignment {
         }
     }
 
-    /** Unassigns the items of the host with the lowest sum of squared norms, and gives its index to the last host. */
-    void removeSmallestHost() {
-        int smallestHost = 0;
-        double minSize = Double.POSITIVE_INFINITY;
+    /** Adds an empty host and returns its index. */
+    int addHost() {
+        updateExcesses(hostCount);
+        return hostCount++;
+    }
+
+    /** Removes the host whose items have the lowest sum of {@code prices}, and returns the index that it had. */
+    int removeCheapestHost(double[] prices) {
+        int cheapestHost = 0;
+        double lowestPrice = Double.POSITIVE_INFINITY;
         for (int host = 0; host < hostCount; host++) {
-            double size = 0;
+            double price = 0;
             for (int index = 0; index < itemsByHost[host].size(); index++) {
-                size += items.squaredNorms[itemsByHost[host].get(index)];
+                price += prices[itemsByHost[host].get(index)];
             }
-            if (size < minSize) {
-                minSize = size;
-                smallestHost = host;
+            if (price < lowestPrice) {
+                lowestPrice = price;
+                cheapestHost = host;
             }
         }
-        for (int item : itemsByHost[smallestHost].toArray()) {
+        removeHost(cheapestHost);
+        return cheapestHost;
+    }
+
+    /** Unassigns the items of {@code host} and gives its index to the last host. */
+    void removeHost(int host) {
+        for (int item : itemsByHost[host].toArray()) {
             moveItem(item, NO_HOST);
         }
         hostCount--;
         for (int item : itemsByHost[hostCount].toArray()) {
-            moveItem(item, smallestHost);
+            moveItem(item, host);
         }
-        updateExcesses(smallestHost);
+        updateExcesses(host);
     }
 
     /** Returns the patterns of the non-empty hosts. */

@@ -28,6 +28,10 @@ final class IntList {
         return values[index];
     }
 
+    int getRandom(SeededRandom random) {
+        return values[random.nextInt(size)];
+    }
+
     void add(int value) {
         if (size == values.length) {
             values = Arrays.copyOf(values, 2 * size);
@@ -36,7 +40,7 @@ final class IntList {
     }
 
     /** Returns the first index of {@code value}, which must be present. */
-    private int indexOf(int value) {
+    int indexOf(int value) {
         int index = 0;
         while (values[index] != value) {
             index++;
@@ -47,6 +51,12 @@ final class IntList {
     /** Removes one occurrence of {@code value}, which must be present. */
     void removeValue(int value) {
         values[indexOf(value)] = values[--size];
+    }
+
+    void swap(int firstIndex, int secondIndex) {
+        int value = values[firstIndex];
+        values[firstIndex] = values[secondIndex];
+        values[secondIndex] = value;
     }
 
     void clear() {

@@ -240,8 +240,8 @@ final class OverloadSearch {
         }
         IntList hostItems = assignment.getItems(host);
         hostItems.shuffle(random);
-
-        int count = entries.enumerateSubsets(hostItems, first, slotsPerHost);
+        entries.startEnumeration(first);
+        int count = entries.enumerateSubsets(hostItems, slotsPerHost);
         entryCounts[host] = count;
         Arrays.fill(block.initialScores, start, start + count, -computeCost(host));
         for (int dimension = 0; dimension < dimensionCount; dimension++) {

@@ -2,8 +2,6 @@ package io.roundpack.packing.dive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roundpack.packing.local.PlantedInstance;
-import io.roundpack.packing.local.PlantedInstance.Shape;
 import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.RandomInstances;
@@ -29,24 +27,6 @@ class LpRoundingTest {
         solved.assertFeasible(incumbent);
         assertThat(incumbent.getHostCount()).isEqualTo(solved.computeRoundedUpLpValue());
         assertThat(budget.getUsed()).isLessThan(WorkBudget.UNITS_PER_SECOND / 20);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 10})
-    void fillsFiveDimensionsToNinetyEightPercentDespiteConflicts(int groupSize) {
-        SolvedInstance solved =
-                new SolvedInstance(new PlantedInstance(1, new Shape(60, 7, 5, 9800, 10_000), groupSize).instance);
-        Incumbent incumbent = solved.createFirstFitIncumbent(60);
-
-        LpRounding.searchPlacement(
-                solved.root,
-                solved.solution,
-                incumbent,
-                new SeededRandom(1),
-                new WorkBudget(20 * WorkBudget.UNITS_PER_SECOND));
-
-        solved.assertFeasible(incumbent);
-        assertThat(incumbent.getHostCount()).isEqualTo(60);
     }
 
     @ParameterizedTest

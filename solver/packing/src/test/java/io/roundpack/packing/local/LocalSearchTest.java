@@ -58,8 +58,18 @@ class LocalSearchTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 10})
-    void fillsFiveDimensionsToNinetySixPercentDespiteConflicts(int groupSize) {
-        assertReachesPlantedHostCount(new Shape(60, 7, 5, 9600, 10_000), groupSize);
+    void fillsFiveDimensionsToNinetyEightPercentDespiteConflicts(int groupSize) {
+        assertReachesPlantedHostCount(new Shape(60, 7, 5, 9800, 10_000), groupSize);
+    }
+
+    @Test
+    void ejectionSearchAloneLeavesAtMostOneHostOfItems() {
+        PackingNode node = new PlantedInstance(2, new Shape(50, 8, 8, 9300, 10_000), 5).node;
+        List<Pattern> partial = new EjectionSearch(
+                        new ScaledItems(node), 50, 55, new SeededRandom(1), new WorkBudget(300_000_000))
+                .runPass();
+        assertThat(partial).allMatch(node::isFeasible).hasSizeLessThanOrEqualTo(50);
+        assertThat(FirstFitDecreasing.repairPatterns(node, partial)).hasSizeLessThanOrEqualTo(50);
     }
 
     @Test
@@ -142,7 +152,7 @@ class LocalSearchTest {
         assertThat(patterns).hasSize(shape.hostCount());
     }
 
-    /** A search that runs the vectorized kernel. */
+    /** A search that runs both kernels. */
     static final class FixedSearch {
         private FixedSearch() {}
 

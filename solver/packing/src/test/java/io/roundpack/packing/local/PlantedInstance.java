@@ -17,7 +17,7 @@ public final class PlantedInstance {
     /** Each host is filled to {@code load} of {@code capacity} in every dimension. */
     public record Shape(int hostCount, int itemsPerHost, int dimensionCount, long load, long capacity) {}
 
-    public final Instance instance;
+    final Instance instance;
     final int[] hosts;
     final RootTypes rootTypes;
     public final PackingNode node;
