@@ -4,12 +4,9 @@ import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.records.ledger.RunSpec;
-import io.roundpack.service.proto.LeaseEnd;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What drivers need from their cluster. Thread-safe. */
@@ -23,12 +20,6 @@ interface DriverHost {
     CompletableFuture<JobResult> submitJob(Job job) throws IOException;
 
     int getWorkerCount();
-
-    /** Returns the end of the run's lease if another process drives it. */
-    default Optional<CompletableFuture<LeaseEnd>> leaseRun(
-            RunInfo run, RunSpec spec, Duration timeLimit, int attemptIndex) {
-        return Optional.empty();
-    }
 
     void recordDriverStart();
 

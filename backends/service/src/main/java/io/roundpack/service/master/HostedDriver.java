@@ -12,7 +12,6 @@ import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.rpc.Backoff;
-import io.roundpack.service.proto.LeaseEnd;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
@@ -167,14 +166,6 @@ final class HostedDriver {
         RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
         Duration timeLimit =
                 Duration.ofNanos(searches ? deadlineNanos - context.ticker().read() : 0);
-        CompletableFuture<LeaseEnd> lease =
-                context.host().leaseRun(run, spec, timeLimit, failureCount).orElse(null);
-        if (lease != null) {
-            var unused = pool.recordStep(this, 1);
-            continueAfter(
-                    lease, () -> finishRun(CloseReason.parseText(lease.get().getCloseReason())));
-            return;
-        }
         RoundLoop loop = new RoundLoop(
                 // The step writes each commit itself, once it has started the next job.
                 new DriverEnvironment(

@@ -5,27 +5,18 @@ import io.roundpack.batch.JobResult;
 import io.roundpack.batch.cluster.master.BatchMaster;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.records.ledger.RunSpec;
-import io.roundpack.service.proto.LeaseEnd;
 import io.roundpack.store.CrashPoints;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.RunCatalog;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves drivers from the leader's own catalog and scheduler. */
 record LeaderHost(
-        RunCatalog catalog,
-        BatchMaster batchMaster,
-        MasterMetrics metrics,
-        RunWatches watches,
-        CrashPoints crashPoints,
-        AtomicReference<LeasedDriverService> leases)
+        RunCatalog catalog, BatchMaster batchMaster, MasterMetrics metrics, RunWatches watches, CrashPoints crashPoints)
         implements DriverHost {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHost.class);
 
@@ -43,12 +34,6 @@ record LeaderHost(
     @Override
     public CompletableFuture<JobResult> submitJob(Job job) throws IOException {
         return batchMaster.submitJob(job);
-    }
-
-    @Override
-    public Optional<CompletableFuture<LeaseEnd>> leaseRun(
-            RunInfo run, RunSpec spec, Duration timeLimit, int attemptIndex) {
-        return Optional.ofNullable(leases.get()).map(service -> service.leaseRun(run, spec, timeLimit, attemptIndex));
     }
 
     @Override

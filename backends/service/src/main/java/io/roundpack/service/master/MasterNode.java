@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** One master. A single port serves clients, workers and the other masters. */
 public final class MasterNode implements Closeable {
@@ -67,10 +66,8 @@ public final class MasterNode implements Closeable {
             RunWatches watches = new RunWatches();
             ScheduledExecutorService driverThreads = DaemonThreads.createPool("driver", DRIVER_THREAD_COUNT);
             resources.register(driverThreads::shutdown);
-            LeaderHost host =
-                    new LeaderHost(catalog, batchMaster, metrics, watches, crashPoints, new AtomicReference<>());
             DriverContext context = new DriverContext(
-                    host,
+                    new LeaderHost(catalog, batchMaster, metrics, watches, crashPoints),
                     function,
                     new TrialProcess(
                             options.runs().trialCommand(), options.runs().getRunHeapBytes()),
@@ -85,11 +82,6 @@ public final class MasterNode implements Closeable {
 
             List<BindableService> services = new ArrayList<>(batchMaster.getServices());
             services.add(replica.getService());
-            if (LeasedDriverService.ENABLED) {
-                LeasedDriverService leases = new LeasedDriverService(host, context, options, credentials);
-                host.leases().set(leases);
-                services.add(leases);
-            }
             services.add(new RunService(
                     supervisor,
                     new RunQueries(catalog, function, supervisor, watches),

@@ -184,7 +184,7 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         return result;
     }
 
-    static <T> void respond(StreamObserver<T> response, CompletableFuture<T> result) {
+    private static <T> void respond(StreamObserver<T> response, CompletableFuture<T> result) {
         // With a handler, gRPC discards the response to a cancelled call and does not throw.
         ((ServerCallStreamObserver<T>) response).setOnCancelHandler(() -> {});
         var unused = result.whenComplete((value, failure) -> {
