@@ -67,6 +67,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
                             "term",
                             "applied_index",
                             "active_runs",
+                            "queued_runs",
                             "disk_free_mib",
                             "problem"),
                     masters);
@@ -90,15 +91,26 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
     private static Map<String, Object> describeMaster(HostAndPort address, MasterStatus status) {
         return ImmutableMap.of(
-                "address", address.toString(),
-                "role", status.getRole(),
-                "code_version", status.getCodeVersion(),
-                "term", status.getTerm(),
-                "applied_index", status.getAppliedIndex(),
-                "fetched_packs", status.getFetchedPackCount(),
-                "active_runs", status.getActiveRunCount(),
-                "disk_free_mib", status.getDiskFreeBytes() >> 20,
-                "problem", status.getProblem());
+                "address",
+                address.toString(),
+                "role",
+                status.getRole(),
+                "code_version",
+                status.getCodeVersion(),
+                "term",
+                status.getTerm(),
+                "applied_index",
+                status.getAppliedIndex(),
+                "fetched_packs",
+                status.getFetchedPackCount(),
+                "active_runs",
+                status.getActiveRunCount(),
+                "queued_runs",
+                status.getQueuedRunCount(),
+                "disk_free_mib",
+                status.getDiskFreeBytes() >> 20,
+                "problem",
+                status.getProblem());
     }
 
     private static Map<String, Object> describeWorkers(WorkerGroup group) {

@@ -131,7 +131,9 @@ final class RunQueries {
         if (run.isOpen()) {
             DriverPool drivers = supervisor.getDrivers();
             if (drivers.isQueued(run.runId())) {
-                status.setQueuedRunCount(Math.max(1, drivers.countQueuedRuns()));
+                status.setCause(
+                        "The run is queued. The leader admits its %d queued runs in the order of their deadlines."
+                                .formatted(Math.max(1, drivers.countQueuedRuns())));
             }
             drivers.findLastError(run.runId())
                     .ifPresent(error -> status.setCause(String.valueOf(error.getMessage()))

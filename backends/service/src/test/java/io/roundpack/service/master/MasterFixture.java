@@ -50,6 +50,9 @@ abstract class MasterFixture {
     /** Gets the problem definition whenever the master loads one. */
     volatile Consumer<String> loadListener = definition -> {};
 
+    /** Runs whenever the worker loads a problem. */
+    volatile Runnable taskListener = () -> {};
+
     private final Credentials credentials = Credentials.createEphemeral();
 
     @TempDir
@@ -69,7 +72,10 @@ abstract class MasterFixture {
         worker = Worker.start(
                 new WorkerOptions("worker", List.of(address), 1, Optional.empty()),
                 credentials,
-                createFunction(),
+                new SearchTaskFunction(CODE_VERSION, definition -> {
+                    taskListener.run();
+                    return PROBLEM;
+                }),
                 () -> {});
     }
 

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,23 @@ class RunLifecycleTest extends MasterFixture {
         client.deleteRun("run");
 
         assertThatThrownBy(() -> client.getRunStatus("run")).hasMessageContaining("has no run");
+    }
+
+    @Test
+    void aRunThatWaitsForADriverSaysSoAndStartsWhenAnotherEnds() throws IOException {
+        // Any one driver fills the drivers' share of this heap.
+        restartMaster(new RunPolicy(Optional.empty(), 4096, List.of()));
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        taskListener = release::join;
+        submitRun("first", 1);
+        waitForStatus("first", status -> status.getCommitCount() == 1);
+
+        submitRun("second", 1);
+
+        assertThat(client.getRunStatus("second").getCause()).contains("is queued");
+        assertThat(registry.get("roundpack.runs.queued").gauge().value()).isOne();
+        release.complete(true);
+        assertThat(waitForStop("second").getStop().getReason()).isEqualTo(StopReason.MAX_ROUNDS);
     }
 
     @Test
