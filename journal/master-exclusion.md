@@ -68,4 +68,53 @@ Three master processes on one busy machine, one killed for good, a second killed
 
 `MembershipSoak` then passed 12 seeds of 32 random stops, partitions and restored disks each, with every acknowledged commit.
 
-One case still needs an operator, who empties the old disk: an old copy with another exclusion, while a change is half committed.
+## A test that failed on busy machines
+
+`fullRestartWaitsForAllThreeAndStartsFromTheNewestLog` failed in two releases. On two cores beside four busy threads it failed in 2 of 5 runs of
+its class, and its first half alone in 4 of 90. We expected missed heartbeats. There were two other causes.
+
+**An exclusion on old evidence.** The periodic probes lag by up to 400 ms. A follower that had been down for over 1 s caught up, all
+masters reported health, and only then did the leader exclude it. The test next stopped the other follower, which left no quorum. An operator's
+rolling restart does the same. The leader now reports a change first, and then asks both peers again. The first half then passed 90 of 90.
+
+**A leader that is elected during a change.** Ratis 3.3.0 starts a term with an entry that holds only the new side of a joint
+configuration. It keeps the appender of the removed master, and every later readmission failed with "Found duplicated element".
+
+That also breaks the safety argument above, whose first step says that the final entry follows a committed joint one. A, elected under
+an uncommitted joint entry, has {A, B} in its log while B and C may still commit without it. In the other direction, A can commit
+{A, B, C} with C alone, while B's intact log ends in {A, B}. Either loses a commit if one disk is then restored and C is absent. This was found by
+reading, and not reproduced.
+
+Each change now passes through a *provisional* {A, B}, marked by the members' priority, which proves nothing to a restarting master.
+The real {A, B} and the readmission are each proposed only when the provisional one is committed, so both members hold it whatever
+an election skips. The extra change also removes the leftover appender.
+
+The first version of that failed `exclusionOnAnOldDiskHasNoEffectAfterAReadmission` in 4 of 5 busy runs, and one seed of the soak. An old copy
+could now end in a change that lacks C on both sides, and Ratis refused C its vote. A starting master now sets its log aside whenever
+it excludes a master whose own log is newer and has it as a member. That also covers the half-committed change that used to need an operator.
+
+## Two live masters
+
+Pause C for 7 s, continue it, and kill the leader A 0.3 s later. C had been excluded and not yet readmitted, so B and C were alive and
+elected nobody until A returned.
+
+**Once C is excluded, no safe design lets B and C take over.** Suppose that they do, and commit. Then C dies, B is restored from a copy made
+during the exclusion, and A, which was only cut off, hears from B. In a second history C died at the start, A was cut off just as long,
+and B restarted with its intact disk. A's state, B's disk and all messages are equal in both. The exclusion exists so that A and B
+proceed in the second, and in the first that loses the commit. Leases do not help, since B's silence is equally long in both.
+So each exclusion trades "the returning master can stand in" for "the other two can restart", and only its timing is free.
+
+| Option | Effect |
+|---|---|
+| Readmit faster | The leader now looks every 20 ms, not 200. It still needs A, and does nothing if A dies during the pause |
+| Wait longer for every silent master | After a power loss, a restart of one of the others blocks the cluster for that much longer |
+| **Tell a paused process from a lost machine** | Chosen. The kernel of a paused process accepts TCP connections. Such a master keeps its vote for 5 minutes |
+
+| Three processes on one busy machine | 0.2.0 | Now |
+|---|---|---|
+| Paused for 7 s, leader killed 0.3 s after it continues | No leader in 15 s | A leader after 1.7 s |
+| Paused for 25 s | Not run | 1.6 s |
+| Leader killed during the pause | Not run | 0.2 s after the follower continues |
+
+The price is that a master which restarts during another's pause waits for it. A master that is cut off, or whose whole machine is
+paused, is still excluded: after about 9 s now, with the second probe. The window remains for it until it is readmitted.
