@@ -110,15 +110,15 @@ Ratis sends no heartbeat while it waits for a follower's fsync, and steps down a
 follower that answers probes as having replied. A longer grace for silent followers was rejected: a leader that is cut off would keep its workers that much longer.
 
 Waiting callers first checked their term every 100 ms. With 2,000 of them and all three masters on three busy cores, no night finished
-in 18 s. At one check per second, and with the smaller definition, 645 per second did. With one follower stopped for 7 s and then the other for 6 s, 400 nights per
+in the measured 6 s. At one check per second, and with the smaller definition, 645 per second did. With one follower stopped for 7 s and then the other for 6 s, 400 nights per
 second went on without an error, at a p99 of 176 ms (busy).
 
 | Leader's fault, with 2,000 open runs | New leader | First commit | A commit in every run |
 |---|---|---|---|
 | Silent, at 400 nights/s | 1.1 s | 1.3 s | 1.7 s |
 | Killed, at 400 nights/s | 1.6 s | 1.8 s | 2.2 s |
-| Killed, saturated, about 70,000 stored runs | 1.5 s | 1.7 s | 2.1 s |
-| Silent, saturated on a contended host, about 80,000 stored runs | 1.4 s | 1.9 s | 2.8 s |
+| Killed, saturated, an estimated 60,000 stored runs | 1.5 s | 1.7 s | 2.1 s |
+| Silent, saturated on a contended host, an estimated 70,000 stored runs | 1.4 s | 1.9 s | 2.8 s |
 
 The new leader had never led. Most of the time is the election timeout, whose worst case is 2.4 s, and a split vote adds about 1 s.
 

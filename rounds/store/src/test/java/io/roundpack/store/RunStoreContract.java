@@ -29,7 +29,7 @@ public abstract class RunStoreContract {
         return Blob.of(ByteString.copyFromUtf8(text));
     }
 
-    public static Blob createRandomBlob(Random random, int byteCount) {
+    private static Blob createRandomBlob(Random random, int byteCount) {
         byte[] content = new byte[byteCount];
         random.nextBytes(content);
         return Blob.of(ByteString.copyFrom(content));
