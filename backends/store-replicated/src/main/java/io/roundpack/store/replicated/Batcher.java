@@ -67,30 +67,36 @@ final class Batcher<Q, R> {
         return entry.result();
     }
 
+    /** Everything that allocates is inside the {@code try}, so that a full heap neither ends the thread nor drops a request. */
     private void handleBatches(Handler<Q, R> handler) {
         Thread.currentThread().setName(name);
+        List<Entry<Q, R>> batch = new ArrayList<>();
+        Throwable error = null;
         long nextStartNanos = System.nanoTime();
-        try {
-            while (true) {
-                List<Entry<Q, R>> batch = takeBatch(nextStartNanos);
+        while (true) {
+            try {
+                if (error != null) {
+                    failRequests(batch, Thread.currentThread().isInterrupted() ? createStopError() : error);
+                    error = null;
+                }
+                batch.clear();
+                fillBatch(batch, nextStartNanos);
                 nextStartNanos = System.nanoTime()
                         + Math.min(MAX_INTERVAL_NANOS, (batch.size() - 1) * INTERVAL_NANOS_PER_REQUEST);
-                try {
-                    List<R> results = handler.handleBatch(Lists.transform(batch, Entry::request));
-                    for (int index = 0; index < batch.size(); index++) {
-                        batch.get(index).result().complete(results.get(index));
-                    }
-                } catch (IOException | RuntimeException | OutOfMemoryError e) {
-                    Throwable error = Thread.currentThread().isInterrupted() ? createStopError() : e;
-                    batch.forEach(entry -> entry.result().completeExceptionally(error));
+                List<R> results = handler.handleBatch(Lists.transform(batch, Entry::request));
+                for (int index = 0; index < batch.size(); index++) {
+                    batch.get(index).result().complete(results.get(index));
                 }
+            } catch (IOException | RuntimeException | OutOfMemoryError e) {
+                error = e;
+            } catch (InterruptedException e) {
+                failQueuedRequests();
+                return;
             }
-        } catch (InterruptedException e) {
-            failQueuedRequests();
         }
     }
 
-    private synchronized List<Entry<Q, R>> takeBatch(long startNanos) throws InterruptedException {
+    private synchronized void fillBatch(List<Entry<Q, R>> batch, long startNanos) throws InterruptedException {
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
@@ -102,19 +108,21 @@ final class Batcher<Q, R> {
         while (queue.isEmpty()) {
             wait();
         }
-        List<Entry<Q, R>> batch = new ArrayList<>();
-        long batchBytes = 0;
+        long initialQueuedBytes = queuedBytes;
         do {
-            batchBytes += queue.element().byteCount();
-            batch.add(queue.remove());
-        } while (!queue.isEmpty() && batchBytes + queue.element().byteCount() <= maxBatchBytes);
-        queuedBytes -= batchBytes;
-        return batch;
+            batch.add(queue.element());
+            queuedBytes -= queue.remove().byteCount();
+        } while (!queue.isEmpty()
+                && initialQueuedBytes - queuedBytes + queue.element().byteCount() <= maxBatchBytes);
+    }
+
+    private void failRequests(Iterable<Entry<Q, R>> entries, Throwable error) {
+        entries.forEach(entry -> entry.result().completeExceptionally(error));
     }
 
     private synchronized void failQueuedRequests() {
         stopped = true;
-        queue.forEach(entry -> entry.result().completeExceptionally(createStopError()));
+        failRequests(queue, createStopError());
         queue.clear();
     }
 

@@ -38,6 +38,9 @@ final class PackStore {
     /** Small, because the removal of one pack rewrites its whole segment. */
     private static final int SEGMENT_BYTES = 16 << 20;
 
+    /** Commits wait for one such write. */
+    private static final int COMPACTION_WRITE_BYTES = 1 << 20;
+
     private static final String SEGMENT_SUFFIX = ".segment";
     private static final int MAX_INDEXED_RUN_COUNT = 8192;
 
@@ -206,20 +209,29 @@ final class PackStore {
                 .sum();
         directory.checkSpaceForCompaction(byteCount);
         List<NewEntry> copies = new ArrayList<>();
+        long copiedBytes = 0;
         for (StoredEntry entry : liveEntries) {
             copies.add(
                     new NewEntry(entry.runNumber(), entry.id(), entry.location().readContent()));
-        }
-        synchronized (this) {
-            // A pack may have been repaired or removed since it was read.
-            copies.removeIf(copy -> table.findLocation(copy.runNumber(), copy.id())
-                    .filter(location -> location.file().equals(file))
-                    .isEmpty());
-            if (!copies.isEmpty()) {
-                appendEntries(copies).forEach(table::putEntry);
+            copiedBytes += entry.location().maxLength();
+            if (copiedBytes >= COMPACTION_WRITE_BYTES) {
+                movePacks(file, copies);
+                copies = new ArrayList<>();
+                copiedBytes = 0;
             }
         }
+        movePacks(file, copies);
         return byteCount;
+    }
+
+    private synchronized void movePacks(Path source, List<NewEntry> copies) throws IOException {
+        // A pack may have been repaired or removed since it was read.
+        copies.removeIf(copy -> table.findLocation(copy.runNumber(), copy.id())
+                .filter(location -> location.file().equals(source))
+                .isEmpty());
+        if (!copies.isEmpty()) {
+            appendEntries(copies).forEach(table::putEntry);
+        }
     }
 
     private void deleteFile(Path file) throws IOException {

@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 /**
  * The runs of a cluster. Every method except {@link #peekRun} is linearizable, and may be repeated after a failure.
  * Concurrent calls share their writes and round trips. Under overload a call waits; it throws {@link
- * NotLeaderException} only if this master does not lead, or stops leading. A method that needs an existing run rejects an unknown id with {@link
- * Reason#RUN_NOT_OPEN}.
+ * NotLeaderException} only if this master does not lead, or stops leading. A method that needs an existing run rejects
+ * an unknown id with {@link Reason#RUN_NOT_OPEN}.
  */
 public final class RunCatalog {
     /** A pack holds one such blob and up to 4 MiB of others, and must fit in one message. */
@@ -146,7 +146,7 @@ public final class RunCatalog {
         return run.isPresent();
     }
 
-    /** Returns a view of the run's store. A driver must put blobs and commit them through the same view. */
+    /** Returns a view of the run's store. Blobs from {@code putBlobs} must be committed through the same view. */
     public RunStore openStore(String runId) throws IOException {
         return openStore(runId, CrashPoints.NONE);
     }
