@@ -23,6 +23,8 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     private static final long MAX_RESERVE_MILLIS = 10_000;
     private static final int RESERVE_DIVISOR = 50;
     private static final int VMS_PER_RESERVE_MILLISECOND = 10;
+    /** The verifier replays the moves of every plan before the result is written. */
+    private static final int VMS_PER_REPLAY_MILLISECOND = 15;
     /** An entry is one demand or one group membership. */
     private static final int ENTRIES_PER_RESERVE_MILLISECOND = 80;
     // A caller of the Java API has no start-up to measure, and its output code is still cold.
@@ -56,7 +58,8 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
         long entryCount = IntStream.range(0, instance.getItemCount())
                 .mapToLong(item -> instance.getDimensionCount() + instance.copyConflictGroups(item).length)
                 .sum();
-        return Math.max(vmMillis, Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND));
+        return Math.max(vmMillis, Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND))
+                + workload.getVms().size() / VMS_PER_REPLAY_MILLISECOND;
     }
 
     /** Returns the time until the result must be on disk, or a fixed allowance if the deadline is long past. */
