@@ -124,7 +124,10 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                 try {
                     return new RunPack(runNumber, store.readPack(runNumber, id)).toMessage();
                 } catch (IOException e) {
-                    LOGGER.warn("Cannot send pack {} to another master: {}", id, e.toString());
+                    // A master that lags also asks for the packs of deleted runs.
+                    if (store.holdsPack(runNumber, id)) {
+                        LOGGER.warn("Cannot send pack {} to another master: {}", id, e.toString());
+                    }
                 }
             }
             throw Status.NOT_FOUND.asException();
