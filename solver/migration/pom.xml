@@ -22,6 +22,11 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../records/src/main/proto</importPath>
+          </importPaths>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -11,6 +11,7 @@ import io.roundpack.engine.state.RoundState;
 import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RoundLedger;
 import io.roundpack.records.ledger.TaskRecord;
+import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.Refinement;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
@@ -32,18 +33,56 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
         return new RoundState(state.round(), search, state.proof(), state.rootCertificate(), state.feedback());
     }
 
-    int countRounds() {
-        return refinement.countRounds();
+    Refinement.Reserve estimateReserve(RoundState state) {
+        Refinement.Reserve reserve = refinement.estimateReserve(createLimits(state, 0));
+        return new Refinement.Reserve(
+                reserve.roundCount(), Math.min(reserve.budget(), options.planning().budgetLimit()), reserve.slotCount());
     }
 
     RoundRequest requestRound(RoundState state, ByteString content, int completedRoundCount) {
+        return refinement
+                .planRound(replaceHints(state, content).search(), createLimits(state, completedRoundCount))
+                .limitLength(options.planning().budgetLimit());
+    }
+
+    /** Returns the tasks that follow the first of {@code heuristicCount} heuristics of round 1. */
+    RoundRequest requestFollowUps(RoundState state, int heuristicCount) {
+        long minBudget = options.planning().minBudget();
+        List<HeuristicTask> tasks = refinement.planFollowUps(
+                replaceHints(state, ByteString.EMPTY).search(), new RoundLimits(1, heuristicCount, minBudget, minBudget));
+        return new RoundRequest(1, tasks, 0, 0).limitLength(options.planning().budgetLimit());
+    }
+
+    private RoundLimits createLimits(RoundState state, int completedRoundCount) {
         long minBudget = options.planning().minBudget();
         int slotCount = new SlotLimit(options.slotCount(), state.feedback()).getSlotCount();
-        return refinement
-                .planRound(
-                        replaceHints(state, content).search(),
-                        new RoundLimits(completedRoundCount + 1, slotCount, minBudget, minBudget))
-                .limitLength(options.planning().budgetLimit());
+        return new RoundLimits(completedRoundCount + 1, slotCount, minBudget, minBudget);
+    }
+
+    /**
+     * Adds the results of the follow-ups to the search's first round, if one of them is for the new incumbent's objective.
+     *
+     * @param initialObjective that of round 0
+     */
+    MergedRound mergeFollowUps(
+            MergedRound round, int initialObjective, List<Optional<ByteString>> results, boolean shortened)
+            throws InvalidProtocolBufferException {
+        List<ByteString> outputs = new ArrayList<>();
+        int bestObjective = Integer.MAX_VALUE;
+        for (Optional<ByteString> bytes : results) {
+            TaskResult result = TaskResult.parseFrom(bytes.orElse(ByteString.EMPTY));
+            if (!result.getRefinement().isEmpty()) {
+                outputs.add(result.getRefinement());
+                bestObjective = Math.min(
+                        bestObjective,
+                        result.hasImprovedSolution() ? result.getImprovedSolution().getObjective() : initialObjective);
+            }
+        }
+        if (bestObjective > round.state().search().incumbent().objective()) {
+            return round;
+        }
+        Solution merged = refinement.mergeResults(replaceHints(round.state(), ByteString.EMPTY).search(), outputs);
+        return round.withRefinement(createUpdate(round.state(), merged, shortened ? 0 : 1, false));
     }
 
     /**
@@ -76,6 +115,16 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
                 ? new Solution(previous.getObjective(), content)
                 : refinement.mergeResults(replaceHints(state, content).search(), outputs);
         int roundCount = previous.getCompletedRoundCount() + (outputs.isEmpty() || shortened ? 0 : 1);
+        return new MergedRound(
+                new RoundState(
+                        state.round() + 1, state.search(), state.proof(), state.rootCertificate(), state.feedback()),
+                ledger.build(),
+                schedule.summarizeTaskKinds(workByKind),
+                Optional.empty(),
+                Optional.of(createUpdate(state, merged, roundCount, true)));
+    }
+
+    private MergedRound.RefinementUpdate createUpdate(RoundState state, Solution merged, int roundCount, boolean isOwnRound) {
         Blob blob = Blob.of(merged.content());
         RefinementRecord record = RefinementRecord.newBuilder()
                 .setContent(Blobs.createReference(blob))
@@ -86,18 +135,11 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
                                 : refinement.getDeliveredObjective(
                                         replaceHints(state, merged.content()).search()))
                 .setCompletedRoundCount(roundCount)
-                .setFinished(roundCount >= countRounds()
-                        || requestRound(state, merged.content(), roundCount)
+                .setFinished(requestRound(state, merged.content(), roundCount)
                                 .heuristics()
                                 .isEmpty())
-                .setOwnRound(true)
+                .setOwnRound(isOwnRound)
                 .build();
-        return new MergedRound(
-                new RoundState(
-                        state.round() + 1, state.search(), state.proof(), state.rootCertificate(), state.feedback()),
-                ledger.build(),
-                schedule.summarizeTaskKinds(workByKind),
-                Optional.empty(),
-                Optional.of(new MergedRound.RefinementUpdate(record, blob)));
+        return new MergedRound.RefinementUpdate(record, blob);
     }
 }

@@ -10,7 +10,9 @@ import io.roundpack.engine.merge.CertificateChecker;
 import io.roundpack.engine.merge.RoundMerger;
 import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.plan.RoundSchedule;
 import io.roundpack.engine.plan.RoundScheduler;
+import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.plan.SlotLimit;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
@@ -18,6 +20,7 @@ import io.roundpack.engine.state.RoundState;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RunSpec;
+import io.roundpack.search.Refinement;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchProblem;
@@ -116,7 +119,7 @@ public final class RoundLoop implements Closeable {
                 refinementRounds.isPresent() && !last.getRefinement().getFinished();
         reserveRefinementTime();
         Optional<StopReason> stopReason = findStopReason();
-        boolean refines = isUnfinished && (last.hasRefinement() || stopReason.isPresent());
+        boolean refines = isUnfinished && (last.getRefinement().getOwnRound() || stopReason.isPresent());
         if (refines) {
             clock.releaseReserve();
             stopReason = findExhaustedLimit();
@@ -163,11 +166,9 @@ public final class RoundLoop implements Closeable {
     /** The first round of the search gets all the time that there is: it gains the most. */
     private void reserveRefinementTime() {
         if (refinementRounds.isPresent() && log.getLastManifest().getCompleteTaskCount() > 0) {
-            RoundRequest request = refinementRounds.get().requestRound(state, ByteString.EMPTY, 0);
+            Refinement.Reserve reserve = refinementRounds.get().estimateReserve(state);
             clock.reserveRounds(
-                    refinementRounds.get().countRounds(),
-                    request.getLength(),
-                    request.countSlots(),
+                    reserve.roundCount(), reserve.budget(), reserve.slotCount(),
                     environment.workerCount().getAsInt());
         }
     }
@@ -205,13 +206,42 @@ public final class RoundLoop implements Closeable {
                 planning.minBudget(),
                 state.feedback().getSuggestedBudget(),
                 planning.objectiveTarget());
+        RoundRequest request = problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
+                .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback()));
+        if (state.round() == 0 && refinementRounds.isPresent()) {
+            return startFirstRound(request, refinementRounds.get());
+        }
         return executor.startRound(
                 state,
-                problem.planRound(state.search(), state.proof().summarizeFrontier(), limits)
-                        .limitLength(FeedbackController.getBudgetLimit(planning, state.feedback())),
-                request -> new RoundScheduler(spec, options.seed(), planning, state, request).scheduleRound(),
-                (schedule, result, shortened) -> new RoundMerger(problem, checker, planning, state, schedule)
-                        .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries)));
+                request,
+                granted -> createScheduler(granted).scheduleRound(),
+                (schedule, result, shortened) -> mergeSearchRound(schedule, result));
+    }
+
+    /** The follow-ups get only the time that the search's whole {@code request} leaves. */
+    private RunningRound startFirstRound(RoundRequest request, RefinementRounds rounds) {
+        RoundRequest followUps = rounds.requestFollowUps(state, request.heuristics().size());
+        long followUpLength = followUps.heuristics().isEmpty() ? 0 : followUps.getLength();
+        int initialObjective = state.search().incumbent().objective();
+        return executor.startRound(
+                state,
+                new RoundRequest(request.getLength() + followUpLength, List.of(), request.countSlots(), 0),
+                granted -> {
+                    long spareLength = granted.getLength() - request.getLength();
+                    return createScheduler(request.limitLength(granted.getLength()))
+                            .scheduleRound(spareLength > 0 ? followUps.limitLength(spareLength).heuristics() : List.of());
+                },
+                (schedule, result, shortened) -> rounds.mergeFollowUps(
+                        mergeSearchRound(schedule, result), initialObjective, selectResults(result), shortened));
+    }
+
+    private RoundScheduler createScheduler(RoundRequest request) {
+        return new RoundScheduler(spec, options.seed(), options.planning(), state, request);
+    }
+
+    private MergedRound mergeSearchRound(RoundSchedule schedule, JobResult result) {
+        return new RoundMerger(problem, checker, options.planning(), state, schedule)
+                .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries));
     }
 
     private RunningRound startRefinementRound(RefinementRounds rounds) throws IOException {

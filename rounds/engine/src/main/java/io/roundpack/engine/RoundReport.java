@@ -120,9 +120,9 @@ public record RoundReport(
                 record.hasRelaxationValue() ? OptionalDouble.of(record.getRelaxationValue()) : OptionalDouble.empty());
     }
 
-    /** Returns nothing for a round of the search, or until a task of the refinement has completed. */
+    /** Returns nothing until a task of the refinement has completed for the incumbent. */
     public OptionalInt findRefinementObjective() {
-        return refinement.getOwnRound() && refinement.getContent().getSize() > 0
+        return refinement.getContent().getSize() > 0
                 ? OptionalInt.of(refinement.getObjective())
                 : OptionalInt.empty();
     }

@@ -22,6 +22,7 @@ import io.roundpack.search.CertificateSink;
 import io.roundpack.search.Refinement;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
@@ -97,19 +98,47 @@ public final class SearchTaskFunction implements TaskFunction {
     @Override
     public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException {
         TaskInput task = TaskInput.parseFrom(input);
-        if (!task.getRefines()) {
-            return loadContext(task.getRoundInputSha256(), sharedInputs).runTask(input, CertificateSink.DISCARD);
+        if (task.getRefines()) {
+            RoundInput shared = readRoundInput(task.getRoundInputSha256(), sharedInputs);
+            return runRefinement(task, readState(shared, sharedInputs), TaskResult.getDefaultInstance(), ByteString.EMPTY, sharedInputs);
         }
-        RoundInput shared = RoundInput.parseFrom(sharedInputs.readBlob(new BlobId(task.getRoundInputSha256())));
+        RoundContext context = loadContext(task.getRoundInputSha256(), sharedInputs);
+        TaskOutput output = context.runTask(input, CertificateSink.DISCARD);
+        if (!task.hasFollowUp()) {
+            return output;
+        }
+        TaskResult result = TaskResult.parseFrom(output.result());
+        Solution solution = result.hasImprovedSolution()
+                ? RoundContext.decodeSolution(result.getImprovedSolution())
+                : context.state().incumbent();
+        return runRefinement(
+                task.toBuilder()
+                        .setHeuristic(task.getFollowUp().getHeuristic())
+                        .setBudget(task.getFollowUp().getBudget())
+                        .build(),
+                new SearchState(solution, context.state().lowerBound(), ByteString.EMPTY),
+                result,
+                output.summary(),
+                sharedInputs);
+    }
+
+    /** Runs the refinement's {@code task}, and adds its output and its work to what the attempt has so far. */
+    private TaskOutput runRefinement(
+            TaskInput task, SearchState state, TaskResult result, ByteString summary, BlobReader blobs)
+            throws IOException {
         WorkBudget budget = new WorkBudget(task.getBudget());
-        ByteString output = loadRefinement(shared.getSpec().getSha256(), sharedInputs)
-                .orElseThrow()
-                .runTask(readState(shared, sharedInputs), task.getHeuristic(), task.getSeed(), budget);
-        TaskResult result = TaskResult.newBuilder()
-                .setRefinement(output)
-                .setWorkUnits(budget.getUsed())
-                .build();
-        return new TaskOutput(result.toByteString(), ByteString.EMPTY, Duration.ofNanos(budget.getUsed()));
+        ByteString specSha256 = readRoundInput(task.getRoundInputSha256(), blobs).getSpec().getSha256();
+        ByteString output =
+                loadRefinement(specSha256, blobs).orElseThrow().runTask(state, task.getHeuristic(), task.getSeed(), budget);
+        long workUnits = result.getWorkUnits() + budget.getUsed();
+        return new TaskOutput(
+                result.toBuilder().setRefinement(output).setWorkUnits(workUnits).build().toByteString(),
+                summary,
+                Duration.ofNanos(workUnits));
+    }
+
+    private static RoundInput readRoundInput(ByteString inputSha256, BlobReader blobs) throws IOException {
+        return RoundInput.parseFrom(blobs.readBlob(new BlobId(inputSha256)));
     }
 
     /** Combines summaries. {@code input} is the SHA-256 of the run's spec. */
@@ -189,7 +218,7 @@ public final class SearchTaskFunction implements TaskFunction {
 
     private RoundContext loadContext(ByteString inputSha256, BlobReader blobs) throws IOException {
         return loadCached(contexts, inputSha256, () -> {
-            RoundInput input = RoundInput.parseFrom(blobs.readBlob(new BlobId(inputSha256)));
+            RoundInput input = readRoundInput(inputSha256, blobs);
             return new RoundContext(
                     loadProblem(input.getSpec().getSha256(), blobs),
                     readState(input, blobs),

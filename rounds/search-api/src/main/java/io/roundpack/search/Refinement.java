@@ -4,14 +4,30 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
- * A heuristic second problem, which derives a result from the incumbent in a few rounds after the search has stopped.
- * It changes neither the incumbent nor a bound. In each {@link SearchState} that it receives, {@code hints} is the
- * content that {@link #mergeResults} last returned for this incumbent, or empty. That content is stored, so every later
- * code version must read it.
+ * A second problem, which derives a result from the incumbent: at once in the tasks of the search's first round, and if
+ * that does not settle it, in rounds of its own after the search has stopped. It changes neither the incumbent nor a
+ * bound of the search. In each {@link SearchState} that it receives, {@code hints} is the content that {@link
+ * #mergeResults} last returned for this incumbent, or empty. That content is stored, so every later code version must
+ * read it.
  */
 public interface Refinement {
-    /** Returns the greatest number of rounds. */
-    int countRounds();
+    /** The rounds for which a search that reaches a limit leaves time, and the work units of each of their slots. */
+    record Reserve(int roundCount, long budget, int slotCount) {}
+
+    Reserve estimateReserve(RoundLimits limits);
+
+    /**
+     * Plans tasks that stand in for round 1. Each follows one task of the search's first round, in the same attempt, and
+     * gets that task's best solution as its incumbent. So their results may belong to other solutions than the one that
+     * {@link #mergeResults} gets, but at least one belongs to a solution with the same objective. An empty result is left
+     * out.
+     *
+     * @param state round 0
+     * @param limits its {@code slotCount} is the number of tasks that can have a follow-up
+     */
+    default List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
+        return List.of();
+    }
 
     /**
      * Plans a round of heuristics. A request without any ends the refinement.

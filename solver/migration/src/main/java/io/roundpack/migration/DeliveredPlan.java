@@ -60,7 +60,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
     public static DeliveredPlan fromContent(Workload workload, ProblemRecord stored, ByteString content) {
         ProblemRecord problem = completeRecord(workload, stored);
         MigrationRecord record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
-        PlanSet plans = PlanSet.parsePlans(content, record);
+        PlanSet plans = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), record);
         return new DeliveredPlan(
                 createPlan(workload, plans.selectPlan()),
                 workload.hasCurrentHosts()

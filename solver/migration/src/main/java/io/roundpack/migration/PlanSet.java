@@ -2,11 +2,9 @@ package io.roundpack.migration;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.PlanRecord;
-import io.roundpack.model.PackingRecords;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,21 +20,24 @@ record PlanSet(List<PlanRecord> plans, int maxMoves) {
     /** A plan may have this many more moves to do without one temporary host. */
     private static final int TEMPORARY_HOST_COST = 10;
 
-    static PlanSet parsePlans(ByteString content, MigrationRecord record) {
-        return new PlanSet(
-                PackingRecords.parseMessage(MigrationState.parser(), content).getPlansList(),
-                record.hasMaxMoves() ? record.getMaxMoves() : Integer.MAX_VALUE);
+    PlanSet(MigrationState state, MigrationRecord record) {
+        this(state.getPlansList(), record.hasMaxMoves() ? record.getMaxMoves() : Integer.MAX_VALUE);
     }
 
-    ByteString toByteString() {
-        return MigrationState.newBuilder().addAllPlans(plans).build().toByteString();
+    /** Returns what a plan costs, in moves. It is at least the number of moved VMs. */
+    static int computeCost(PlanRecord plan) {
+        return plan.getMovesCount() + TEMPORARY_HOST_COST * plan.getTemporaryHostCount();
+    }
+
+    /** Returns the one order in which plans are compared, best first. */
+    Comparator<PlanRecord> orderByQuality() {
+        return Comparator.<PlanRecord, Boolean>comparing(plan -> !isWithinLimit(plan))
+                .thenComparingInt(PlanSet::computeCost);
     }
 
     /** Among equals, the earlier plan stays. */
     PlanSet addPlans(List<PlanRecord> newPlans) {
-        Comparator<PlanRecord> byQuality = Comparator.<PlanRecord, Boolean>comparing(plan -> !isWithinLimit(plan))
-                .thenComparingLong(
-                        plan -> plan.getMovesCount() + (long) TEMPORARY_HOST_COST * plan.getTemporaryHostCount());
+        Comparator<PlanRecord> byQuality = orderByQuality();
         List<PlanRecord> candidates = Lists.newArrayList(Iterables.concat(plans, newPlans));
         candidates.sort(Comparator.comparingInt(PlanRecord::getHostCount).thenComparing(byQuality));
         List<PlanRecord> front = new ArrayList<>();

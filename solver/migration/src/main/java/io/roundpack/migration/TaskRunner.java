@@ -1,86 +1,129 @@
 package io.roundpack.migration;
 
-import com.google.common.primitives.Ints;
-import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
-import io.roundpack.migration.order.MoveOrder;
+import io.roundpack.migration.columns.ColumnGeneration;
+import io.roundpack.migration.columns.HostModel;
+import io.roundpack.migration.columns.Relaxation;
+import io.roundpack.migration.columns.RelaxationRecords;
+import io.roundpack.migration.columns.Tune;
 import io.roundpack.migration.proto.MigrationResult;
+import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
-import io.roundpack.migration.proto.PlanRecord;
-import io.roundpack.migration.search.BlockSearch;
-import io.roundpack.migration.search.HeadroomBalancer;
-import io.roundpack.migration.search.HostMatcher;
-import io.roundpack.migration.search.PlacementRepair;
-import io.roundpack.model.Placement;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
-import java.util.Optional;
+import java.util.List;
+import java.util.function.Supplier;
 
-/**
- * Runs the tasks of the migration phase.
- *
- * @param incumbent the host of each item in the first phase's placement
- */
-record TaskRunner(Fleet fleet, MoveBound bound, PlanSet plans, int[] incumbent, SeededRandom random) {
-    private static final double SEARCH_SHARE = 0.85;
+/** Runs one task of the migration phase. */
+final class TaskRunner {
+    /** The shares of a task's budget. */
+    private static final double REPAIR_SHARE = Tune.d("sr", 0.04);
 
-    MigrationResult runTask(MigrationTask task, WorkBudget budget) {
-        MigrationResult.Builder result = MigrationResult.newBuilder();
-        for (int index = 0; index < task.getRepairedHostCountsCount(); index++) {
-            int hostCount = task.getRepairedHostCounts(index);
-            WorkBudget slice = budget.createSlice(budget.getRemaining() / (task.getRepairedHostCountsCount() - index));
-            PlacementRepair.repairPlacement(fleet, hostCount, bound.computeBound(hostCount), random, sliceSearch(slice))
-                    .flatMap(hosts -> createPlan(hosts, slice))
-                    .ifPresent(result::addPlans);
-        }
-        if (task.getImprovedHostCount() > 0) {
-            improvePlan(task, budget, result);
-        }
-        return result.build();
+    private static final double TRADE_OFF_SHARE = Tune.d("st", 0.05);
+    private static final double COLUMN_SHARE = Tune.d("sc", 0.3);
+
+    /** A proof that leaves less of its work has widened its margins. */
+    private static final double LATE_SHARE = 0.15;
+
+    private final MigrationState state;
+    private final Findings findings;
+    private final AnnealingSearch annealing;
+    private final Supplier<HostModel> model;
+    private final int minHostCount;
+    private final MigrationResult.Builder result = MigrationResult.newBuilder();
+
+    /** @param minHostCount the hosts of the incumbent */
+    TaskRunner(MigrationState state, Findings findings, Supplier<HostModel> model, int minHostCount) {
+        this.state = state;
+        this.findings = findings;
+        this.model = model;
+        this.minHostCount = minHostCount;
+        annealing = new AnnealingSearch(findings);
     }
 
-    private void improvePlan(MigrationTask task, WorkBudget budget, MigrationResult.Builder result) {
-        int[] start = findPlacement(task.getImprovedHostCount());
-        int[] hostByItem = start.clone();
-        int[] hosts = task.getPartCount() == 1
-                ? BlockSearch.selectHosts(fleet, start, task.getImprovedHostCount())
-                : BlockSearch.partitionHosts(
-                        fleet, start, task.getPartCount(), new SeededRandom(task.getPartitionSeed()))[
-                        task.getPartIndex()];
-        BlockSearch.improvePlacement(
-                fleet, hostByItem, hosts, bound.computeBound(task.getImprovedHostCount()), random, sliceSearch(budget));
-        if (task.getPartCount() == 1) {
-            int[] rematched = HostMatcher.matchHosts(fleet, hostByItem);
-            boolean isBetter = fleet.countMovedVms(rematched) < fleet.countMovedVms(hostByItem);
-            result.addPlans(createPlan(isBetter ? rematched : hostByItem, budget)
-                    .orElseGet(() -> MoveOrder.createPlan(fleet, start, random, budget)));
-            return;
+    /** The result is empty if an opening finds no plan, so that it does not count. */
+    MigrationResult runTask(MigrationTask task, WorkBudget budget) {
+        switch (task.getMethod()) {
+            case OPENING -> runOpening(task, budget);
+            case REPAIR -> annealing.repairPlacements(task.getHostCountsList(), budget);
+            case IMPROVEMENT -> {
+                if (task.getPartCount() > 1) {
+                    annealing.improvePart(task, budget, result);
+                } else {
+                    annealing.improvePlan(task.getHostCounts(0), budget);
+                }
+            }
+            case DIVE, DRAFT, NEIGHBORHOOD -> searchColumns(task, budget);
+            case TRADE_OFF -> closeGap(task.getHostCounts(0), budget);
+            case PROOF -> provePart(task, budget);
+            case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
+            case UNRECOGNIZED -> throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
         }
-        result.setImprovedHostCount(task.getImprovedHostCount());
-        for (int item = 0; item < start.length; item++) {
-            if (hostByItem[item] != start[item]) {
-                result.addChangedItems(item).addChangedHosts(hostByItem[item]);
+        if (task.getMethod() == MigrationTask.Method.OPENING && !findings.hasPlan(minHostCount)) {
+            return MigrationResult.getDefaultInstance();
+        }
+        findings.reportFindings(result);
+        return result.setTask(task).setWorkUnits(budget.getUsed()).build();
+    }
+
+    private void runOpening(MigrationTask task, WorkBudget budget) {
+        long tradeOffWork = (long) (TRADE_OFF_SHARE * budget.getRemaining());
+        WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork);
+        if (new Effort(findings.fleet.getItemCount()).usesRelaxation()) {
+            closeGap(minHostCount, slice);
+        } else {
+            annealing.repairPlacements(List.of(minHostCount), slice);
+        }
+        List<Integer> hostCounts = task.getHostCountsList().stream()
+                .map(step -> Math.min(findings.fleet.getItemCount(), minHostCount + step))
+                .toList();
+        annealing.repairPlacements(hostCounts, budget.createSlice(tradeOffWork));
+    }
+
+    private void closeGap(int hostCount, WorkBudget budget) {
+        annealing.repairPlacements(List.of(hostCount), sliceBudget(budget, REPAIR_SHARE));
+        if (!findings.isOptimal(hostCount)) {
+            Relaxation relaxation = loadRelaxation(hostCount);
+            new ColumnSearch(findings, relaxation).closeGap(budget);
+            findings.ensurePlan(hostCount, budget);
+            if (!findings.isOptimal(hostCount)) {
+                result.setRelaxation(RelaxationRecords.toRecord(relaxation));
             }
         }
     }
 
-    /** Returns the best known placement on at most {@code hostCount} hosts, which the incumbent must not exceed. */
-    int[] findPlacement(int hostCount) {
-        return plans.findPlan(hostCount)
-                .map(plan -> Ints.toArray(plan.getHostsList()))
-                .orElseGet(() -> HostMatcher.matchHosts(fleet, incumbent));
+    private void searchColumns(MigrationTask task, WorkBudget budget) {
+        Relaxation relaxation = loadRelaxation(task.getHostCounts(0));
+        ColumnSearch search = new ColumnSearch(findings, relaxation);
+        search.generateColumns(sliceBudget(budget, COLUMN_SHARE));
+        result.setRelaxation(RelaxationRecords.toRecord(relaxation));
+        switch (task.getMethod()) {
+            case DIVE -> search.diveFromRoot(budget).ifPresent(result::setDraft);
+            case DRAFT -> search.completeDraft(state.getDrafts(task.getPartIndex()), budget).ifPresent(result::setDraft);
+            default -> search.improvePlan(budget);
+        }
     }
 
-    /** Returns nothing if {@code hostByItem} fails the exact check, which takes quantities above 2^53. */
-    Optional<PlanRecord> createPlan(int[] hostByItem, WorkBudget budget) {
-        int[] balanced = HostMatcher.preferExistingHosts(fleet, hostByItem);
-        HeadroomBalancer.balanceHosts(fleet, balanced, random, budget.createSlice(budget.getRemaining() / 4));
-        return new Placement(balanced).findViolation(fleet.getInstance()).isPresent()
-                ? Optional.empty()
-                : Optional.of(MoveOrder.createPlan(fleet, balanced, random, budget));
+    /** All parts have one state, seed and budget, so each derives the same prices. */
+    private void provePart(MigrationTask task, WorkBudget budget) {
+        Relaxation relaxation = loadRelaxation(task.getHostCounts(0));
+        if (state.getProofEffort().hasMaxHostPrice()) {
+            relaxation.limitHostPrice(state.getProofEffort().getMaxHostPrice());
+        }
+        ColumnSearch search = new ColumnSearch(findings, relaxation);
+        ColumnGeneration.improveRelaxation(
+                relaxation, new SeededRandom(task.getRound()), sliceBudget(budget, COLUMN_SHARE));
+        long availableWork = budget.getRemaining();
+        result.setPartialLeaf(
+                        search.createPricing(budget).computePart(task.getPartIndex(), task.getPartCount(), budget))
+                .setRelaxation(RelaxationRecords.toRecord(relaxation))
+                .setWasLate(budget.getRemaining() < LATE_SHARE * availableWork);
     }
 
-    private static WorkBudget sliceSearch(WorkBudget budget) {
-        return budget.createSlice((long) (SEARCH_SHARE * budget.getRemaining()));
+    private Relaxation loadRelaxation(int hostCount) {
+        return RelaxationRecords.toRelaxation(model.get(), state.getRelaxation(), hostCount);
+    }
+
+    private static WorkBudget sliceBudget(WorkBudget budget, double share) {
+        return budget.createSlice((long) (share * budget.getRemaining()));
     }
 }

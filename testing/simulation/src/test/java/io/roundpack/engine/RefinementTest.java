@@ -25,16 +25,23 @@ class RefinementTest {
     private static final int SLOT_COUNT = 2;
 
     /** Appends one byte of each task's seed to the content. */
-    private static final class SeedRecorder implements Refinement {
+    private record SeedRecorder(int roundCount, boolean hasFollowUps) implements Refinement {
+        private static final HeuristicTask TASK = new HeuristicTask("record_seed", ByteString.EMPTY, 20_000_000);
+
         @Override
-        public int countRounds() {
-            return ROUND_COUNT;
+        public Reserve estimateReserve(RoundLimits limits) {
+            return new Reserve(roundCount, TASK.budget(), limits.slotCount());
+        }
+
+        @Override
+        public List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
+            return Collections.nCopies(hasFollowUps ? limits.slotCount() : 0, TASK);
         }
 
         @Override
         public RoundRequest planRound(SearchState state, RoundLimits limits) {
-            HeuristicTask task = new HeuristicTask("record_seed", ByteString.EMPTY, 20_000_000);
-            return new RoundRequest(task.budget(), Collections.nCopies(limits.slotCount(), task), 0, 0);
+            int taskCount = limits.round() <= roundCount ? limits.slotCount() : 0;
+            return new RoundRequest(TASK.budget(), Collections.nCopies(taskCount, TASK), 0, 0);
         }
 
         @Override
@@ -53,7 +60,48 @@ class RefinementTest {
     private static TestRun createRun(long nodeCount) {
         SearchProblem problem = new SyntheticProblem(
                 new SyntheticTree.KnownSize(1, nodeCount, 8, 100), 100_000, SyntheticProblem.Strategy.MAIN_TREE);
-        return new TestRun(problem, new SeedRecorder(), SLOT_COUNT, PlanningOptions.DEFAULT);
+        return new TestRun(problem, new SeedRecorder(ROUND_COUNT, false), SLOT_COUNT, PlanningOptions.DEFAULT);
+    }
+
+    /** Round 1 of this run has one heuristic. */
+    private static TestRun createRunWithFollowUp(int roundCount) {
+        SearchProblem problem = new SyntheticProblem(
+                new SyntheticTree.KnownSize(1, 1L << 50, 8, 100), 100_000, SyntheticProblem.Strategy.BOUND_TREE);
+        return new TestRun(problem, new SeedRecorder(roundCount, true), SLOT_COUNT, PlanningOptions.DEFAULT);
+    }
+
+    @Test
+    void followUpThatSettlesTheRefinementNeedsNoFurtherJob() throws Exception {
+        TestRun run = createRunWithFollowUp(1);
+
+        RoundReport last = run.runUntilRound(1).lastRound();
+
+        assertThat(last.round()).isEqualTo(1);
+        assertThat(last.refinement().getFinished()).isTrue();
+        assertThat(last.refinement().getOwnRound()).isFalse();
+        assertThat(run.committed.readRefinement(1).size()).isEqualTo(1);
+    }
+
+    @Test
+    void unfinishedRefinementContinuesFromItsFollowUpOnlyAfterTheSearch() throws Exception {
+        TestRun run = createRunWithFollowUp(2);
+
+        RoundReport last = run.runUntilRound(3).lastRound();
+
+        assertThat(run.readReports())
+                .extracting(report -> report.refinement().getOwnRound())
+                .containsExactly(false, false, false, false, true);
+        assertThat(run.committed.readRefinement(last.round()).size()).isEqualTo(1 + SLOT_COUNT);
+    }
+
+    @Test
+    void followUpYieldsToTheSearchBeforeTheDeadline() throws Exception {
+        TestRun run = createRunWithFollowUp(1);
+
+        run.runRounds(InProcessBackend.Faults.NONE, RunLimits.NONE.withTimeLimit(Duration.ofMillis(500)));
+
+        assertThat(run.readReports().get(1).totalCompleteTaskCount()).isEqualTo(1);
+        assertThat(run.committed.readRefinement(1).isEmpty()).isTrue();
     }
 
     @Test

@@ -82,9 +82,18 @@ public final class RoundScheduler {
     }
 
     public RoundSchedule scheduleRound() {
+        return scheduleRound(List.of());
+    }
+
+    /** Plans a round of the search, whose first heuristics continue with the refinement's {@code followUps}. */
+    public RoundSchedule scheduleRound(List<HeuristicTask> followUps) {
         for (HeuristicTask heuristic : request.heuristics()) {
-            drafts.add(new Draft(
-                    heuristic.kind(), createInput(heuristic.budget()).setHeuristic(heuristic.input()), List.of()));
+            TaskInput.Builder input = createInput(heuristic.budget()).setHeuristic(heuristic.input());
+            if (drafts.size() < followUps.size()) {
+                HeuristicTask followUp = followUps.get(drafts.size());
+                input.getFollowUpBuilder().setHeuristic(followUp.input()).setBudget(followUp.budget());
+            }
+            drafts.add(new Draft(heuristic.kind(), input, List.of()));
         }
         scheduleMainTree(request.mainTreeSlotCount());
         scheduleBoundTrees(request.boundTreeSlotCount());
@@ -132,7 +141,7 @@ public final class RoundScheduler {
             input.setSubtrees(TreeRecords.encodeOpenRanges(RoundSchedule.selectSubtrees(inputs, draft.inputIndexes())));
         }
         return new RoundSchedule.ScheduledTask(
-                draft.kind(), input.build().toByteString(), input.getBudget(), draft.inputIndexes());
+                draft.kind(), input.build().toByteString(), input.getBudget() + input.getFollowUp().getBudget(), draft.inputIndexes());
     }
 
     private void scheduleMainTree(int slotCount) {

@@ -14,7 +14,7 @@ import java.util.Optional;
  *
  * @param taskKinds the work of the round's tasks, by ascending kind
  * @param estimates empty if the problem was not asked, as in the round that ends the run
- * @param refinement empty in a round of the search
+ * @param refinement empty in a round of the search without follow-ups
  */
 public record MergedRound(
         RoundState state,
@@ -34,6 +34,10 @@ public record MergedRound(
         RoundState next =
                 new RoundState(state.round(), state.search(), state.proof(), state.rootCertificate(), feedback);
         return new MergedRound(next, ledger, taskKinds, estimates, refinement);
+    }
+
+    public MergedRound withRefinement(RefinementUpdate update) {
+        return new MergedRound(state, ledger, taskKinds, estimates, Optional.of(update));
     }
 
     /** Returns the number of planned tasks. */

@@ -3,6 +3,7 @@ package io.roundpack.migration.search;
 import com.google.common.primitives.Floats;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.model.Instance;
 import java.util.Arrays;
 import java.util.Comparator;

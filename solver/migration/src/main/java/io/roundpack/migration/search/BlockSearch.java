@@ -1,6 +1,7 @@
 package io.roundpack.migration.search;
 
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;

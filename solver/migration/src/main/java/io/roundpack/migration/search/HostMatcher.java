@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.Indexes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -25,21 +25,17 @@ final class BranchSelector {
     /** By branching index: candidates without pseudo-costs are tried in descending order of this. */
     private final double[] priorities;
 
-    /** Indexed by twice the branching index plus the child index. */
-    private final double[] gainSums;
-
-    private final int[] gainCounts;
+    private final BranchGains gains;
     long work;
 
-    BranchSelector(CountModel model, NodeLp trial) {
+    BranchSelector(CountModel model, NodeLp trial, BranchGains gains) {
+        this.gains = gains;
         this.model = model;
         this.trial = trial;
         int count = model.listedRowCount + model.size();
         candidates = new int[count];
         partialCounts = new double[count];
         priorities = new double[count];
-        gainSums = new double[2 * count];
-        gainCounts = new int[2 * count];
         for (int position = 0; position < model.size(); position++) {
             double cost = model.getCost(position);
             priorities[model.listedRowCount + position] = cost;
@@ -58,7 +54,7 @@ final class BranchSelector {
         }
         int unknownCount = 0;
         for (int index = 0; index < count; index++) {
-            if (!hasPseudoCosts(candidates[index])) {
+            if (!gains.isKnown(candidates[index])) {
                 swapCandidates(index, unknownCount++);
             }
         }
@@ -87,10 +83,6 @@ final class BranchSelector {
         return choice;
     }
 
-    private boolean hasPseudoCosts(int candidate) {
-        return gainCounts[2 * candidate] > 0 && gainCounts[2 * candidate + 1] > 0;
-    }
-
     private void moveHighestPriorityTo(int start, int end) {
         for (int index = start + 1; index < end; index++) {
             if (priorities[candidates[index]] > priorities[candidates[start]]) {
@@ -110,8 +102,7 @@ final class BranchSelector {
     }
 
     private double estimateGain(int candidate, int childIndex) {
-        int index = 2 * candidate + childIndex;
-        return gainSums[index] / gainCounts[index] * computeDistance(getFraction(candidate), childIndex);
+        return gains.getMean(candidate, childIndex) * computeDistance(getFraction(candidate), childIndex);
     }
 
     private double getFraction(int candidate) {
@@ -133,9 +124,8 @@ final class BranchSelector {
 
     /** Records that the objective of a child is {@code gain} below that of its parent. */
     void recordGain(Choice choice, int childIndex, double gain) {
-        int index = 2 * choice.branching().index() + childIndex;
-        gainSums[index] += Math.max(0, gain) / Math.max(MIN_DISTANCE, computeDistance(choice.fraction(), childIndex));
-        gainCounts[index]++;
+        double distance = Math.max(MIN_DISTANCE, computeDistance(choice.fraction(), childIndex));
+        gains.addGain(choice.branching().index(), childIndex, Math.max(0, gain) / distance);
     }
 
     private Choice toChoice(int candidate, LpSolution solution) {

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Count trees for many knapsacks whose prices differ from common ones in a few types. They share the rows, which cost more
- * to derive than a small tree does to search. The LPs are the most precise where a pattern is worth about {@link
+ * Count trees for many knapsacks whose prices differ from common ones in a few types. They share the rows and the
+ * pseudo-costs, which cost more to derive than a small tree does to search. Not thread-safe. The LPs are the most precise where a pattern is worth about {@link
  * PriceVector#HOST_DUAL_VALUE}.
  */
 public final class CountKnapsacks {
@@ -26,11 +26,12 @@ public final class CountKnapsacks {
     private final PackingNode node;
     private final long[] commonPrices;
     private final SizeClasses classes;
+    private final BranchGains gains;
 
-    /** {@code commonPrices} has a non-negative value for each type of {@code node}. */
-    public CountKnapsacks(PackingNode node, long[] commonPrices, WorkBudget budget) {
+    /** {@code typePrices} has the common price of each type of {@code node}. A negative one counts as 0. */
+    public CountKnapsacks(PackingNode node, long[] typePrices, WorkBudget budget) {
         this.node = node;
-        this.commonPrices = commonPrices;
+        commonPrices = Arrays.stream(typePrices).map(price -> Math.max(0, price)).toArray();
         // The classes take the price total for a host count.
         double hostCount = 1;
         for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
@@ -46,6 +47,7 @@ public final class CountKnapsacks {
                 .mapToDouble(price -> price == 0 ? 0 : Math.max(1.0 / HOST_DUAL_VALUE, scale * (double) price))
                 .toArray();
         classes = new SizeClasses(PriceVector.roundPrices(node, prices), budget);
+        gains = new BranchGains(classes.rows.size() + commonPrices.length);
     }
 
     /** Returns the tree of the knapsack with {@code prices}, which are non-negative and indexed by type. */
@@ -53,7 +55,7 @@ public final class CountKnapsacks {
         return new Tree(prices);
     }
 
-    /** The count tree of one knapsack. Not thread-safe. */
+    /** The count tree of one knapsack. */
     public final class Tree {
         private final int[] order;
         private final PriceVector prices;
@@ -68,7 +70,7 @@ public final class CountKnapsacks {
             double[] shares = new double[typePrices.length];
             Arrays.setAll(shares, type -> (double) typePrices[type] / HOST_DUAL_VALUE);
             prices = PriceVector.roundPrices(node, shares);
-            search = new CountSearch(new CountModel(new Knapsack(prices, order), classes.rows));
+            search = new CountSearch(new CountModel(new Knapsack(prices, order), classes.rows), gains);
         }
 
         /** Returns the type at each position, which the caller must not modify. */

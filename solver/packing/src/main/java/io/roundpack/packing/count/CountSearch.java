@@ -65,11 +65,16 @@ final class CountSearch {
     Consumer<CountProofStep> proofSink;
 
     CountSearch(CountModel model) {
+        this(model, new BranchGains(model.listedRowCount + model.size()));
+    }
+
+    /** {@code gains} may come from the searches of similar models. */
+    CountSearch(CountModel model, BranchGains gains) {
         this.model = model;
         allColumns = new ColumnSet(model, IntStream.range(0, model.size()).toArray());
         ratioTest = new RatioTest(model.size());
         exactBound = new ExactBound(model.size());
-        selector = new BranchSelector(model, createLp());
+        selector = new BranchSelector(model, createLp(), gains);
         solution = new LpSolution(model);
         root = createLp();
         ratioTest.work += 500L * model.size();

@@ -228,13 +228,13 @@ class ResultCheckTest {
     /** Omits the last move of the plan with the fewest hosts. */
     private record MoveDroppingRefinement(Refinement solver) implements Refinement {
         @Override
-        public int countRounds() {
-            return 1;
+        public Reserve estimateReserve(RoundLimits limits) {
+            return solver.estimateReserve(limits);
         }
 
         @Override
         public RoundRequest planRound(SearchState state, RoundLimits limits) {
-            return solver.planRound(state, limits);
+            return limits.round() == 1 ? solver.planRound(state, limits) : new RoundRequest(1, List.of(), 0, 0);
         }
 
         @Override

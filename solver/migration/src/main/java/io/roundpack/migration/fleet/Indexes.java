@@ -1,12 +1,12 @@
-package io.roundpack.migration.search;
+package io.roundpack.migration.fleet;
 
 import java.util.Arrays;
 
-final class Indexes {
+public final class Indexes {
     private Indexes() {}
 
     /** Returns, for each key below {@code keyCount}, its indexes in {@code keys}. Negative keys are skipped. */
-    static int[][] groupIndexes(int[] keys, int keyCount) {
+    public static int[][] groupIndexes(int[] keys, int keyCount) {
         int[] counts = new int[keyCount];
         Arrays.stream(keys).filter(key -> key >= 0).forEach(key -> counts[key]++);
         int[][] groups = new int[keyCount][];
@@ -20,7 +20,7 @@ final class Indexes {
     }
 
     /** Returns a number above every index in {@code hosts}, and at least {@code minLimit}. */
-    static int findHostLimit(int[] hosts, int minLimit) {
+    public static int findHostLimit(int[] hosts, int minLimit) {
         return Math.max(minLimit, Arrays.stream(hosts).max().orElseThrow() + 1);
     }
 }

@@ -1,0 +1,73 @@
+package io.roundpack.migration;
+
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.proto.MigrationResult;
+import io.roundpack.migration.proto.MigrationTask;
+import io.roundpack.migration.search.BlockSearch;
+import io.roundpack.migration.search.HostMatcher;
+import io.roundpack.migration.search.PlacementRepair;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.List;
+
+/** The steps that anneal a placement. They need no prices, and suit fleets of any size. */
+record AnnealingSearch(Findings findings) {
+    /** The rest of a budget is for the order. */
+    private static final double SEARCH_SHARE = 0.85;
+
+    /** Repairs the current placement on each of the ascending {@code hostCounts}, where a plan can still improve. */
+    void repairPlacements(List<Integer> hostCounts, WorkBudget budget) {
+        for (int index = 0; index < hostCounts.size(); index++) {
+            int hostCount = hostCounts.get(index);
+            WorkBudget slice = budget.createSlice(budget.getRemaining() / (hostCounts.size() - index));
+            if (!findings.isOptimal(hostCount)) {
+                PlacementRepair.repairPlacement(
+                                findings.fleet,
+                                hostCount,
+                                findings.computeBound(hostCount),
+                                findings.random,
+                                sliceSearch(slice))
+                        .ifPresent(hosts -> findings.offerPlacement(hosts, slice));
+            }
+        }
+    }
+
+    /** Improves the best plan on at most {@code hostCount} hosts, or else the incumbent. There is a plan afterwards. */
+    void improvePlan(int hostCount, WorkBudget budget) {
+        Fleet fleet = findings.fleet;
+        int[] hostByItem = findings.findPlacement(hostCount);
+        annealHosts(hostByItem, BlockSearch.selectHosts(fleet, hostByItem, hostCount), hostCount, budget);
+        int[] rematched = HostMatcher.matchHosts(fleet, hostByItem);
+        boolean isBetter = fleet.countMovedVms(rematched) < fleet.countMovedVms(hostByItem);
+        findings.offerPlacement(isBetter ? rematched : hostByItem, budget);
+        findings.ensurePlan(hostCount, budget);
+    }
+
+    /** Improves one part of the hosts of the best plan, and adds the changes to {@code result}. */
+    void improvePart(MigrationTask task, WorkBudget budget, MigrationResult.Builder result) {
+        int[] start = findings.findPlacement(task.getHostCounts(0));
+        int[] hostByItem = start.clone();
+        int[][] parts = BlockSearch.partitionHosts(
+                findings.fleet, start, task.getPartCount(), new SeededRandom(task.getRound()));
+        annealHosts(hostByItem, parts[task.getPartIndex()], task.getHostCounts(0), budget);
+        for (int item = 0; item < start.length; item++) {
+            if (hostByItem[item] != start[item]) {
+                result.addChangedItems(item).addChangedHosts(hostByItem[item]);
+            }
+        }
+    }
+
+    private void annealHosts(int[] hostByItem, int[] hosts, int hostCount, WorkBudget budget) {
+        BlockSearch.improvePlacement(
+                findings.fleet,
+                hostByItem,
+                hosts,
+                findings.computeBound(hostCount),
+                findings.random,
+                sliceSearch(budget));
+    }
+
+    private static WorkBudget sliceSearch(WorkBudget budget) {
+        return budget.createSlice((long) (SEARCH_SHARE * budget.getRemaining()));
+    }
+}

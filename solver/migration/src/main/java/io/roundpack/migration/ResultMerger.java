@@ -1,0 +1,136 @@
+package io.roundpack.migration;
+
+import io.roundpack.migration.bound.ExactPricing;
+import io.roundpack.migration.bound.MoveBounds;
+import io.roundpack.migration.columns.RelaxationRecords;
+import io.roundpack.migration.proto.DraftRecord;
+import io.roundpack.migration.proto.MigrationResult;
+import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.migration.proto.MigrationTask;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.migration.proto.RelaxationRecord;
+import io.roundpack.records.moves.MoveCertificate;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Merges the results of one round. It runs on the driver, so it only compares and copies, except for the parts of a large
+ * fleet and after tasks were lost.
+ */
+final class ResultMerger {
+    /** The work for ordering the moves of merged parts. */
+    private static final long ORDERING_BUDGET = WorkBudget.UNITS_PER_SECOND / 5;
+    /** Further tasks add more size than quality to the warm start. */
+    private static final int MAX_MERGED_RELAXATION_COUNT = 8;
+
+    private static final int MAX_DRAFT_COUNT = 3;
+
+    private final MigrationState.Builder next;
+    private final Findings findings;
+    private final List<MigrationResult> results;
+
+    /** @param findings those of {@code state} */
+    ResultMerger(MigrationState state, Findings findings, List<MigrationResult> results) {
+        next = state.toBuilder();
+        this.findings = findings;
+        this.results = results;
+    }
+
+    /** @param minHostCount the hosts of the incumbent */
+    MigrationState mergeResults(int minHostCount) {
+        joinImprovements();
+        for (MigrationResult result : results) {
+            findings.addResult(result);
+            next.setWorkUnits(next.getWorkUnits() + result.getWorkUnits());
+        }
+        joinProof();
+        findings.ensurePlan(minHostCount, new WorkBudget(ORDERING_BUDGET));
+        PlanSet plans = findings.getPlans();
+        MoveBounds bounds = findings.getBounds()
+                .retainBounds(plans.plans().stream()
+                        .mapToInt(PlanRecord::getHostCount)
+                        .toArray());
+        PlanRecord selected = plans.selectPlan();
+        recordGap(PlanSet.computeCost(selected) - bounds.computeBound(selected.getHostCount()));
+        mergeRelaxations(selected.getHostCount());
+        return next.clearDrafts().addAllDrafts(selectDrafts(selected)).clearPlans()
+                .addAllPlans(plans.plans())
+                .clearCertificates()
+                .addAllCertificates(bounds.certificates())
+                .build();
+    }
+
+    private List<MigrationResult> listParts(MigrationTask.Method method) {
+        return results.stream()
+                .filter(result -> result.getTask().getMethod() == method
+                        && result.getTask().getPartCount() > 1)
+                .toList();
+    }
+
+    private void joinImprovements() {
+        List<MigrationResult> parts = listParts(MigrationTask.Method.IMPROVEMENT);
+        if (!parts.isEmpty()) {
+            int[] hostByItem = findings.findPlacement(parts.get(0).getTask().getHostCounts(0));
+            for (MigrationResult part : parts) {
+                for (int index = 0; index < part.getChangedItemsCount(); index++) {
+                    hostByItem[part.getChangedItems(index)] = part.getChangedHosts(index);
+                }
+            }
+            findings.offerPlacement(hostByItem, new WorkBudget(ORDERING_BUDGET));
+        }
+    }
+
+    /** A proof needs the value of every host, so it is lost with any of its parts. */
+    private void joinProof() {
+        List<MigrationResult> parts = listParts(MigrationTask.Method.PROOF);
+        if (!parts.isEmpty() && parts.size() == parts.get(0).getTask().getPartCount()) {
+            int hostCount = parts.get(0).getTask().getHostCounts(0);
+            MoveCertificate certificate = MoveCertificate.newBuilder()
+                    .setPrices(ExactPricing.joinParts(
+                            parts.stream().map(MigrationResult::getPartialLeaf).toList()))
+                    .build();
+            findings.addCertificate(certificate, hostCount);
+            next.setProofEffort(Effort.adaptProofEffort(
+                    next.getProofEffort(),
+                    parts.get(0).getRelaxation().getHostPrice(),
+                    parts.stream().anyMatch(MigrationResult::getWasLate)));
+        }
+    }
+
+    private List<DraftRecord> selectDrafts(PlanRecord selected) {
+        return results.stream()
+                .map(MigrationResult::getDraft)
+                .filter(draft -> draft.getHostCount() == selected.getHostCount()
+                        && draft.getMovedCount() < PlanSet.computeCost(selected))
+                .sorted(Comparator.comparingInt(DraftRecord::getUnplacedCount).thenComparingInt(DraftRecord::getMovedCount))
+                .limit(MAX_DRAFT_COUNT)
+                .toList();
+    }
+
+    /** A round that is repeated replaces its entry. */
+    private void recordGap(int gap) {
+        List<Integer> earlierGaps = next.getGapsList().stream()
+                .limit(results.get(0).getTask().getRound() - 1L)
+                .toList();
+        next.clearGaps().addAllGaps(earlierGaps).addGaps(gap);
+    }
+
+    /** The prices come from the tasks that search, since a proof may have limited them. It adds its columns. */
+    private void mergeRelaxations(int hostCount) {
+        List<RelaxationRecord> searched = new ArrayList<>();
+        List<RelaxationRecord> proved = new ArrayList<>();
+        for (MigrationResult result : results) {
+            List<RelaxationRecord> records = result.hasPartialLeaf() ? proved : searched;
+            if (result.getRelaxation().getHostCount() == hostCount && records.size() < MAX_MERGED_RELAXATION_COUNT) {
+                records.add(result.getRelaxation());
+            }
+        }
+        if (findings.isOptimal(hostCount)) {
+            next.clearRelaxation();
+        } else if (!searched.isEmpty()) {
+            next.setRelaxation(RelaxationRecords.mergeRecords(searched, proved));
+        }
+    }
+}

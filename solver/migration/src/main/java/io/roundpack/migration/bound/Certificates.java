@@ -1,0 +1,60 @@
+package io.roundpack.migration.bound;
+
+import com.google.common.math.LongMath;
+import io.roundpack.migration.columns.Restrictions;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.records.moves.MoveBranching;
+import io.roundpack.records.moves.MoveCertificate;
+import io.roundpack.records.moves.MovePrices;
+import java.math.RoundingMode;
+import java.util.Arrays;
+
+/** The arithmetic of a certificate. */
+final class Certificates {
+    private Certificates() {}
+
+    /** Returns the number of VMs that {@code certificate} proves to move on at most {@code hostCount} hosts. */
+    static int computeBound(Fleet fleet, Restrictions restrictions, MoveCertificate certificate, int hostCount) {
+        if (certificate.hasPrices()) {
+            MovePrices leaf = certificate.getPrices();
+            long bound = LongMath.divide(
+                    computeScaledBound(fleet, restrictions, leaf, hostCount), leaf.getStayPrice(), RoundingMode.CEILING);
+            return (int) Math.max(0, Math.min(Integer.MAX_VALUE, bound));
+        }
+        MoveBranching branching = certificate.getBranching();
+        return Math.min(
+                computeBound(fleet, restrictChild(restrictions, branching, true), branching.getIfTrue(), hostCount),
+                computeBound(fleet, restrictChild(restrictions, branching, false), branching.getIfFalse(), hostCount));
+    }
+
+    static Restrictions restrictChild(Restrictions parent, MoveBranching branching, boolean isTrue) {
+        return branching.hasItem()
+                ? parent.branchOnItem(branching.getHost(), branching.getItem(), isTrue)
+                : parent.branchOnHost(branching.getHost(), isTrue);
+    }
+
+    /** Returns the bound of {@code leaf} before rounding, times its stay price. */
+    private static long computeScaledBound(Fleet fleet, Restrictions restrictions, MovePrices leaf, int hostCount) {
+        long total = Math.multiplyExact(leaf.getStayPrice(), fleet.getVms().size());
+        for (int item = 0; item < leaf.getItemPricesCount(); item++) {
+            total = Math.addExact(total, leaf.getItemPrices(item));
+        }
+        // No plan uses more hosts than it has items.
+        int freeCount = Math.min(hostCount, fleet.getItemCount());
+        long[] values = new long[leaf.getHostValuesCount()];
+        for (int host = 0; host < values.length; host++) {
+            long value = restrictions.isExcluded(host) ? 0 : leaf.getHostValues(host);
+            if (restrictions.isRequired(host) && !restrictions.isExcluded(host)) {
+                total -= value;
+                freeCount--;
+            } else {
+                values[host] = value;
+            }
+        }
+        Arrays.sort(values);
+        for (int index = values.length - 1; freeCount > 0; index--, freeCount--) {
+            total -= Math.max(leaf.getNewHostValue(), index < 0 ? 0 : values[index]);
+        }
+        return total;
+    }
+}

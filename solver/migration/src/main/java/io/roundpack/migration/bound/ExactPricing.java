@@ -1,0 +1,168 @@
+package io.roundpack.migration.bound;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
+
+import com.google.common.primitives.Longs;
+import io.roundpack.migration.columns.Column;
+import io.roundpack.migration.columns.HostModel;
+import io.roundpack.migration.columns.Relaxation;
+import io.roundpack.migration.columns.Restrictions;
+import io.roundpack.packing.count.CountKnapsacks;
+import io.roundpack.records.moves.MovePrices;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Rounds the prices of a relaxation and proves the value of each host with a count tree. Better columns go to the relaxation. */
+public final class ExactPricing {
+    /** In moves. Lower prices are noise of the smoothing, and would only enlarge the trees. */
+    private static final double MIN_PRICE = 0.003;
+    /** The LP of a count tree cannot tell apart values that are closer. */
+    private static final long MIN_MARGIN = 40;
+    /** A pass may be behind its schedule by the work of this many hosts. */
+    private static final int SLACK_HOST_COUNT = 4;
+
+    private final Relaxation relaxation;
+    private final HostModel model;
+    private final Restrictions restrictions;
+    private final long stayPrice;
+    private final long[] itemPrices;
+    /** By listed host, the value of its best known column. */
+    private final long[] knownValues;
+    /** A host with a lower value does not count in the bound. */
+    private final long marginalValue;
+
+    private final long margin;
+    private final CountKnapsacks knapsacks;
+
+    /** @param totalMargin in moves: what the margins of all hosts may cost the bound even if no tree is large */
+    public ExactPricing(Relaxation relaxation, double totalMargin, WorkBudget budget) {
+        this.relaxation = relaxation;
+        model = relaxation.model;
+        restrictions = relaxation.restrictions;
+        double hostValue = Math.max(0, relaxation.getHostPrice())
+                + (double) (model.fleet.getVms().size() + 1) / relaxation.hostLimit;
+        stayPrice = Math.max(1, (long) (HOST_DUAL_VALUE / hostValue));
+        itemPrices = new long[model.fleet.getItemCount()];
+        // The price of a fixed item cancels in the bound. A high one keeps it in the best pattern of its host.
+        Arrays.setAll(
+                itemPrices,
+                item -> restrictions.isFixed(item)
+                        ? 2L * HOST_DUAL_VALUE
+                        : roundPrice(relaxation.getPrice(item)));
+        knownValues = IntStream.range(0, model.fleet.getHostCount())
+                .mapToLong(this::findKnownValue)
+                .toArray();
+        margin = Math.max(MIN_MARGIN, (long) (totalMargin * (double) stayPrice / relaxation.hostLimit));
+        marginalValue = findMarginalValue();
+        knapsacks = new CountKnapsacks(model.node, itemPrices, budget);
+    }
+
+    private long roundPrice(double price) {
+        return Math.abs(price) < MIN_PRICE ? 0 : Math.round(price * (double) stayPrice);
+    }
+
+    private long[] computeDualValues(int host) {
+        long[] values = itemPrices.clone();
+        int[] ownItems = model.getOwnItems(host);
+        for (int index = 0; index < ownItems.length; index++) {
+            values[ownItems[index]] += stayPrice * model.getStayCounts(host)[index];
+        }
+        for (int item = 0; item < values.length; item++) {
+            values[item] = restrictions.allowsItem(item, host) ? Math.max(0, values[item]) : 0;
+        }
+        return values;
+    }
+
+    private long findKnownValue(int host) {
+        long bestValue = 0;
+        for (Column column : relaxation.getColumns(host)) {
+            long value = stayPrice * column.stayCount;
+            for (int item : column.items) {
+                value += itemPrices[item];
+            }
+            bestValue = Math.max(bestValue, value);
+        }
+        return bestValue;
+    }
+
+    private long findMarginalValue() {
+        long[] values = IntStream.range(0, knownValues.length)
+                .filter(host -> !restrictions.isRequired(host) && !restrictions.isExcluded(host))
+                .mapToLong(host -> knownValues[host])
+                .sorted()
+                .toArray();
+        long freeCount = relaxation.hostLimit
+                - IntStream.range(0, knownValues.length)
+                        .filter(restrictions::isRequired)
+                        .count();
+        return freeCount > values.length || values.length == 0
+                ? 0
+                : values[values.length - (int) Math.max(1, freeCount)];
+    }
+
+    /** Returns the whole leaf. Large trees get wider margins, so that it takes about {@code budget} at most. */
+    public MovePrices computeLeaf(WorkBudget budget) {
+        return computePart(0, 1, budget);
+    }
+
+    /** Returns a leaf in which only every {@code partCount}-th host has its value, and the others have 0. */
+    public MovePrices computePart(int partIndex, int partCount, WorkBudget totalBudget) {
+        int newHost = knownValues.length;
+        int[] hosts = IntStream.rangeClosed(0, newHost)
+                .filter(host -> host == newHost || (!restrictions.isExcluded(host) && !isLikeNew(host)))
+                .toArray();
+        long[] values = new long[newHost + 1];
+        WorkBudget budget = totalBudget.createSlice(totalBudget.getRemaining());
+        long hostWork = budget.getRemaining() / (hosts.length / partCount + 1);
+        long startMargin = margin;
+        for (int index = partIndex; index < hosts.length; index += partCount) {
+            values[hosts[index]] = computeValue(hosts[index], startMargin, hostWork, budget);
+            // A pass that is behind its schedule widens the margins of all further hosts a little.
+            boolean isLate = budget.getUsed() > hostWork * (index / partCount + SLACK_HOST_COUNT);
+            startMargin = Longs.constrainToRange(
+                    isLate ? startMargin * 3 / 2 : startMargin * 2 / 3, margin, Math.max(margin, stayPrice));
+        }
+        MovePrices.Builder leaf = MovePrices.newBuilder()
+                .setStayPrice(stayPrice)
+                .addAllItemPrices(Longs.asList(itemPrices))
+                .setNewHostValue(values[newHost]);
+        IntStream.range(0, newHost).forEach(host -> leaf.addHostValues(values[isLikeNew(host) ? newHost : host]));
+        return leaf.build();
+    }
+
+    /** Returns the leaf of which {@code parts} are all the parts. */
+    public static MovePrices joinParts(List<MovePrices> parts) {
+        MovePrices.Builder leaf = parts.get(0).toBuilder();
+        for (MovePrices part : parts) {
+            checkArgument(
+                    part.getStayPrice() == leaf.getStayPrice()
+                            && part.getItemPricesList().equals(leaf.getItemPricesList()),
+                    "The parts of a proof have different prices.");
+            leaf.setNewHostValue(Math.max(leaf.getNewHostValue(), part.getNewHostValue()));
+            for (int host = 0; host < leaf.getHostValuesCount(); host++) {
+                leaf.setHostValues(host, Math.max(leaf.getHostValues(host), part.getHostValues(host)));
+            }
+        }
+        return leaf.build();
+    }
+
+    private boolean isLikeNew(int host) {
+        return model.getOwnItems(host).length == 0 && !restrictions.isRequired(host);
+    }
+
+    private long computeValue(int host, long startMargin, long workPerMargin, WorkBudget budget) {
+        long knownValue = host < knownValues.length ? knownValues[host] : 0;
+        budget.charge(100L * itemPrices.length);
+        return knapsacks
+                .openTree(computeDualValues(host))
+                .computeUpperBound(
+                        restrictions.isRequired(host) ? knownValue : Math.max(knownValue, marginalValue),
+                        startMargin,
+                        workPerMargin,
+                        budget,
+                        pattern -> relaxation.addColumn(host, pattern.toArray()));
+    }
+}

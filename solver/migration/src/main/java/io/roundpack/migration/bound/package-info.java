@@ -1,0 +1,5 @@
+/** The certificates of the lower bound on moves. See docs/move-bound.md. */
+@NullMarked
+package io.roundpack.migration.bound;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,90 @@
+package io.roundpack.migration.columns;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.packing.node.ItemNode;
+import io.roundpack.packing.node.PackingNode;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The data of the hosts' knapsacks. Immutable; callers must not modify its arrays. */
+public final class HostModel {
+    private static final int[] NO_ITEMS = {};
+
+    public final Fleet fleet;
+    public final PackingNode node;
+    final int dimensionCount;
+    final long[] capacities;
+    /** Indexed by {@code item * dimensionCount + dimension}. */
+    final long[] demands;
+    /** The same as fractions of a host. */
+    final double[] shares;
+
+    /**
+     * By item, the lowest price that can help: minus its second highest stay count. It is 0 unless the item is spread over
+     * several hosts.
+     */
+    final double[] minPrices;
+
+    private final int[][] ownItems;
+    private final int[][] stayCounts;
+
+    public HostModel(Fleet fleet) {
+        this.fleet = fleet;
+        node = ItemNode.createNode(fleet.getInstance());
+        dimensionCount = node.getDimensionCount();
+        capacities = fleet.getInstance().copyCapacities();
+        demands = new long[fleet.getItemCount() * dimensionCount];
+        shares = new double[demands.length];
+        for (int index = 0; index < demands.length; index++) {
+            demands[index] = node.getDemand(index / dimensionCount, index % dimensionCount);
+            shares[index] = node.getRelativeDemand(index / dimensionCount, index % dimensionCount);
+        }
+        List<Multiset<Integer>> itemsByHost = Stream.<Multiset<Integer>>generate(LinkedHashMultiset::create)
+                .limit(fleet.getHostCount())
+                .toList();
+        fleet.getVms().forEach(vm -> itemsByHost.get(vm.host).add(vm.item));
+        ownItems = itemsByHost.stream()
+                .map(items -> Ints.toArray(items.elementSet()))
+                .toArray(int[][]::new);
+        stayCounts = itemsByHost.stream()
+                .map(items -> items.elementSet().stream().mapToInt(items::count).toArray())
+                .toArray(int[][]::new);
+        minPrices = new double[fleet.getItemCount()];
+        int[] maxCounts = new int[minPrices.length];
+        for (int host = 0; host < ownItems.length; host++) {
+            for (int index = 0; index < ownItems[host].length; index++) {
+                int item = ownItems[host][index];
+                minPrices[item] = Math.min(minPrices[item], -Math.min(maxCounts[item], stayCounts[host][index]));
+                maxCounts[item] = Math.max(maxCounts[item], stayCounts[host][index]);
+            }
+        }
+    }
+
+    /** Returns the items that have a VM on {@code host}. */
+    public int[] getOwnItems(int host) {
+        return host < ownItems.length ? ownItems[host] : NO_ITEMS;
+    }
+
+    /** Returns the number of VMs on {@code host} for each of {@link #getOwnItems}. */
+    public int[] getStayCounts(int host) {
+        return host < stayCounts.length ? stayCounts[host] : NO_ITEMS;
+    }
+
+    /** Returns the number of VMs of {@code item} whose current host is {@code host}. */
+    int countStayingVms(int item, int host) {
+        int index = Ints.indexOf(getOwnItems(host), item);
+        return index < 0 ? 0 : stayCounts[host][index];
+    }
+
+    /** Returns the greatest fraction of a host that {@code item} takes in a dimension. */
+    double computeSize(int item) {
+        double size = 0;
+        for (int index = item * dimensionCount; index < (item + 1) * dimensionCount; index++) {
+            size = Math.max(size, shares[index]);
+        }
+        return size;
+    }
+}

@@ -1,0 +1,96 @@
+package io.roundpack.migration.columns;
+
+import java.util.Arrays;
+
+/** A feasible pattern under construction. */
+final class MutableColumn {
+    final long[] residuals;
+    /** The first {@link #size} are the pattern. */
+    int[] members = new int[16];
+
+    int size;
+    private final HostModel model;
+    private final int dimensionCount;
+    private final boolean[] isMember;
+
+    MutableColumn(HostModel model) {
+        this.model = model;
+        dimensionCount = model.dimensionCount;
+        residuals = model.capacities.clone();
+        isMember = new boolean[model.fleet.getItemCount()];
+    }
+
+    boolean contains(int item) {
+        return isMember[item];
+    }
+
+    void clear() {
+        while (size > 0) {
+            isMember[members[--size]] = false;
+        }
+        System.arraycopy(model.capacities, 0, residuals, 0, dimensionCount);
+    }
+
+    boolean canAdd(int item) {
+        return !isMember[item] && findShortDimension(item) < 0 && findConflict(item) < 0;
+    }
+
+    /** Returns whether {@code second} fits beside {@code first}, which itself must. */
+    boolean canAddBoth(int first, int second) {
+        long signs = 0;
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            signs |= residuals[dimension]
+                    - model.demands[first * dimensionCount + dimension]
+                    - model.demands[second * dimensionCount + dimension];
+        }
+        return signs >= 0 && !isMember[second] && !model.fleet.hasConflict(first, second) && findConflict(second) < 0;
+    }
+
+    /** Returns a dimension in which {@code item} does not fit, or -1. */
+    int findShortDimension(int item) {
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            if (residuals[dimension] < model.demands[item * dimensionCount + dimension]) {
+                return dimension;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the index of a member that conflicts with {@code item}, or -1. */
+    int findConflict(int item) {
+        for (int index = model.fleet.countConflictGroups(item) == 0 ? size : 0; index < size; index++) {
+            if (model.fleet.hasConflict(item, members[index])) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** {@code item} must fit. */
+    void addItem(int item) {
+        if (size == members.length) {
+            members = Arrays.copyOf(members, 2 * size);
+        }
+        members[size++] = item;
+        isMember[item] = true;
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            residuals[dimension] -= model.demands[item * dimensionCount + dimension];
+        }
+    }
+
+    /** Removes the member at {@code index}, whose position the last one takes. */
+    void removeMember(int index) {
+        int item = members[index];
+        members[index] = members[--size];
+        isMember[item] = false;
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            residuals[dimension] += model.demands[item * dimensionCount + dimension];
+        }
+    }
+
+    int[] copySortedItems() {
+        int[] items = Arrays.copyOf(members, size);
+        Arrays.sort(items);
+        return items;
+    }
+}

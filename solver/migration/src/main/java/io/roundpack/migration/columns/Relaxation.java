@@ -1,0 +1,264 @@
+package io.roundpack.migration.columns;
+
+import com.google.common.primitives.Ints;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.Indexes;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The Dantzig-Wolfe relaxation of placing some items on at most {@link #hostLimit} of some hosts, so that the most VMs
+ * stay. A price is in moves. See journal/move-bound.md.
+ */
+public final class Relaxation {
+    static final int ABSENT = -1;
+
+    private static final double MAX_PRICE = 1000;
+    private static final double MIN_WEIGHT = 1e-4;
+    private static final int MAX_COLUMN_AGE = Tune.i("age", 10);
+
+    public final HostModel model;
+    public final Restrictions restrictions;
+    public final int hostLimit;
+    final int[] items;
+    /** By item, its index in {@link #items} or {@link #ABSENT}. */
+    final int[] itemIndexes;
+
+    final int[] hosts;
+    /** By item. A price may be slightly below its floor. */
+    final double[] prices;
+    /** By item, what it costs to leave it out. */
+    final double[] ceilings;
+
+    double hostPrice;
+    /** By dimension, the last result of {@link ResourcePrices}. */
+    double[] resourcePrices;
+    double maxHostPrice = MAX_PRICE;
+    /** The part of a host that the relaxation leaves unused, so that a dive has room in the end. */
+    double reserve;
+
+    private final Map<Integer, List<Column>> columnsByHost = new HashMap<>();
+
+    /** Creates the relaxation of the whole fleet, with no column and prices of 0. */
+    public Relaxation(HostModel model, Restrictions restrictions, int hostLimit) {
+        this(
+                model,
+                restrictions,
+                IntStream.range(0, model.fleet.getItemCount()).toArray(),
+                listHosts(model, restrictions, hostLimit),
+                hostLimit);
+        Arrays.fill(ceilings, MAX_PRICE);
+    }
+
+    private Relaxation(HostModel model, Restrictions restrictions, int[] items, int[] hosts, int hostLimit) {
+        this.model = model;
+        this.restrictions = restrictions;
+        this.items = items;
+        this.hosts = hosts;
+        this.hostLimit = hostLimit;
+        prices = new double[model.fleet.getItemCount()];
+        ceilings = new double[prices.length];
+        resourcePrices = new double[model.dimensionCount];
+        itemIndexes = new int[prices.length];
+        Arrays.fill(itemIndexes, ABSENT);
+        for (int index = 0; index < items.length; index++) {
+            itemIndexes[items[index]] = index;
+        }
+        for (int host : hosts) {
+            columnsByHost.put(host, new ArrayList<>());
+        }
+    }
+
+    /** An empty host is no better than an unused one that runs VMs and bars no item, so few empty hosts take part. */
+    private static int[] listHosts(HostModel model, Restrictions restrictions, int hostLimit) {
+        Fleet fleet = model.fleet;
+        long runningCount = IntStream.range(0, fleet.getHostCount())
+                .filter(host -> !restrictions.isExcluded(host) && model.getOwnItems(host).length > 0)
+                .count();
+        return fleet.streamAvailableHosts()
+                .filter(host -> !restrictions.isExcluded(host))
+                .limit(Math.max(hostLimit, runningCount) + restrictions.countBarringHosts() + Tune.i("extra", 0))
+                .toArray();
+    }
+
+    /** Returns a relaxation with this one's prices and no column. */
+    Relaxation selectPart(int[] partItems, int[] partHosts, int partHostLimit) {
+        return copyPricesTo(new Relaxation(model, restrictions, partItems, partHosts, partHostLimit));
+    }
+
+    /** Returns the relaxation of the whole fleet with these prices, and what the arguments allow of these columns. */
+    public Relaxation deriveRelaxation(Restrictions newRestrictions, int newHostLimit) {
+        Relaxation derived = copyPricesTo(new Relaxation(model, newRestrictions, newHostLimit));
+        listColumns().forEach(column -> derived.addColumn(column.host, column.items));
+        return derived;
+    }
+
+    private Relaxation copyPricesTo(Relaxation target) {
+        System.arraycopy(prices, 0, target.prices, 0, prices.length);
+        System.arraycopy(ceilings, 0, target.ceilings, 0, prices.length);
+        target.hostPrice = hostPrice;
+        target.resourcePrices = resourcePrices;
+        target.maxHostPrice = maxHostPrice;
+        return target;
+    }
+
+    public double getPrice(int item) {
+        return prices[item] > model.minPrices[item] ? prices[item] : model.minPrices[item];
+    }
+
+    public double getHostPrice() {
+        return hostPrice;
+    }
+
+    /** A limit weakens the bound, and makes the knapsacks easier. */
+    public void limitHostPrice(double limit) {
+        maxHostPrice = limit;
+        double scale = Math.min(1, limit / Math.max(limit, hostPrice));
+        Arrays.setAll(prices, item -> scale * prices[item]);
+        hostPrice *= scale;
+    }
+
+    /** Returns the live list, which is empty for a host that does not take part. */
+    public List<Column> getColumns(int host) {
+        return columnsByHost.getOrDefault(host, List.of());
+    }
+
+    public List<Column> listColumns() {
+        List<Column> columns = new ArrayList<>();
+        for (int host : hosts) {
+            columns.addAll(getColumns(host));
+        }
+        return columns;
+    }
+
+    /** Adds the pattern of each host of a feasible placement. */
+    public void addPlacement(int[] hostByItem) {
+        int[][] patterns = Indexes.groupIndexes(hostByItem, Indexes.findHostLimit(hostByItem, 0));
+        for (int host = 0; host < patterns.length; host++) {
+            addColumn(host, patterns[host]);
+        }
+    }
+
+    /** Adds for each host as many of its own items as fit. */
+    void addCurrentPatterns() {
+        MutableColumn column = new MutableColumn(model);
+        for (int host : hosts) {
+            column.clear();
+            for (int item : Ints.concat(restrictions.listFixedItems(host), model.getOwnItems(host))) {
+                if (column.canAdd(item)) {
+                    column.addItem(item);
+                }
+            }
+            addColumn(host, column.copySortedItems());
+        }
+    }
+
+    /** Adds those of the ascending items of a feasible pattern that {@code host} may hold, unless one that it must is missing. */
+    public void addColumn(int host, int[] pattern) {
+        int[] allowed = new int[pattern.length];
+        int count = 0;
+        for (int item : pattern) {
+            if (itemIndexes[item] != ABSENT && restrictions.allowsItem(item, host)) {
+                allowed[count++] = item;
+            }
+        }
+        if (count > 0
+                && columnsByHost.containsKey(host)
+                && Arrays.stream(restrictions.listFixedItems(host))
+                        .allMatch(item -> Arrays.binarySearch(pattern, item) >= 0)) {
+            addColumn(new Column(model, host, Arrays.copyOf(allowed, count)));
+        }
+    }
+
+    void addColumn(Column column) {
+        if (!hasColumn(column.host, column.hash)) {
+            column.value = computeValue(column);
+            getColumns(column.host).add(column);
+        }
+    }
+
+    /** Returns negative infinity for a host without a column. */
+    double findBestValue(int host) {
+        double bestValue = Double.NEGATIVE_INFINITY;
+        for (Column column : getColumns(host)) {
+            bestValue = column.value > bestValue ? column.value : bestValue;
+        }
+        return bestValue;
+    }
+
+    boolean hasColumn(int host, long hash) {
+        for (Column column : getColumns(host)) {
+            if (column.hash == hash) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private double computeValue(Column column) {
+        double value = column.stayCount;
+        for (int item : column.items) {
+            value += getPrice(item);
+        }
+        return value;
+    }
+
+    /** Moves the prices toward the optimum for the present columns, and drops those that have long been unused. */
+    void improvePrices(double temperature, double proximity, int maxStepCount, WorkBudget budget) {
+        new SmoothedDual(this, temperature, proximity).improvePrices(maxStepCount, budget);
+        for (int host : hosts) {
+            List<Column> columns = getColumns(host);
+            double maxValue = findBestValue(host);
+            for (Column column : columns) {
+                // An unused host keeps its best column, from which its pricing starts.
+                column.age = column.weight > MIN_WEIGHT || column.value == maxValue ? 0 : column.age + 1;
+            }
+            columns.removeIf(column -> column.age > MAX_COLUMN_AGE);
+        }
+    }
+
+    /** Adds columns that are within a few temperatures of the best of their host, with {@code stepCount} steps for each host. */
+    void generateColumns(int stepCount, double temperature, SeededRandom random, WorkBudget budget) {
+        HostPricer pricer = new HostPricer(this, temperature, random, budget);
+        for (int host : hosts) {
+            pricer.searchHost(host, stepCount);
+        }
+    }
+
+    /** Returns the VMs that could stay at most, if the columns held the best pattern of each host. Items may be left out. */
+    double estimateStayCount() {
+        double count = 0;
+        for (int item : items) {
+            count -= Math.min(ceilings[item], getPrice(item));
+        }
+        double[] values = new double[hosts.length];
+        int optionalCount = 0;
+        for (int host : hosts) {
+            double value = 0;
+            for (Column column : getColumns(host)) {
+                value = Math.max(value, computeValue(column));
+            }
+            if (restrictions.isRequired(host)) {
+                count += value;
+            } else {
+                values[optionalCount++] = value;
+            }
+        }
+        Arrays.sort(values, 0, optionalCount);
+        for (int index = Math.max(0, hosts.length - hostLimit); index < optionalCount; index++) {
+            count += values[index];
+        }
+        return count;
+    }
+
+    /** Returns the bound on the moves of the whole fleet that the prices would prove if no better column existed. */
+    public double estimateBound() {
+        return model.fleet.getVms().size() - estimateStayCount();
+    }
+}

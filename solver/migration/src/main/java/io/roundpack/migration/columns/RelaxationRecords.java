@@ -1,0 +1,76 @@
+package io.roundpack.migration.columns;
+
+import com.google.common.collect.Iterables;
+import io.roundpack.migration.proto.RelaxationRecord;
+import java.util.List;
+
+/** Carries a relaxation from the tasks of one round to those of the next. */
+public final class RelaxationRecords {
+    private static final double MIN_WEIGHT = 0.003;
+
+    private RelaxationRecords() {}
+
+    /** Keeps the columns that have a weight, and the best of each host. */
+    public static RelaxationRecord toRecord(Relaxation relaxation) {
+        RelaxationRecord.Builder record = RelaxationRecord.newBuilder()
+                .setHostCount(relaxation.hostLimit)
+                .setHostPrice((float) relaxation.hostPrice)
+                .setEstimate((float) relaxation.estimateBound());
+        for (double price : relaxation.prices) {
+            record.addPrices((float) price);
+        }
+        for (int host : relaxation.hosts) {
+            double bestValue = relaxation.findBestValue(host);
+            for (Column column : relaxation.getColumns(host)) {
+                if (column.weight > MIN_WEIGHT || column.value == bestValue) {
+                    record.addColumnHosts(host).addColumnSizes(column.items.length);
+                    for (int item : column.items) {
+                        record.addColumnItems(item);
+                    }
+                }
+            }
+        }
+        return record.build();
+    }
+
+    /** Returns the relaxation on {@code hostCount} hosts that starts from {@code record}, which may be empty. */
+    public static Relaxation toRelaxation(HostModel model, RelaxationRecord record, int hostCount) {
+        Relaxation relaxation = new Relaxation(model, Restrictions.createRoot(model.fleet), hostCount);
+        relaxation.hostPrice = record.getHostPrice();
+        for (int item = 0; item < record.getPricesCount(); item++) {
+            relaxation.prices[item] = record.getPrices(item);
+        }
+        int offset = 0;
+        for (int column = 0; column < record.getColumnHostsCount(); column++) {
+            int[] items = new int[record.getColumnSizes(column)];
+            for (int index = 0; index < items.length; index++) {
+                items[index] = record.getColumnItems(offset++);
+            }
+            relaxation.addColumn(record.getColumnHosts(column), items);
+        }
+        return relaxation;
+    }
+
+    /** Returns the mean prices of {@code records}, which must not be empty, with their columns and those of {@code others}. */
+    public static RelaxationRecord mergeRecords(List<RelaxationRecord> records, List<RelaxationRecord> others) {
+        RelaxationRecord.Builder merged = RelaxationRecord.newBuilder();
+        float[] prices = new float[records.get(0).getPricesCount()];
+        for (RelaxationRecord record : records) {
+            for (int item = 0; item < prices.length; item++) {
+                prices[item] += record.getPrices(item) / (float) records.size();
+            }
+            merged.setHostCount(record.getHostCount())
+                    .setHostPrice(merged.getHostPrice() + record.getHostPrice() / (float) records.size())
+                    .setEstimate(merged.getEstimate() + record.getEstimate() / (float) records.size());
+        }
+        for (RelaxationRecord record : Iterables.concat(records, others)) {
+            merged.addAllColumnHosts(record.getColumnHostsList())
+                    .addAllColumnSizes(record.getColumnSizesList())
+                    .addAllColumnItems(record.getColumnItemsList());
+        }
+        for (float price : prices) {
+            merged.addPrices(price);
+        }
+        return merged.build();
+    }
+}

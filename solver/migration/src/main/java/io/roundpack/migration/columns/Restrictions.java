@@ -1,0 +1,98 @@
+package io.roundpack.migration.columns;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import io.roundpack.migration.fleet.Fleet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The restrictions of one node of a certificate, as docs/move-bound.md defines them. Immutable. */
+public final class Restrictions {
+    private final int[] fixedHosts;
+    private final ImmutableSetMultimap<Integer, Integer> barredItemsByHost;
+    private final BitSet requiredHosts;
+    private final BitSet excludedHosts;
+
+    private Restrictions(
+            int[] fixedHosts,
+            ImmutableSetMultimap<Integer, Integer> barredItemsByHost,
+            BitSet requiredHosts,
+            BitSet excludedHosts) {
+        this.fixedHosts = fixedHosts;
+        this.barredItemsByHost = barredItemsByHost;
+        this.requiredHosts = requiredHosts;
+        this.excludedHosts = excludedHosts;
+    }
+
+    /** Returns the pins and the hosts in maintenance. */
+    public static Restrictions createRoot(Fleet fleet) {
+        int[] fixedHosts = new int[fleet.getItemCount()];
+        Arrays.setAll(fixedHosts, item -> fleet.isPinned(item) ? fleet.getOrigin(item) : Fleet.NO_HOST);
+        BitSet requiredHosts = new BitSet();
+        Arrays.stream(fixedHosts).filter(host -> host != Fleet.NO_HOST).forEach(requiredHosts::set);
+        BitSet excludedHosts = new BitSet();
+        IntStream.range(0, fleet.getHostCount())
+                .filter(host -> !fleet.acceptsVms(host))
+                .forEach(excludedHosts::set);
+        return new Restrictions(fixedHosts, ImmutableSetMultimap.of(), requiredHosts, excludedHosts);
+    }
+
+    /** Returns the child in which {@code host} is used or not. */
+    public Restrictions branchOnHost(int host, boolean isUsed) {
+        BitSet hosts = (BitSet) (isUsed ? requiredHosts : excludedHosts).clone();
+        hosts.set(host);
+        return new Restrictions(
+                fixedHosts, barredItemsByHost, isUsed ? hosts : requiredHosts, isUsed ? excludedHosts : hosts);
+    }
+
+    /** Returns the child in which {@code host} holds {@code item} or not. The item must not be fixed. */
+    public Restrictions branchOnItem(int host, int item, boolean isHeld) {
+        if (isHeld) {
+            int[] childHosts = fixedHosts.clone();
+            childHosts[item] = host;
+            return new Restrictions(childHosts, barredItemsByHost, requiredHosts, excludedHosts)
+                    .branchOnHost(host, true);
+        }
+        return new Restrictions(
+                fixedHosts,
+                ImmutableSetMultimap.<Integer, Integer>builder()
+                        .putAll(barredItemsByHost)
+                        .put(host, item)
+                        .build(),
+                requiredHosts,
+                excludedHosts);
+    }
+
+    public boolean isFixed(int item) {
+        return fixedHosts[item] != Fleet.NO_HOST;
+    }
+
+    public boolean allowsItem(int item, int host) {
+        return (!isFixed(item) || fixedHosts[item] == host) && !barredItemsByHost.containsEntry(host, item);
+    }
+
+    public int[] listFixedItems(int host) {
+        return isRequired(host)
+                ? IntStream.range(0, fixedHosts.length)
+                        .filter(item -> fixedHosts[item] == host)
+                        .toArray()
+                : new int[0];
+    }
+
+    public Set<Integer> getBarredItems(int host) {
+        return barredItemsByHost.get(host);
+    }
+
+    int countBarringHosts() {
+        return barredItemsByHost.keySet().size();
+    }
+
+    public boolean isRequired(int host) {
+        return requiredHosts.get(host);
+    }
+
+    public boolean isExcluded(int host) {
+        return excludedHosts.get(host);
+    }
+}
