@@ -36,7 +36,9 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
     Refinement.Reserve estimateReserve(RoundState state) {
         Refinement.Reserve reserve = refinement.estimateReserve(createLimits(state, 0));
         return new Refinement.Reserve(
-                reserve.roundCount(), Math.min(reserve.budget(), options.planning().budgetLimit()), reserve.slotCount());
+                reserve.roundCount(),
+                Math.min(reserve.budget(), options.planning().budgetLimit()),
+                reserve.slotCount());
     }
 
     RoundRequest requestRound(RoundState state, ByteString content, int completedRoundCount) {
@@ -49,7 +51,8 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
     RoundRequest requestFollowUps(RoundState state, int heuristicCount) {
         long minBudget = options.planning().minBudget();
         List<HeuristicTask> tasks = refinement.planFollowUps(
-                replaceHints(state, ByteString.EMPTY).search(), new RoundLimits(1, heuristicCount, minBudget, minBudget));
+                replaceHints(state, ByteString.EMPTY).search(),
+                new RoundLimits(1, heuristicCount, minBudget, minBudget));
         return new RoundRequest(1, tasks, 0, 0).limitLength(options.planning().budgetLimit());
     }
 
@@ -75,13 +78,16 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
                 outputs.add(result.getRefinement());
                 bestObjective = Math.min(
                         bestObjective,
-                        result.hasImprovedSolution() ? result.getImprovedSolution().getObjective() : initialObjective);
+                        result.hasImprovedSolution()
+                                ? result.getImprovedSolution().getObjective()
+                                : initialObjective);
             }
         }
         if (bestObjective > round.state().search().incumbent().objective()) {
             return round;
         }
-        Solution merged = refinement.mergeResults(replaceHints(round.state(), ByteString.EMPTY).search(), outputs);
+        Solution merged = refinement.mergeResults(
+                replaceHints(round.state(), ByteString.EMPTY).search(), outputs);
         return round.withRefinement(createUpdate(round.state(), merged, shortened ? 0 : 1, false));
     }
 
@@ -124,7 +130,8 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
                 Optional.of(createUpdate(state, merged, roundCount, true)));
     }
 
-    private MergedRound.RefinementUpdate createUpdate(RoundState state, Solution merged, int roundCount, boolean isOwnRound) {
+    private MergedRound.RefinementUpdate createUpdate(
+            RoundState state, Solution merged, int roundCount, boolean isOwnRound) {
         Blob blob = Blob.of(merged.content());
         RefinementRecord record = RefinementRecord.newBuilder()
                 .setContent(Blobs.createReference(blob))
@@ -136,8 +143,8 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
                                         replaceHints(state, merged.content()).search()))
                 .setCompletedRoundCount(roundCount)
                 .setFinished(requestRound(state, merged.content(), roundCount)
-                                .heuristics()
-                                .isEmpty())
+                        .heuristics()
+                        .isEmpty())
                 .setOwnRound(isOwnRound)
                 .build();
         return new MergedRound.RefinementUpdate(record, blob);

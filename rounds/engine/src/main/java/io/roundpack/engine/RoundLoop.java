@@ -12,10 +12,10 @@ import io.roundpack.engine.plan.FeedbackController;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.plan.RoundSchedule;
 import io.roundpack.engine.plan.RoundScheduler;
-import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.plan.SlotLimit;
 import io.roundpack.engine.state.Blobs;
 import io.roundpack.engine.state.CommitLog;
+import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.state.RoundState;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.RefinementRecord;
@@ -168,7 +168,9 @@ public final class RoundLoop implements Closeable {
         if (refinementRounds.isPresent() && log.getLastManifest().getCompleteTaskCount() > 0) {
             Refinement.Reserve reserve = refinementRounds.get().estimateReserve(state);
             clock.reserveRounds(
-                    reserve.roundCount(), reserve.budget(), reserve.slotCount(),
+                    reserve.roundCount(),
+                    reserve.budget(),
+                    reserve.slotCount(),
                     environment.workerCount().getAsInt());
         }
     }
@@ -220,7 +222,8 @@ public final class RoundLoop implements Closeable {
 
     /** The follow-ups get only the time that the search's whole {@code request} leaves. */
     private RunningRound startFirstRound(RoundRequest request, RefinementRounds rounds) {
-        RoundRequest followUps = rounds.requestFollowUps(state, request.heuristics().size());
+        RoundRequest followUps =
+                rounds.requestFollowUps(state, request.heuristics().size());
         long followUpLength = followUps.heuristics().isEmpty() ? 0 : followUps.getLength();
         int initialObjective = state.search().incumbent().objective();
         return executor.startRound(
@@ -229,7 +232,10 @@ public final class RoundLoop implements Closeable {
                 granted -> {
                     long spareLength = granted.getLength() - request.getLength();
                     return createScheduler(request.limitLength(granted.getLength()))
-                            .scheduleRound(spareLength > 0 ? followUps.limitLength(spareLength).heuristics() : List.of());
+                            .scheduleRound(
+                                    spareLength > 0
+                                            ? followUps.limitLength(spareLength).heuristics()
+                                            : List.of());
                 },
                 (schedule, result, shortened) -> rounds.mergeFollowUps(
                         mergeSearchRound(schedule, result), initialObjective, selectResults(result), shortened));

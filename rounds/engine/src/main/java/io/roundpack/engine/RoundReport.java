@@ -122,9 +122,7 @@ public record RoundReport(
 
     /** Returns nothing until a task of the refinement has completed for the incumbent. */
     public OptionalInt findRefinementObjective() {
-        return refinement.getContent().getSize() > 0
-                ? OptionalInt.of(refinement.getObjective())
-                : OptionalInt.empty();
+        return refinement.getContent().getSize() > 0 ? OptionalInt.of(refinement.getObjective()) : OptionalInt.empty();
     }
 
     /** Returns the objective of the result that the refinement selects, or else that of the incumbent. */

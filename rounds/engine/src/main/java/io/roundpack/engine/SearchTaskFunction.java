@@ -100,7 +100,12 @@ public final class SearchTaskFunction implements TaskFunction {
         TaskInput task = TaskInput.parseFrom(input);
         if (task.getRefines()) {
             RoundInput shared = readRoundInput(task.getRoundInputSha256(), sharedInputs);
-            return runRefinement(task, readState(shared, sharedInputs), TaskResult.getDefaultInstance(), ByteString.EMPTY, sharedInputs);
+            return runRefinement(
+                    task,
+                    readState(shared, sharedInputs),
+                    TaskResult.getDefaultInstance(),
+                    ByteString.EMPTY,
+                    sharedInputs);
         }
         RoundContext context = loadContext(task.getRoundInputSha256(), sharedInputs);
         TaskOutput output = context.runTask(input, CertificateSink.DISCARD);
@@ -127,12 +132,18 @@ public final class SearchTaskFunction implements TaskFunction {
             TaskInput task, SearchState state, TaskResult result, ByteString summary, BlobReader blobs)
             throws IOException {
         WorkBudget budget = new WorkBudget(task.getBudget());
-        ByteString specSha256 = readRoundInput(task.getRoundInputSha256(), blobs).getSpec().getSha256();
-        ByteString output =
-                loadRefinement(specSha256, blobs).orElseThrow().runTask(state, task.getHeuristic(), task.getSeed(), budget);
+        ByteString specSha256 =
+                readRoundInput(task.getRoundInputSha256(), blobs).getSpec().getSha256();
+        ByteString output = loadRefinement(specSha256, blobs)
+                .orElseThrow()
+                .runTask(state, task.getHeuristic(), task.getSeed(), budget);
         long workUnits = result.getWorkUnits() + budget.getUsed();
         return new TaskOutput(
-                result.toBuilder().setRefinement(output).setWorkUnits(workUnits).build().toByteString(),
+                result.toBuilder()
+                        .setRefinement(output)
+                        .setWorkUnits(workUnits)
+                        .build()
+                        .toByteString(),
                 summary,
                 Duration.ofNanos(workUnits));
     }

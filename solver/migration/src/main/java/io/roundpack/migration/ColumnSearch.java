@@ -5,26 +5,37 @@ import io.roundpack.migration.bound.ExactPricing;
 import io.roundpack.migration.columns.ColumnGeneration;
 import io.roundpack.migration.columns.DiveSearch;
 import io.roundpack.migration.columns.Relaxation;
-import io.roundpack.migration.columns.Tune;
 import io.roundpack.migration.proto.DraftRecord;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.Optional;
+import java.util.function.DoubleFunction;
 
 /** The steps that use the relaxation of one host count: for plans, and for their bound. */
 final class ColumnSearch {
     /** The hosts of one step of the neighborhood search. */
-    private static final int PART_SIZE = Tune.i("size", 18);
+    private static final int PART_SIZE = 18;
     /** The neighborhood search does not see the order, so it offers several of its equally good placements. */
-    private static final int OFFER_COUNT = Tune.i("offers", 4);
+    private static final int OFFER_COUNT = 4;
     /** In moves. */
     private static final double MIN_TOTAL_MARGIN = 0.03;
     /** The share of a bound that the margins may cost. */
     private static final double MARGIN_SHARE = 0.002;
 
-    private static final double FIRST_CYCLE_SHARE = Tune.d("c0", 0.25);
-    private static final double CYCLE_GROWTH = Tune.d("cg", 1.0);
-    private static final int NODES_PER_BUDGET = Tune.i("nodes", 30);
+    /** The shares of the budget of {@link #closeGap} for one call of each step. */
+    private static final double FIRST_COLUMN_SHARE = 0.17;
+
+    private static final double COLUMN_SHARE = 0.08;
+    private static final double DIVE_SHARE = 0.15;
+    private static final double ANNEALING_SHARE = 0.05;
+    private static final double PROOF_SHARE = 0.4;
+    /** The part of a dive's budget that is not for improving its result. */
+    private static final double ROOT_DIVE_SHARE = 0.6;
+    /** In moves: how far an estimate must be above a bound for a proof to be likely to raise it. */
+    private static final double MIN_SURPLUS = 0.1;
+
+    private static final int MAX_STALLED_COUNT = 2;
+    private static final int NODES_PER_BUDGET = 30;
 
     private final Findings findings;
     private final Relaxation relaxation;
@@ -38,39 +49,46 @@ final class ColumnSearch {
         relaxation.addPlacement(findings.findPlacement(hostCount));
     }
 
-    /** Repeats all steps until the plan meets its bound, or a cycle neither improves it nor comes near a proof. */
-    void closeGap(WorkBudget budget) {
-        AnnealingSearch annealing = new AnnealingSearch(findings);
-        double work = FIRST_CYCLE_SHARE * (double) budget.getRemaining();
-        int stalledCount = 0;
-        while (stalledCount < Tune.i("stall", 1) && budget.getRemaining() > work / 2 && !findings.isOptimal(hostCount)) {
-            int initialCost = findings.computeCost(hostCount);
-            int initialBound = findings.computeBound(hostCount);
-            generateColumns(budget.createSlice((long) (Tune.d("wg", 0.45) * work)));
-            if (!isProvable()) {
-                var unused = diveFromRoot(budget.createSlice((long) (Tune.d("wd", 0.55) * work)));
+    /**
+     * Repeats all steps until the plan meets its bound, or they stall.
+     *
+     * @param prefersProof whether to raise the bound even if the plan is above the estimate, rather than lower the plan
+     */
+    void closeGap(boolean prefersProof, WorkBudget budget) {
+        double work = (double) budget.getRemaining();
+        DoubleFunction<WorkBudget> slices = share -> budget.createSlice((long) (share * work));
+        for (int cycle = 0, stalledCount = 0;
+                stalledCount < MAX_STALLED_COUNT
+                        && budget.getRemaining() > (COLUMN_SHARE + DIVE_SHARE / 2) * work
+                        && !findings.isOptimal(hostCount);
+                cycle++) {
+            int initialGap = computeGap();
+            generateColumns(slices.apply(cycle == 0 ? FIRST_COLUMN_SHARE : COLUMN_SHARE));
+            if (!isProvable() && (cycle == 0 || !prefersProof || !canRaiseBound())) {
+                var unused = diveFromRoot(slices.apply(DIVE_SHARE));
+                if (!isProvable()) {
+                    new AnnealingSearch(findings).improvePlan(hostCount, slices.apply(ANNEALING_SHARE));
+                }
             }
-            if (!isProvable()) {
-                annealing.improvePlan(hostCount, budget.createSlice((long) ((findings.hasPlan(hostCount) ? Tune.d("wa", 0.15) : 0.6) * work)));
+            boolean isNear = !Effort.needsRounds(findings.computeCost(hostCount), relaxation.estimateBound());
+            if (canRaiseBound() && (isProvable() || (prefersProof && isNear))) {
+                proveBound(slices.apply(PROOF_SHARE));
             }
-            if (isProvable() && !findings.isOptimal(hostCount)) {
-                proveBound(budget.createSlice((long) (Tune.d("wx", 2) * work)));
-            }
-            boolean hasProgress =
-                    findings.computeCost(hostCount) < initialCost || findings.computeBound(hostCount) > initialBound || isProvable();
-            stalledCount = hasProgress ? 0 : stalledCount + 1;
-            work *= CYCLE_GROWTH;
+            stalledCount = computeGap() < initialGap ? 0 : stalledCount + 1;
         }
-        if (!findings.isOptimal(hostCount)
-                && relaxation.estimateBound() > findings.computeBound(hostCount) + 0.1
-                && !Effort.needsRounds(findings.computeCost(hostCount), relaxation.estimateBound())) {
-            proveBound(budget);
-        }
+    }
+
+    private int computeGap() {
+        return findings.computeCost(hostCount) - findings.computeBound(hostCount);
+    }
+
+    private boolean canRaiseBound() {
+        return computeGap() > 0 && relaxation.estimateBound() > findings.computeBound(hostCount) + MIN_SURPLUS;
     }
 
     /** Returns whether the prices would prove the plan, if exact pricing confirmed them. */
     private boolean isProvable() {
-        return findings.isOptimal(hostCount) || relaxation.estimateBound() > findings.computeCost(hostCount) - 0.9;
+        return computeGap() <= 0 || relaxation.estimateBound() > findings.computeCost(hostCount) - 1 + MIN_SURPLUS;
     }
 
     void generateColumns(WorkBudget budget) {
@@ -80,7 +98,7 @@ final class ColumnSearch {
     /** Dives on all hosts, and improves the result with the rest of {@code budget}. Returns it if items are left out. */
     Optional<DraftRecord> diveFromRoot(WorkBudget budget) {
         DiveSearch search = createSearch();
-        search.diveFromRoot(budget.createSlice((long) (Tune.d("wr", 0.6) * budget.getRemaining())));
+        search.diveFromRoot(budget.createSlice((long) (ROOT_DIVE_SHARE * budget.getRemaining())));
         search.getPlacement().ifPresent(placement -> findings.offerPlacement(placement, budget));
         improvePlacement(search, budget);
         return search.createDraft();

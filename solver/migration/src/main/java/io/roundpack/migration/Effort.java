@@ -1,7 +1,6 @@
 package io.roundpack.migration;
 
 import com.google.common.primitives.Longs;
-import io.roundpack.migration.columns.Tune;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.ProofEffort;
 import io.roundpack.search.RoundLimits;
@@ -10,19 +9,20 @@ import io.roundpack.search.WorkBudget;
 /** How much work the migration phase gets, by the size of the fleet and the gap in moves. See journal/move-effort.md. */
 record Effort(int itemCount) {
     /** Two attempts leave few ordinary nights to luck. */
-    static final int OPENING_COUNT = Tune.i("oc", 2);
+    static final int OPENING_COUNT = 2;
 
     private static final int MIN_TASK_COUNT = 4;
     /** Further independent attempts gain almost nothing. */
     private static final int MAX_TASK_COUNT = 32;
+
     private static final int FIRST_TASK_COUNT = 8;
 
     /** Pricing takes work in proportion to the hosts times the items, so a larger fleet is only annealed. */
     private static final int MAX_RELAXED_ITEM_COUNT = 2500;
 
-    private static final long OPENING_WORK_PER_ITEM = Tune.i("ow", 1_000_000);
+    private static final long OPENING_WORK_PER_ITEM = 1_000_000;
     private static final long MAX_ANNEALED_OPENING_WORK = WorkBudget.UNITS_PER_SECOND;
-    private static final long ROUND_WORK_PER_ITEM = Tune.i("rw", 3_000_000);
+    private static final long ROUND_WORK_PER_ITEM = 3_000_000;
     private static final long MAX_ROUND_WORK = 6 * WorkBudget.UNITS_PER_SECOND;
     private static final long MIN_WORK = WorkBudget.UNITS_PER_SECOND / 50;
     private static final long TOTAL_WORK_PER_ITEM = 600_000_000;
@@ -30,7 +30,7 @@ record Effort(int itemCount) {
     private static final int MAX_OPENING_FACTOR = 4;
 
     /** A gap is large from this many moves on, and from this share of the moves. */
-    private static final int MIN_LARGE_GAP = Tune.i("mingap", 6);
+    private static final int MIN_LARGE_GAP = 6;
 
     /** The first further round costs the most, relative to the opening. */
     private static final int MIN_OPENING_GAP = 10;
@@ -110,7 +110,9 @@ record Effort(int itemCount) {
                     .build();
         }
         return effort.hasMaxHostPrice()
-                ? effort.toBuilder().setMaxHostPrice(HOST_PRICE_FACTOR * effort.getMaxHostPrice()).build()
+                ? effort.toBuilder()
+                        .setMaxHostPrice(HOST_PRICE_FACTOR * effort.getMaxHostPrice())
+                        .build()
                 : effort;
     }
 }

@@ -55,7 +55,9 @@ final class ResultMerger {
         PlanRecord selected = plans.selectPlan();
         recordGap(PlanSet.computeCost(selected) - bounds.computeBound(selected.getHostCount()));
         mergeRelaxations(selected.getHostCount());
-        return next.clearDrafts().addAllDrafts(selectDrafts(selected)).clearPlans()
+        return next.clearDrafts()
+                .addAllDrafts(selectDrafts(selected))
+                .clearPlans()
                 .addAllPlans(plans.plans())
                 .clearCertificates()
                 .addAllCertificates(bounds.certificates())
@@ -104,7 +106,8 @@ final class ResultMerger {
                 .map(MigrationResult::getDraft)
                 .filter(draft -> draft.getHostCount() == selected.getHostCount()
                         && draft.getMovedCount() < PlanSet.computeCost(selected))
-                .sorted(Comparator.comparingInt(DraftRecord::getUnplacedCount).thenComparingInt(DraftRecord::getMovedCount))
+                .sorted(Comparator.comparingInt(DraftRecord::getUnplacedCount)
+                        .thenComparingInt(DraftRecord::getMovedCount))
                 .limit(MAX_DRAFT_COUNT)
                 .toList();
     }

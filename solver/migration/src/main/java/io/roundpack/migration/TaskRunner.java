@@ -4,7 +4,6 @@ import io.roundpack.migration.columns.ColumnGeneration;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
 import io.roundpack.migration.columns.RelaxationRecords;
-import io.roundpack.migration.columns.Tune;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
@@ -16,10 +15,10 @@ import java.util.function.Supplier;
 /** Runs one task of the migration phase. */
 final class TaskRunner {
     /** The shares of a task's budget. */
-    private static final double REPAIR_SHARE = Tune.d("sr", 0.04);
+    private static final double REPAIR_SHARE = 0.04;
 
-    private static final double TRADE_OFF_SHARE = Tune.d("st", 0.05);
-    private static final double COLUMN_SHARE = Tune.d("sc", 0.3);
+    private static final double TRADE_OFF_SHARE = 0.05;
+    private static final double COLUMN_SHARE = 0.3;
 
     /** A proof that leaves less of its work has widened its margins. */
     private static final double LATE_SHARE = 0.15;
@@ -53,7 +52,7 @@ final class TaskRunner {
                 }
             }
             case DIVE, DRAFT, NEIGHBORHOOD -> searchColumns(task, budget);
-            case TRADE_OFF -> closeGap(task.getHostCounts(0), budget);
+            case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);
             case PROOF -> provePart(task, budget);
             case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
             case UNRECOGNIZED -> throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
@@ -69,7 +68,7 @@ final class TaskRunner {
         long tradeOffWork = (long) (TRADE_OFF_SHARE * budget.getRemaining());
         WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork);
         if (new Effort(findings.fleet.getItemCount()).usesRelaxation()) {
-            closeGap(minHostCount, slice);
+            closeGap(minHostCount, task.getPartIndex() == 0, slice);
         } else {
             annealing.repairPlacements(List.of(minHostCount), slice);
         }
@@ -79,11 +78,11 @@ final class TaskRunner {
         annealing.repairPlacements(hostCounts, budget.createSlice(tradeOffWork));
     }
 
-    private void closeGap(int hostCount, WorkBudget budget) {
+    private void closeGap(int hostCount, boolean prefersProof, WorkBudget budget) {
         annealing.repairPlacements(List.of(hostCount), sliceBudget(budget, REPAIR_SHARE));
         if (!findings.isOptimal(hostCount)) {
             Relaxation relaxation = loadRelaxation(hostCount);
-            new ColumnSearch(findings, relaxation).closeGap(budget);
+            new ColumnSearch(findings, relaxation).closeGap(prefersProof, budget);
             findings.ensurePlan(hostCount, budget);
             if (!findings.isOptimal(hostCount)) {
                 result.setRelaxation(RelaxationRecords.toRecord(relaxation));
@@ -98,7 +97,9 @@ final class TaskRunner {
         result.setRelaxation(RelaxationRecords.toRecord(relaxation));
         switch (task.getMethod()) {
             case DIVE -> search.diveFromRoot(budget).ifPresent(result::setDraft);
-            case DRAFT -> search.completeDraft(state.getDrafts(task.getPartIndex()), budget).ifPresent(result::setDraft);
+            case DRAFT ->
+                search.completeDraft(state.getDrafts(task.getPartIndex()), budget)
+                        .ifPresent(result::setDraft);
             default -> search.improvePlan(budget);
         }
     }

@@ -31,8 +31,10 @@ final class TaskSelector {
     /** A plan this many times its estimate is not worth improving: a new dive is likely to beat it. */
     private static final double POOR_PLAN_RATIO = 1.25;
 
-    private static final List<Method> POOR_PLAN_METHODS = List.of(Method.DRAFT, Method.DIVE, Method.DRAFT, Method.IMPROVEMENT, Method.DIVE);
-    private static final List<Method> GOOD_PLAN_METHODS = List.of(Method.DRAFT, Method.NEIGHBORHOOD, Method.IMPROVEMENT, Method.DIVE, Method.NEIGHBORHOOD);
+    private static final List<Method> POOR_PLAN_METHODS =
+            List.of(Method.DRAFT, Method.DIVE, Method.DRAFT, Method.IMPROVEMENT, Method.DIVE);
+    private static final List<Method> GOOD_PLAN_METHODS =
+            List.of(Method.DRAFT, Method.NEIGHBORHOOD, Method.IMPROVEMENT, Method.DIVE, Method.NEIGHBORHOOD);
 
     private final Fleet fleet;
     private final Effort effort;
@@ -56,19 +58,23 @@ final class TaskSelector {
         this.round = round;
     }
 
-    /** Returns {@code taskCount} openings. Each divides the trade-off table with the others. */
+    /** Returns {@code taskCount} openings. They divide the trade-off table, and the first one attends to the bound. */
     List<MigrationTask> selectOpenings(int taskCount) {
         int[] steps = listTradeOffSteps();
         return IntStream.range(0, taskCount)
-                .mapToObj(task -> createTask(Method.OPENING, selectEvery(steps, task, taskCount)))
+                .mapToObj(task -> createTask(Method.OPENING, selectEvery(steps, task, taskCount)).toBuilder()
+                        .setPartIndex(task)
+                        .build())
                 .toList();
     }
 
     /** Returns a repair on the incumbent's host count, and on more if the moves are limited. */
     MigrationTask selectFallback() {
         IntStream steps = IntStream.concat(
-                IntStream.of(0), fleet.getRecord().hasMaxMoves() ? IntStream.of(listTradeOffSteps()) : IntStream.empty());
-        return createTask(Method.REPAIR, steps.map(step -> addHosts(minHostCount, step)).toArray());
+                IntStream.of(0),
+                fleet.getRecord().hasMaxMoves() ? IntStream.of(listTradeOffSteps()) : IntStream.empty());
+        return createTask(
+                Method.REPAIR, steps.map(step -> addHosts(minHostCount, step)).toArray());
     }
 
     private int addHosts(int hostCount, int step) {
@@ -94,7 +100,8 @@ final class TaskSelector {
             }
         }
         int hostCount = selected.getHostCount();
-        double estimate = Math.max(bounds.computeBound(hostCount), state.getRelaxation().getEstimate());
+        double estimate =
+                Math.max(bounds.computeBound(hostCount), state.getRelaxation().getEstimate());
         if (round == 2 && !Effort.needsRounds(computeCost(hostCount), estimate)) {
             return List.of();
         }
@@ -134,12 +141,16 @@ final class TaskSelector {
             }
         }
         int searchCount = Math.max(Math.max(MIN_SEARCH_TASK_COUNT, taskCount / 2), taskCount - tasks.size());
-        boolean isPoor = round == 2 || computeCost(hostCount) > POOR_PLAN_RATIO * state.getRelaxation().getEstimate();
+        boolean isPoor = round == 2
+                || computeCost(hostCount)
+                        > POOR_PLAN_RATIO * state.getRelaxation().getEstimate();
         List<Method> methods = isPoor ? POOR_PLAN_METHODS : GOOD_PLAN_METHODS;
         for (int index = 0, draftCount = 0; index < searchCount; index++) {
             Method method = methods.get(index % methods.size());
             if (method == Method.DRAFT && draftCount < state.getDraftsCount()) {
-                tasks.add(createTask(method, hostCount).toBuilder().setPartIndex(draftCount++).build());
+                tasks.add(createTask(method, hostCount).toBuilder()
+                        .setPartIndex(draftCount++)
+                        .build());
             } else {
                 tasks.add(createTask(method == Method.DRAFT ? Method.DIVE : method, hostCount));
             }

@@ -37,14 +37,9 @@ class MoveCertificateTest {
 
     /** A budget of 1 leaves the prices far from their optimum, and gives every tree the widest margins. */
     @ParameterizedTest
-    @CsvSource({
-        "OPENING, 1, 3000000, 0.8",
-        "PROOF, 3, 1000000, 0.9",
-        "PROOF, 2, 1, 0",
-        "BRANCHING, 1, 1000000, 0.98"
-    })
-    void everyClaimHoldsAndNoBoundExceedsTheFewestMoves(
-            Method method, int partCount, long budget, double minTightShare) throws InvalidProtocolBufferException {
+    @CsvSource({"OPENING, 1, 3000000, 0.8", "PROOF, 3, 1000000, 0.9", "PROOF, 2, 1, 0", "BRANCHING, 1, 1000000, 0.98"})
+    void everyClaimHoldsAndNoBoundExceedsTheFewestMoves(Method method, int partCount, long budget, double minTightShare)
+            throws InvalidProtocolBufferException {
         int caseCount = 0;
         int tightCount = 0;
         int branchingCount = 0;
@@ -74,7 +69,7 @@ class MoveCertificateTest {
             caseCount++;
             tightCount += bounds.computeBound(minHostCount) == minMoveCounts[minHostCount] ? 1 : 0;
         }
-                assertThat(tightCount).isGreaterThan((int) (minTightShare * caseCount));
+        assertThat(tightCount).isGreaterThan((int) (minTightShare * caseCount));
         assertThat(branchingCount).isGreaterThanOrEqualTo(method == Method.BRANCHING ? 3 : 0);
     }
 

@@ -80,8 +80,7 @@ final class SmallFleet {
     }
 
     private boolean fitsHost(int pattern) {
-        List<ItemRecord> items =
-                streamItems(pattern).mapToObj(record::getItems).toList();
+        List<ItemRecord> items = streamItems(pattern).mapToObj(record::getItems).toList();
         List<Integer> groups = items.stream()
                 .flatMap(item -> item.getConflictGroupsList().stream())
                 .toList();
@@ -99,8 +98,7 @@ final class SmallFleet {
 
     /** Returns the fewest moved VMs by the greatest number of hosts in use, or {@link #INFEASIBLE}. */
     int[] computeMinMoveCounts() {
-        int vmCount =
-                Arrays.stream(stayCounts).flatMapToInt(Arrays::stream).sum();
+        int vmCount = Arrays.stream(stayCounts).flatMapToInt(Arrays::stream).sum();
         // By the hosts in use and the items on the hosts so far.
         int[][] moveCounts = new int[MAX_HOST_COUNT + 1][isFeasible.length];
         Arrays.stream(moveCounts).forEach(row -> Arrays.fill(row, INFEASIBLE));

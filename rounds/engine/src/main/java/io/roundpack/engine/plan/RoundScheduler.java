@@ -141,7 +141,10 @@ public final class RoundScheduler {
             input.setSubtrees(TreeRecords.encodeOpenRanges(RoundSchedule.selectSubtrees(inputs, draft.inputIndexes())));
         }
         return new RoundSchedule.ScheduledTask(
-                draft.kind(), input.build().toByteString(), input.getBudget() + input.getFollowUp().getBudget(), draft.inputIndexes());
+                draft.kind(),
+                input.build().toByteString(),
+                input.getBudget() + input.getFollowUp().getBudget(),
+                draft.inputIndexes());
     }
 
     private void scheduleMainTree(int slotCount) {

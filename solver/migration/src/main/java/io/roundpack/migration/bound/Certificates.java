@@ -18,7 +18,9 @@ final class Certificates {
         if (certificate.hasPrices()) {
             MovePrices leaf = certificate.getPrices();
             long bound = LongMath.divide(
-                    computeScaledBound(fleet, restrictions, leaf, hostCount), leaf.getStayPrice(), RoundingMode.CEILING);
+                    computeScaledBound(fleet, restrictions, leaf, hostCount),
+                    leaf.getStayPrice(),
+                    RoundingMode.CEILING);
             return (int) Math.max(0, Math.min(Integer.MAX_VALUE, bound));
         }
         MoveBranching branching = certificate.getBranching();

@@ -3,6 +3,7 @@ package io.roundpack.migration.bound;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.columns.Column;
 import io.roundpack.migration.columns.HostModel;
@@ -12,7 +13,9 @@ import io.roundpack.packing.count.CountKnapsacks;
 import io.roundpack.records.moves.MovePrices;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Rounds the prices of a relaxation and proves the value of each host with a count tree. Better columns go to the relaxation. */
@@ -24,6 +27,8 @@ public final class ExactPricing {
     /** A pass may be behind its schedule by the work of this many hosts. */
     private static final int SLACK_HOST_COUNT = 4;
 
+    private static final int MIN_EXCESS_COUNT = 1;
+
     private final Relaxation relaxation;
     private final HostModel model;
     private final Restrictions restrictions;
@@ -33,6 +38,9 @@ public final class ExactPricing {
     private final long[] knownValues;
     /** A host with a lower value does not count in the bound. */
     private final long marginalValue;
+
+    /** By item, the hosts on which it was in a pattern better than those known. */
+    private final int[] excessCounts;
 
     private final long margin;
     private final CountKnapsacks knapsacks;
@@ -49,9 +57,8 @@ public final class ExactPricing {
         // The price of a fixed item cancels in the bound. A high one keeps it in the best pattern of its host.
         Arrays.setAll(
                 itemPrices,
-                item -> restrictions.isFixed(item)
-                        ? 2L * HOST_DUAL_VALUE
-                        : roundPrice(relaxation.getPrice(item)));
+                item -> restrictions.isFixed(item) ? 2L * HOST_DUAL_VALUE : roundPrice(relaxation.getPrice(item)));
+        excessCounts = new int[itemPrices.length];
         knownValues = IntStream.range(0, model.fleet.getHostCount())
                 .mapToLong(this::findKnownValue)
                 .toArray();
@@ -133,14 +140,15 @@ public final class ExactPricing {
         return leaf.build();
     }
 
-    /** Returns the leaf of which {@code parts} are all the parts. */
+    /** Returns the leaf of which {@code parts} are all the parts. A value also holds for lower prices. */
     public static MovePrices joinParts(List<MovePrices> parts) {
         MovePrices.Builder leaf = parts.get(0).toBuilder();
         for (MovePrices part : parts) {
             checkArgument(
-                    part.getStayPrice() == leaf.getStayPrice()
-                            && part.getItemPricesList().equals(leaf.getItemPricesList()),
-                    "The parts of a proof have different prices.");
+                    part.getStayPrice() == leaf.getStayPrice(), "The parts of a proof have different stay prices.");
+            for (int item = 0; item < leaf.getItemPricesCount(); item++) {
+                leaf.setItemPrices(item, Math.min(leaf.getItemPrices(item), part.getItemPrices(item)));
+            }
             leaf.setNewHostValue(Math.max(leaf.getNewHostValue(), part.getNewHostValue()));
             for (int host = 0; host < leaf.getHostValuesCount(); host++) {
                 leaf.setHostValues(host, Math.max(leaf.getHostValues(host), part.getHostValues(host)));
@@ -154,15 +162,41 @@ public final class ExactPricing {
     }
 
     private long computeValue(int host, long startMargin, long workPerMargin, WorkBudget budget) {
-        long knownValue = host < knownValues.length ? knownValues[host] : 0;
+        long knownValue = findKnownValue(host);
         budget.charge(100L * itemPrices.length);
-        return knapsacks
-                .openTree(computeDualValues(host))
-                .computeUpperBound(
-                        restrictions.isRequired(host) ? knownValue : Math.max(knownValue, marginalValue),
-                        startMargin,
-                        workPerMargin,
-                        budget,
-                        pattern -> relaxation.addColumn(host, pattern.toArray()));
+        CountKnapsacks.Tree tree = knapsacks.openTree(computeDualValues(host));
+        Set<Integer> foreignItems = new HashSet<>();
+        long value = tree.computeUpperBound(
+                restrictions.isRequired(host) ? knownValue : Math.max(knownValue, marginalValue),
+                startMargin,
+                workPerMargin,
+                budget,
+                (pattern, excess) -> {
+                    relaxation.addColumn(host, pattern.toArray());
+                    int[] items = Arrays.stream(pattern.toArray())
+                            .filter(item -> itemPrices[item] > 0
+                                    && !restrictions.isFixed(item)
+                                    && !Ints.contains(model.getOwnItems(host), item))
+                            .toArray();
+                    foreignItems.addAll(Ints.asList(items));
+                    lowerPrices(tree, items, excess);
+                });
+        foreignItems.forEach(item -> excessCounts[item]++);
+        return value;
+    }
+
+    /**
+     * Takes the {@code excess} of a pattern off those of its {@code items} that were in such patterns of other hosts. That costs
+     * the bound as much as raising this host's value, and saves raising those of further hosts.
+     */
+    private void lowerPrices(CountKnapsacks.Tree tree, int[] items, long excess) {
+        int[] overpriced = Arrays.stream(items)
+                .filter(item -> excessCounts[item] >= MIN_EXCESS_COUNT)
+                .toArray();
+        for (int item : overpriced) {
+            long amount = Math.min(itemPrices[item], excess / overpriced.length + 1);
+            itemPrices[item] -= amount;
+            tree.lowerPrice(item, amount);
+        }
     }
 }

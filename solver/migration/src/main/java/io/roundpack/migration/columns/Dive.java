@@ -11,16 +11,19 @@ import java.util.List;
 
 /** Rounds a relaxation: it fixes the heaviest columns, prices the rest again, and repeats. Some items may be left out. */
 final class Dive {
-    static final double TEMPERATURE = Tune.d("T", 0.04);
+    static final double TEMPERATURE = 0.04;
 
-    private static final double PROXIMITY = Tune.d("dprox", 0.3);
-    private static final int MASTER_STEP_COUNT = Tune.i("dms", 30);
-    private static final int PRICING_STEP_COUNT = Tune.i("dsteps", 30);
-    private static final int ITERATIONS_PER_STEP = Tune.i("diter", 2);
+    private static final double PROXIMITY = 0.3;
+    private static final int MASTER_STEP_COUNT = 30;
+    private static final int PRICING_STEP_COUNT = 30;
+    private static final int ITERATIONS_PER_STEP = 2;
     /** A step fixes one column for this many hosts whatever their weights, and more if the budget is short. */
-    private static final int HOSTS_PER_FORCED_COLUMN = Tune.i("forced", 100);
+    private static final int HOSTS_PER_FORCED_COLUMN = 100;
     /** A step fixes at most one column for this many hosts. */
-    private static final int HOSTS_PER_COLUMN = Tune.i("most", 8);
+    private static final int HOSTS_PER_COLUMN = 8;
+
+    /** The steps get cheaper as the hosts get fewer, and many fix further columns with certain weights. */
+    private static final double STEP_SPEEDUP = 3;
 
     private static final double MAX_FORCED_SHARE = 0.3;
     private static final double CERTAIN_WEIGHT = 0.9;
@@ -69,10 +72,14 @@ final class Dive {
                 return false;
             }
             relaxation.improvePrices(TEMPERATURE, PROXIMITY, MASTER_STEP_COUNT * 4 / 3, budget);
-            // The steps get cheaper as the hosts get fewer, and many fix further columns with certain weights.
-            double affordableStepCount = Tune.d("aff", 3) * iterationCount / ITERATIONS_PER_STEP * budget.getRemaining()
+            double affordableStepCount = STEP_SPEEDUP
+                    * iterationCount
+                    / ITERATIONS_PER_STEP
+                    * budget.getRemaining()
                     / (budget.getUsed() - initialWork);
-            double forcedShare = budget.isExhausted() ? MAX_FORCED_SHARE : Math.max(1.0 / HOSTS_PER_FORCED_COLUMN, Math.min(MAX_FORCED_SHARE, 1 / affordableStepCount));
+            double forcedShare = budget.isExhausted()
+                    ? MAX_FORCED_SHARE
+                    : Math.max(1.0 / HOSTS_PER_FORCED_COLUMN, Math.min(MAX_FORCED_SHARE, 1 / affordableStepCount));
             int fixedCount = fixHeaviestColumns((int) (forcedShare * relaxation.hostLimit));
             if (fixedCount == 0) {
                 break;
@@ -103,7 +110,8 @@ final class Dive {
         for (Candidate candidate : candidates) {
             Column column = candidate.column();
             boolean isRequired = relaxation.restrictions.isRequired(column.host);
-            if (fixedCount > forcedCount && (fixedCount > relaxation.hostLimit / HOSTS_PER_COLUMN || column.weight < CERTAIN_WEIGHT)) {
+            if (fixedCount > forcedCount
+                    && (fixedCount > relaxation.hostLimit / HOSTS_PER_COLUMN || column.weight < CERTAIN_WEIGHT)) {
                 break;
             }
             if ((isRequired || freeCount > 0)

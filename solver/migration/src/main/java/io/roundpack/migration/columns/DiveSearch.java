@@ -17,18 +17,18 @@ import java.util.stream.IntStream;
  * penalty, which grows until a later one places it.
  */
 public final class DiveSearch {
-    private static final double INITIAL_PENALTY = Tune.d("pen", 1.5);
-    private static final double PENALTY_GROWTH = Tune.d("peng", 1.04);
+    private static final double INITIAL_PENALTY = 1.5;
+    private static final double PENALTY_GROWTH = 1.04;
     private static final double MAX_PENALTY = 30;
     /** Items that are left out need room from more hosts. */
-    private static final double INCOMPLETE_SIZE_FACTOR = Tune.d("incf", 2.5);
+    private static final double INCOMPLETE_SIZE_FACTOR = 2.5;
     /** In moves: what a dive pays at most for its reserve. */
-    private static final double RESERVE_COST = Tune.d("rcost", 3);
+    private static final double RESERVE_COST = 3;
 
     private static final double MAX_RESERVE = 0.5;
-    private static final int FIRST_ITERATION_COUNT = Tune.i("first", 6);
+    private static final int FIRST_ITERATION_COUNT = 6;
     /** The relaxation of a part may be this many moves worse than its placement, since it has not converged. */
-    private static final double CUTOFF_TOLERANCE = Tune.d("tol", 0.3);
+    private static final double CUTOFF_TOLERANCE = 0.3;
 
     private final Relaxation root;
     private final HostModel model;
@@ -76,8 +76,7 @@ public final class DiveSearch {
     public void diveFromRoot(WorkBudget budget) {
         Relaxation copy = root.deriveRelaxation(root.restrictions, root.hostLimit);
         setCeilings(copy);
-        var unused = new Dive(copy, hostByItem, random, budget)
-                .fixColumns(drawReserve(), Double.NEGATIVE_INFINITY, 2);
+        var unused = new Dive(copy, hostByItem, random, budget).fixColumns(drawReserve(), Double.NEGATIVE_INFINITY, 2);
         insertItems(hostByItem, budget);
     }
 
@@ -153,7 +152,8 @@ public final class DiveSearch {
                         computeScore(hostByItem, items) - CUTOFF_TOLERANCE,
                         FIRST_ITERATION_COUNT)) {
             insertItems(next, budget);
-            if (!(isComplete && Ints.contains(next, Fleet.NO_HOST)) && computeScore(next, root.items) >= computeScore(hostByItem, root.items) - 1e-9) {
+            if (!(isComplete && Ints.contains(next, Fleet.NO_HOST))
+                    && computeScore(next, root.items) >= computeScore(hostByItem, root.items) - 1e-9) {
                 hostByItem = next;
             }
         }
@@ -205,7 +205,8 @@ public final class DiveSearch {
         int selected = usedHosts[random.nextInt(usedHosts.length)];
         for (int count = random.nextInt(4); count > 0; count--) {
             int other = usedHosts[random.nextInt(usedHosts.length)];
-            selected = computeLoss(other, patterns[other]) > computeLoss(selected, patterns[selected]) ? other : selected;
+            selected =
+                    computeLoss(other, patterns[other]) > computeLoss(selected, patterns[selected]) ? other : selected;
         }
         return selected;
     }

@@ -8,15 +8,19 @@ import java.util.List;
 
 /** Searches each host's knapsack at fixed prices: it removes a few items, forces one in, and fills the room again. */
 final class HostPricer {
-    private static final int STEPS_PER_START = Tune.i("sps", 20);
-    private static final int MAX_NEW_COLUMN_COUNT = Tune.i("elite", 6);
+    private static final int STEPS_PER_START = 20;
+    private static final int MAX_NEW_COLUMN_COUNT = 8;
     /** A start is at most this many moves below the host's best column. */
     private static final double START_RANGE = 0.5;
-    private static final double PAIR_SHARE = Tune.d("pairs", 0.7);
-    private static final double OWN_SHARE = Tune.d("own", 0.2);
-    private static final double FORCE_SHARE = Tune.d("force", 0.4);
-    private static final double ACCEPT = Tune.d("accept", 0.3);
-    private static final double SKIP = Tune.d("skip", 0.5);
+    /** The shares of the steps that force in an own item, and any item. */
+    private static final double OWN_ITEM_SHARE = 0.2;
+
+    private static final double ANY_ITEM_SHARE = 0.3;
+    private static final int MAX_REMOVED_COUNT = 3;
+    /** In moves: how much worse an accepted step may be, and how that grows with the price of a host. */
+    private static final double NOISE = 0.3;
+
+    private static final double NOISE_PER_HOST_PRICE = 0.004;
 
     private final Relaxation relaxation;
     private final HostModel model;
@@ -30,9 +34,6 @@ final class HostPricer {
     private final double[] profits;
 
     private final RankedItems ranked;
-    private final RankedItems efficient;
-    private final double[] reducedProfits;
-    static final double ALPHA = Tune.d("alpha",0.9), EF=Tune.d("ef",0.5), EA=Tune.d("ea",0.5), BIAS=Tune.d("bias",0.5); static final int RM=Tune.i("rm",3);
     private final List<Column> newColumns = new ArrayList<>();
     private int[] ownItems = {};
     private int[] fixedItems = {};
@@ -52,9 +53,7 @@ final class HostPricer {
         for (int item : relaxation.items) {
             profits[item] = relaxation.prices[item];
         }
-        ranked = new RankedItems(relaxation, relaxation.prices, isBlocked);
-        reducedProfits = ResourcePrices.computeReducedProfits(relaxation, ALPHA, budget);
-        efficient = new RankedItems(relaxation, reducedProfits, isBlocked);
+        ranked = new RankedItems(relaxation, isBlocked);
     }
 
     void searchHost(int host, int stepCount) {
@@ -67,7 +66,7 @@ final class HostPricer {
                 starts.add(known);
             }
         }
-        double noise = ACCEPT * (1 + 0.013 * Math.max(0, relaxation.hostPrice));
+        double noise = NOISE + NOISE_PER_HOST_PRICE * Math.max(0, relaxation.hostPrice);
         double minValue = bestValue - 2 * temperature;
         long work = 300 + 10L * columns.size();
         for (int step = 0; step < stepCount; step++) {
@@ -88,8 +87,7 @@ final class HostPricer {
             work += 120 + 12L * column.size + 6L * ownItems.length;
         }
         leaveHost(host);
-        budget.charge(work + ranked.work + efficient.work);
-        efficient.work = 0;
+        budget.charge(work + ranked.work);
         ranked.work = 0;
     }
 
@@ -160,10 +158,10 @@ final class HostPricer {
     private double changeColumn(double threshold) {
         int forced = selectForcedItem();
         int removed = -1;
-        for (int count = random.nextInt(forced < 0 ? RM : RM-1) + (forced < 0 ? 1 : 0);
+        for (int count = forced < 0 ? 1 + random.nextInt(MAX_REMOVED_COUNT) : random.nextInt(MAX_REMOVED_COUNT - 1);
                 count > 0 && column.size > fixedItems.length;
                 count--) {
-            int index = selectMember();
+            int index = fixedItems.length + random.nextInt(column.size - fixedItems.length);
             removed = column.members[index];
             column.removeMember(index);
         }
@@ -176,15 +174,9 @@ final class HostPricer {
         if (random.nextInt(4) > 0) {
             addOwnItems();
         }
-        if (random.nextDouble() < PAIR_SHARE) {
-            if (random.nextDouble() < EA) efficient.fillGreedily(column, 1 + random.nextInt(2), SKIP, random);
-            ranked.addBestPair(column, Math.max(0, threshold - computeValue()));
-            addOwnItems();
-            ranked.fillGreedily(column, -1, 0, random);
-        } else {
-            efficient.fillGreedily(column, -1, SKIP*random.nextDouble(), random);
-            addOwnItems(); ranked.fillGreedily(column, -1, 0, random);
-        }
+        ranked.addBestPair(column, Math.max(0, threshold - computeValue()));
+        addOwnItems();
+        ranked.fillGreedily(column);
         if (removed >= 0) {
             isBlocked[removed] = false;
             if (profits[removed] > 0 && column.canAdd(removed)) {
@@ -198,29 +190,16 @@ final class HostPricer {
     private int selectForcedItem() {
         double draw = random.nextDouble();
         int item = -1;
-        if (draw < OWN_SHARE && ownItems.length > 0) {
+        if (draw < OWN_ITEM_SHARE && ownItems.length > 0) {
             int start = random.nextInt(ownItems.length);
             for (int offset = 0; offset < ownItems.length && (item < 0 || column.contains(item)); offset++) {
                 item = ownItems[(start + offset) % ownItems.length];
             }
-        } else if (draw < OWN_SHARE + FORCE_SHARE && ranked.items.length > 0) {
+        } else if (draw < OWN_ITEM_SHARE + ANY_ITEM_SHARE && ranked.items.length > 0) {
             double position = random.nextDouble();
-            item = (random.nextDouble() < EF ? efficient : ranked).items[(int) (position * position * position * ranked.items.length)];
+            item = ranked.items[(int) (position * position * ranked.items.length)];
         }
         return item < 0 || column.contains(item) || isBlocked[item] ? -1 : item;
-    }
-
-    private int selectMember() {
-        int selected = fixedItems.length + random.nextInt(column.size - fixedItems.length);
-        for (int count = random.nextDouble() < BIAS ? 1 + column.size / 4 : 0; count > 0; count--) {
-            int other = fixedItems.length + random.nextInt(column.size - fixedItems.length);
-            selected = getReducedProfit(column.members[other]) < getReducedProfit(column.members[selected]) ? other : selected;
-        }
-        return selected;
-    }
-
-    private double getReducedProfit(int item) {
-        return reducedProfits[item] + profits[item] - relaxation.prices[item];
     }
 
     /** Removes members until {@code item} fits, each the cheapest for the room that it makes, up to noise. */

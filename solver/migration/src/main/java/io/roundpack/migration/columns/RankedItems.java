@@ -1,7 +1,6 @@
 package io.roundpack.migration.columns;
 
 import io.roundpack.packing.lp.FitIndex;
-import io.roundpack.packing.node.SeededRandom;
 import java.util.Arrays;
 
 /** The items that are worth adding to any host, highest price first, with the queries that fill a pattern. */
@@ -14,14 +13,13 @@ final class RankedItems {
     private final boolean[] isBlocked;
 
     /** The queries skip the items that the caller marks in {@code isBlocked}. */
-    RankedItems(Relaxation relaxation, double[] scores, boolean[] isBlocked) {
+    RankedItems(Relaxation relaxation, boolean[] isBlocked) {
         this.isBlocked = isBlocked;
         long[] keys = new long[relaxation.items.length];
         int count = 0;
         for (int item : relaxation.items) {
             if (relaxation.prices[item] > 0 && !relaxation.restrictions.isFixed(item)) {
-                int bits = Float.floatToIntBits((float) -scores[item]);
-                keys[count++] = ((long) (bits < 0 ? bits ^ Integer.MAX_VALUE : bits) << 32) | item;
+                keys[count++] = ((long) -Float.floatToIntBits((float) relaxation.prices[item]) << 32) | item;
             }
         }
         Arrays.sort(keys, 0, count);
@@ -35,9 +33,8 @@ final class RankedItems {
         work = 4000 + 130L * count;
     }
 
-    /** Adds the item of the highest price that fits, again and again. Each may be skipped with {@code skipShare}. */
-    void fillGreedily(MutableColumn column, int maxCount, double skipShare, SeededRandom random) {
-        int maxSize = column.size + maxCount;
+    /** Adds the item of the highest price that fits, again and again. */
+    void fillGreedily(MutableColumn column) {
         long residual = index.packResidual(column.residuals);
         for (int first = 0; first < items.length; first += Long.SIZE) {
             long candidates = index.findCandidates(residual, first);
@@ -46,11 +43,8 @@ final class RankedItems {
                 int rank = first + Long.numberOfTrailingZeros(candidates);
                 candidates &= candidates - 1;
                 work += 4;
-                if ((skipShare == 0 || random.nextDouble() >= skipShare) && canAdd(column, residual, rank)) {
+                if (canAdd(column, residual, rank)) {
                     column.addItem(items[rank]);
-                    if (column.size == maxSize) {
-                        return;
-                    }
                     residual = index.packResidual(column.residuals);
                     candidates &= index.findCandidates(residual, first);
                     work += 40;

@@ -21,7 +21,9 @@ public final class Relaxation {
 
     private static final double MAX_PRICE = 1000;
     private static final double MIN_WEIGHT = 1e-4;
-    private static final int MAX_COLUMN_AGE = Tune.i("age", 10);
+    private static final int MAX_COLUMN_AGE = 5;
+    /** Hosts beyond the limit, on which a limit on the price of a host can take effect. */
+    private static final int EXTRA_HOST_COUNT = 2;
 
     public final HostModel model;
     public final Restrictions restrictions;
@@ -37,8 +39,6 @@ public final class Relaxation {
     final double[] ceilings;
 
     double hostPrice;
-    /** By dimension, the last result of {@link ResourcePrices}. */
-    double[] resourcePrices;
     double maxHostPrice = MAX_PRICE;
     /** The part of a host that the relaxation leaves unused, so that a dive has room in the end. */
     double reserve;
@@ -64,7 +64,6 @@ public final class Relaxation {
         this.hostLimit = hostLimit;
         prices = new double[model.fleet.getItemCount()];
         ceilings = new double[prices.length];
-        resourcePrices = new double[model.dimensionCount];
         itemIndexes = new int[prices.length];
         Arrays.fill(itemIndexes, ABSENT);
         for (int index = 0; index < items.length; index++) {
@@ -83,7 +82,7 @@ public final class Relaxation {
                 .count();
         return fleet.streamAvailableHosts()
                 .filter(host -> !restrictions.isExcluded(host))
-                .limit(Math.max(hostLimit, runningCount) + restrictions.countBarringHosts() + Tune.i("extra", 0))
+                .limit(Math.max(hostLimit, runningCount) + restrictions.countBarringHosts() + EXTRA_HOST_COUNT)
                 .toArray();
     }
 
@@ -103,7 +102,6 @@ public final class Relaxation {
         System.arraycopy(prices, 0, target.prices, 0, prices.length);
         System.arraycopy(ceilings, 0, target.ceilings, 0, prices.length);
         target.hostPrice = hostPrice;
-        target.resourcePrices = resourcePrices;
         target.maxHostPrice = maxHostPrice;
         return target;
     }

@@ -206,7 +206,8 @@ final class SmoothedDual {
             return 0;
         }
         double x = exponent * (-1.0 / 16);
-        double result = 1 + x * (1 + x * (1.0 / 2 + x * (1.0 / 6 + x * (1.0 / 24 + x * (1.0 / 120 + x * (1.0 / 720))))));
+        double result =
+                1 + x * (1 + x * (1.0 / 2 + x * (1.0 / 6 + x * (1.0 / 24 + x * (1.0 / 120 + x * (1.0 / 720))))));
         result *= result;
         result *= result;
         result *= result;

@@ -12,6 +12,7 @@ import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -31,7 +32,8 @@ public final class CountKnapsacks {
     /** {@code typePrices} has the common price of each type of {@code node}. A negative one counts as 0. */
     public CountKnapsacks(PackingNode node, long[] typePrices, WorkBudget budget) {
         this.node = node;
-        commonPrices = Arrays.stream(typePrices).map(price -> Math.max(0, price)).toArray();
+        commonPrices =
+                Arrays.stream(typePrices).map(price -> Math.max(0, price)).toArray();
         // The classes take the price total for a host count.
         double hostCount = 1;
         for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
@@ -87,10 +89,10 @@ public final class CountKnapsacks {
          * searched part valid, so each pattern above it raises it on the spot, to {@code margin} above that pattern.
          *
          * @param margin positive; it doubles after each {@code workPerMargin}, which limits the work of any tree
-         * @param patterns receives the patterns that raised the threshold
+         * @param patterns receives each such pattern and its excess over the best so far, and may lower prices instead
          */
         public long computeUpperBound(
-                long minValue, long margin, long workPerMargin, WorkBudget budget, Consumer<Pattern> patterns) {
+                long minValue, long margin, long workPerMargin, WorkBudget budget, ObjLongConsumer<Pattern> patterns) {
             long bestValue = minValue;
             long currentMargin = margin;
             long nextDoublingWork = budget.getUsed() + workPerMargin;
@@ -99,8 +101,8 @@ public final class CountKnapsacks {
                 CountSearch.Outcome outcome = search.evaluateNode();
                 search.chargeWork(budget);
                 if (outcome == CountSearch.Outcome.REFUTED) {
-                    patterns.accept(search.counterexample);
-                    bestValue = prices.computeDualValue(search.counterexample);
+                    patterns.accept(search.counterexample, prices.computeDualValue(search.counterexample) - bestValue);
+                    bestValue = Math.max(bestValue, prices.computeDualValue(search.counterexample));
                 } else if (outcome == CountSearch.Outcome.BRANCHED
                         && (budget.getUsed() >= nextDoublingWork || search.depth >= MAX_DEPTH)) {
                     // The query throws if the attempt was cancelled.
@@ -113,6 +115,12 @@ public final class CountKnapsacks {
                 search.setThreshold(bestValue + currentMargin);
             }
             return bestValue + currentMargin;
+        }
+
+        /** Lower prices keep the searched part valid. */
+        public void lowerPrice(int type, long amount) {
+            prices.lowerPrice(type, amount);
+            search.model.priceVersion++;
         }
 
         /** Writes the proof stream of the root. It ends early if a pattern exceeds {@code threshold}. */

@@ -222,7 +222,9 @@ public final class LedgerAudit {
             // No proof depends on the hints, but resume and replay fail if they are damaged.
             records.readBytes(manifest.getHints());
         }
-        if (!manifest.getRefinement().getContent().equals(previous.getRefinement().getContent())) {
+        if (!manifest.getRefinement()
+                .getContent()
+                .equals(previous.getRefinement().getContent())) {
             records.readBytes(manifest.getRefinement().getContent());
         }
     }
