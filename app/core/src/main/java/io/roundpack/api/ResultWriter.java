@@ -91,7 +91,7 @@ final class ResultWriter {
         Optional<CheckedBound> earlierVerdict = files.findEarlierVerdict(round.lowerBound());
         CheckedPlan plan;
         CheckedBound bound;
-        if (earlierVerdict.isPresent()) {
+        if (earlierVerdict.isPresent() && earlierVerdict.get().status() == CheckedBound.Status.FAILED) {
             plan = files.preparePlan(workload, deadlines.getTimeForResult());
             bound = earlierVerdict.get();
         } else {
@@ -99,6 +99,7 @@ final class ResultWriter {
                     workload,
                     directory.getRoundLog().getAuditedRun(),
                     round.lowerBound(),
+                    earlierVerdict.isPresent(),
                     selectBudget(definition.getSpec(), round, stop),
                     jobRunner)) {
                 if (!check.usesJob()) {

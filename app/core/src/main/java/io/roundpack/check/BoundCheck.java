@@ -3,6 +3,8 @@ package io.roundpack.check;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.roundpack.check.CheckedBound.Status;
 import io.roundpack.model.ExactDemands;
@@ -10,9 +12,12 @@ import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.output.ArithmeticBound;
+import io.roundpack.verifier.output.MoveBoundCheck;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
@@ -20,44 +25,56 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Proves the lower bound of a result as {@code verify --full} does, in the background, if that fits a budget. */
+/**
+ * Proves the lower bounds of a result as {@code verify --full} does, in the background: first that on hosts, then that
+ * on moves, each if it fits what is left of a budget.
+ */
 public final class BoundCheck implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BoundCheck.class);
 
     private final Workload workload;
     private final int ledgerBound;
+    private final ProofBudget budget;
+    private final Optional<JobRunner> jobRunner;
     private final Deadline deadline;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
-    /** Yields the time until the claims were proved, or nothing if they do not fit the budget. */
-    private final FutureTask<Optional<Duration>> proof;
+    /** Each yields the time until its claims were proved, or nothing if they do not fit the budget. */
+    private final FutureTask<Optional<Duration>> hostProof;
 
-    private final boolean usesJob;
+    private final FutureTask<Optional<Duration>> moveProof;
+
+    /** The estimate of the proofs that fit. */
+    private Duration plannedTime = Duration.ZERO;
+
+    private int jobCount;
 
     /**
-     * Starts to check {@code ledgerBound}, the bound of the last round of {@code run}.
+     * Starts to check the bounds of the last round of {@code run}, whose bound on hosts is {@code ledgerBound}.
      *
+     * @param isLedgerBoundProved whether an earlier check has proved {@code ledgerBound}
      * @param jobRunner runs a large check; without one, every check runs in this process
      */
     public BoundCheck(
-            Workload workload, AuditedRun run, int ledgerBound, ProofBudget budget, Optional<JobRunner> jobRunner)
+            Workload workload,
+            AuditedRun run,
+            int ledgerBound,
+            boolean isLedgerBoundProved,
+            ProofBudget budget,
+            Optional<JobRunner> jobRunner)
             throws IOException {
         this.workload = workload;
         this.ledgerBound = ledgerBound;
+        this.budget = budget;
+        this.jobRunner = jobRunner;
         this.deadline = Deadline.after(budget.wallTime().toNanos(), NANOSECONDS);
-        AuditedRun claims = selectClaims(workload, run, ledgerBound);
-        Duration estimate = claims.estimateProofTime();
-        this.usesJob = jobRunner.isPresent() && budget.fitsBatchJob(estimate);
-        this.proof = new FutureTask<>(() -> proveClaims(claims, estimate, budget, jobRunner.filter(runner -> usesJob))
-                ? Optional.of(stopwatch.elapsed())
-                : Optional.empty());
-        if (claims.needsSearch()) {
-            LOGGER.info("The proof check has an estimate of {} and {}", estimate, budget);
-            // No search and no backend can then delay the result.
-            Thread thread = new Thread(proof, "proof-check");
+        hostProof = planProof(
+                isLedgerBoundProved ? run.selectMoveClaims(List.of()) : selectClaims(workload, run, ledgerBound));
+        moveProof = planMoveProof(run);
+        if (!hostProof.isDone() || !moveProof.isDone()) {
+            // No search and no backend can then delay the result. A task that is done does not run again.
+            Thread thread = new Thread(() -> List.of(hostProof, moveProof).forEach(FutureTask::run), "proof-check");
             thread.setDaemon(true);
             thread.start();
-        } else {
-            proof.run();
         }
     }
 
@@ -74,68 +91,99 @@ public final class BoundCheck implements AutoCloseable {
                 : claims;
     }
 
-    /** Returns false if the claims are undecided, and throws {@link VerificationException} if one is false. */
-    private static boolean proveClaims(
-            AuditedRun claims, Duration estimate, ProofBudget budget, Optional<JobRunner> jobRunner)
-            throws IOException, InterruptedException {
-        if (!claims.needsSearch()) {
-            return true;
+    private FutureTask<Optional<Duration>> planMoveProof(AuditedRun run) throws IOException {
+        ByteString refinement =
+                run.readRefinement(run.manifests().get(run.manifests().size() - 1));
+        try {
+            return planProof(run.selectMoveClaims(
+                    workload.hasCurrentHosts() ? new MoveBoundCheck(workload, refinement).listClaims() : List.of()));
+        } catch (VerificationException e) {
+            return runNow(() -> {
+                throw e;
+            });
         }
+    }
+
+    private FutureTask<Optional<Duration>> planProof(AuditedRun claims) throws IOException {
+        if (!claims.needsSearch()) {
+            return runNow(() -> Optional.of(stopwatch.elapsed()));
+        }
+        Duration estimate = claims.estimateProofTime();
+        ProofBudget rest = budget.deductCheck(plannedTime, jobCount);
+        LOGGER.info("The proof check has an estimate of {} and {}", estimate, rest);
         ProofTasks tasks = new ProofTasks(claims);
         int threadCount = Math.min(budget.slotCount(), Runtime.getRuntime().availableProcessors());
-        if (tasks.getSkippedSubtreeCount() > 0
-                || (jobRunner.isEmpty() && !budget.fitsCheck(estimate, threadCount, Duration.ZERO))) {
-            return false;
+        boolean usesJob = jobRunner.isPresent() && rest.fitsBatchJob(estimate);
+        if (tasks.getSkippedSubtreeCount() > 0 || !(usesJob || rest.fitsCheck(estimate, threadCount, Duration.ZERO))) {
+            return runNow(Optional::empty);
         }
-        var unused = jobRunner.isPresent()
-                ? tasks.checkInJobs(jobRunner.get(), budget.wallTime())
-                : tasks.checkInProcess(threadCount);
-        return true;
+        plannedTime = plannedTime.plus(estimate);
+        jobCount += usesJob ? 1 : 0;
+        return new FutureTask<>(() -> {
+            var unused = usesJob
+                    ? tasks.checkInJobs(jobRunner.orElseThrow(), budget.wallTime())
+                    : tasks.checkInProcess(threadCount);
+            return Optional.of(stopwatch.elapsed());
+        });
+    }
+
+    private static FutureTask<Optional<Duration>> runNow(Callable<Optional<Duration>> verdict) {
+        FutureTask<Optional<Duration>> task = new FutureTask<>(verdict);
+        task.run();
+        return task;
     }
 
     public boolean usesJob() {
-        return usesJob;
+        return jobCount > 0;
     }
 
-    /** Waits for the end of the check or of its budget. {@code isStopRequested} ends the wait within half a second. */
+    /** Waits for the end of the check or of its budget. {@code isStopRequested} ends the wait within a second. */
     public CheckedBound awaitBound(BooleanSupplier isStopRequested) {
         int limitedBound = ArithmeticBound.limitBound(workload, ledgerBound);
         try {
-            Optional<Duration> proofTime = awaitProof(isStopRequested);
-            if (proofTime.isPresent()) {
-                return new CheckedBound(ledgerBound, Status.PASSED, "", proofTime.get());
-            }
+            // A bound that does not carry over to the exact demands is no defect.
+            Optional<Duration> hostTime = awaitProof(hostProof, limitedBound == ledgerBound, isStopRequested);
+            Optional<Duration> moveTime = awaitProof(moveProof, true, isStopRequested);
+            return new CheckedBound(
+                    hostTime.isPresent() ? ledgerBound : limitedBound,
+                    hostTime.isPresent() || limitedBound < ledgerBound ? Status.PASSED : Status.OWED,
+                    "",
+                    Comparators.max(hostTime.orElseGet(stopwatch::elapsed), moveTime.orElseGet(stopwatch::elapsed)),
+                    moveTime.isEmpty());
+        } catch (VerificationException e) {
+            LOGGER.error("The proof check failed", e);
+            return CheckedBound.createFailure(workload, String.valueOf(e.getMessage()), stopwatch.elapsed());
+        }
+    }
+
+    /** Returns nothing if the claims are undecided. If {@code mustHold}, a false one throws {@link VerificationException}. */
+    private Optional<Duration> awaitProof(
+            FutureTask<Optional<Duration>> proof, boolean mustHold, BooleanSupplier isStopRequested) {
+        try {
+            do {
+                try {
+                    return proof.get(
+                            Math.min(ProofBudget.MIN_TIME.toNanos(), deadline.timeRemaining(NANOSECONDS)), NANOSECONDS);
+                } catch (TimeoutException e) {
+                    LOGGER.debug("The proof check has {} left", deadline);
+                }
+            } while (!deadline.isExpired() && !isStopRequested.getAsBoolean());
         } catch (ExecutionException e) {
-            if (e.getCause() instanceof VerificationException failure && limitedBound == ledgerBound) {
-                LOGGER.error("The proof check failed", failure);
-                return CheckedBound.createFailure(workload, String.valueOf(failure.getMessage()), stopwatch.elapsed());
+            if (mustHold && e.getCause() instanceof VerificationException failure) {
+                throw failure;
             }
-            // The backend failed, or the bound does not carry over to the exact demands.
-            LOGGER.info("The proof check of bound {} has no result: {}", ledgerBound, e.getMessage());
+            LOGGER.info("The proof check has no result: {}", e.getMessage());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        return new CheckedBound(
-                limitedBound, limitedBound < ledgerBound ? Status.PASSED : Status.OWED, "", stopwatch.elapsed());
-    }
-
-    private Optional<Duration> awaitProof(BooleanSupplier isStopRequested)
-            throws ExecutionException, InterruptedException {
-        while (true) {
-            try {
-                return proof.get(
-                        Math.min(ProofBudget.MIN_TIME.toNanos(), deadline.timeRemaining(NANOSECONDS)), NANOSECONDS);
-            } catch (TimeoutException e) {
-                if (deadline.isExpired() || isStopRequested.getAsBoolean()) {
-                    return Optional.empty();
-                }
-            }
-        }
+        return Optional.empty();
     }
 
     /** Cancels the searches and the job of an unfinished check. */
     @Override
     public void close() {
-        proof.cancel(true);
+        // In this order, so that the second proof cannot start.
+        moveProof.cancel(true);
+        hostProof.cancel(true);
     }
 }

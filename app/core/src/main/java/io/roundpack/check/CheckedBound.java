@@ -1,5 +1,7 @@
 package io.roundpack.check;
 
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.verifier.output.ArithmeticBound;
 import java.time.Duration;
@@ -9,8 +11,9 @@ import java.time.Duration;
  *
  * @param defect why the check failed; empty unless {@code status} is {@code FAILED}
  * @param checkTime the wall time of the check
+ * @param isMoveProofOwed whether the bound on moves rests on searches that the verifier has not repeated
  */
-public record CheckedBound(int hostCount, Status status, String defect, Duration checkTime) {
+public record CheckedBound(int hostCount, Status status, String defect, Duration checkTime, boolean isMoveProofOwed) {
     /** The value of proof_check in result.json, from best to worst. */
     public enum Status {
         /** The verifier has proved the bound without trusting the solver. */
@@ -22,7 +25,27 @@ public record CheckedBound(int hostCount, Status status, String defect, Duration
     }
 
     static CheckedBound createFailure(Workload workload, String defect, Duration checkTime) {
-        return new CheckedBound(ArithmeticBound.computeBound(workload), Status.FAILED, defect, checkTime);
+        return new CheckedBound(ArithmeticBound.computeBound(workload), Status.FAILED, defect, checkTime, false);
+    }
+
+    /** Returns the value of migrations_proof_check in result.json. After a failure, no certificate is used. */
+    public Status getMoveStatus() {
+        if (status == Status.FAILED) {
+            return status;
+        }
+        return isMoveProofOwed ? Status.OWED : Status.PASSED;
+    }
+
+    /** Returns this bound, or a failure if {@code plan} or another plan of {@code moves} refutes its bound on moves. */
+    public CheckedBound confirmMoves(Plan plan, MoveSummary moves) {
+        return moves.tradeOffs().stream()
+                .filter(row -> row.lowerBound() > (row.delivered() ? plan.countMovedVms() : row.moveCount()))
+                .findFirst()
+                .map(row -> createFailure(
+                        plan.getWorkload(),
+                        "a plan on " + row.hostCount() + " hosts moves fewer VMs than the bound " + row.lowerBound(),
+                        checkTime))
+                .orElse(this);
     }
 
     /** Returns this bound, or a failure if a feasible placement on {@code placementHostCount} hosts refutes {@code ledgerBound}. */
@@ -37,6 +60,6 @@ public record CheckedBound(int hostCount, Status status, String defect, Duration
     }
 
     public static CheckedBound createUnchecked(int hostCount) {
-        return new CheckedBound(hostCount, Status.OWED, "", Duration.ZERO);
+        return new CheckedBound(hostCount, Status.OWED, "", Duration.ZERO, false);
     }
 }

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.ExactDemands;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
@@ -16,6 +15,7 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.MigrationReplay;
 import io.roundpack.verifier.output.MoveBoundCheck;
 import java.util.List;
+import java.util.Optional;
 
 /** Applies the verifier's placement check and replay to the plans of a result. */
 public final class PlanCheck {
@@ -55,8 +55,6 @@ public final class PlanCheck {
         Workload workload = delivered.plan().getWorkload();
         MoveSummary moves = delivered.moves().get();
         List<Plan> plans = DeliveredPlan.listPlans(workload, content);
-        MoveBoundCheck bounds = new MoveBoundCheck(workload);
-        checkBound(moves.unavoidableMoveCount(), bounds.computeBound(Integer.MAX_VALUE));
         for (int index = 0; index < plans.size(); index++) {
             MoveSummary.TradeOff row = moves.tradeOffs().get(index);
             Plan plan = plans.get(index);
@@ -68,9 +66,11 @@ public final class PlanCheck {
                         plan.listHosts(HostAction.Kind.TEMPORARY).size() <= row.temporaryHostCount(),
                         "temporary_hosts (%d) is too low",
                         row.temporaryHostCount());
-                checkBound(
-                        row.delivered() ? Math.max(row.lowerBound(), moves.lowerBound()) : row.lowerBound(),
-                        bounds.computeBound(row.hostCount()));
+                checkCondition(
+                        row.lowerBound() <= plan.countMovedVms(),
+                        "the lower bound on moves (%d) exceeds the moved VMs (%d)",
+                        row.lowerBound(),
+                        plan.countMovedVms());
                 var unused =
                         MigrationReplay.replayMigrations(plan, moves.limits().maxParallelMoves());
             } catch (VerificationException e) {
@@ -79,29 +79,28 @@ public final class PlanCheck {
         }
     }
 
-    private static void checkBound(int stated, int proven) {
-        checkCondition(stated <= proven, "the lower bound on moves (%d) exceeds the proven one (%d)", stated, proven);
-    }
-
-    /** Lowers the bounds of {@code moves}, which the search derives from rounded demands, to those for the exact ones. */
-    public static MoveSummary limitBounds(Plan plan, MoveSummary moves) {
-        Workload workload = plan.getWorkload();
-        if (!ExactDemands.isRounded(workload)) {
-            return moves;
+    /** Replaces the solver's bounds on moves by the verifier's, for the certificates in {@code refinement}. */
+    public static DeliveredPlan restateBounds(DeliveredPlan delivered, ByteString refinement) {
+        if (delivered.moves().isEmpty()) {
+            return delivered;
         }
-        MoveBoundCheck bounds = new MoveBoundCheck(workload);
-        return new MoveSummary(
-                moves.limits(),
-                bounds.computeBound(plan.getHostCount()),
-                bounds.computeBound(Integer.MAX_VALUE),
-                moves.headroomMoveCount(),
-                moves.tradeOffs().stream()
-                        .map(row -> new MoveSummary.TradeOff(
-                                row.hostCount(),
-                                row.moveCount(),
-                                bounds.computeBound(row.hostCount()),
-                                row.temporaryHostCount(),
-                                row.delivered()))
-                        .toList());
+        Plan plan = delivered.plan();
+        MoveSummary moves = delivered.moves().get();
+        MoveBoundCheck bounds = new MoveBoundCheck(plan.getWorkload(), refinement);
+        return new DeliveredPlan(
+                plan,
+                Optional.of(new MoveSummary(
+                        moves.limits(),
+                        bounds.computeBound(plan.getHostCount()),
+                        bounds.computeBound(Integer.MAX_VALUE),
+                        moves.headroomMoveCount(),
+                        moves.tradeOffs().stream()
+                                .map(row -> new MoveSummary.TradeOff(
+                                        row.hostCount(),
+                                        row.moveCount(),
+                                        bounds.computeBound(row.hostCount()),
+                                        row.temporaryHostCount(),
+                                        row.delivered()))
+                                .toList())));
     }
 }

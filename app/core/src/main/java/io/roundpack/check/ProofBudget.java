@@ -37,6 +37,15 @@ public record ProofBudget(Duration wallTime, Duration workTime, int slotCount, D
         return new ProofBudget(newWallTime, newWallTime.multipliedBy(slotCount), slotCount, launchCost);
     }
 
+    /** Returns what is left after checks with a total of {@code estimate} on one core, of which {@code jobCount} are jobs. */
+    ProofBudget deductCheck(Duration estimate, int jobCount) {
+        return new ProofBudget(
+                wallTime.minus(estimate.dividedBy(slotCount)).minus(launchCost.multipliedBy(jobCount)),
+                workTime.minus(estimate),
+                slotCount,
+                launchCost);
+    }
+
     /** Returns whether a check of {@code estimate} on one core fits as a batch job, and is large enough for one. */
     boolean fitsBatchJob(Duration estimate) {
         return estimate.compareTo(MIN_JOB_TIME) > 0 && fitsCheck(estimate, slotCount, launchCost);

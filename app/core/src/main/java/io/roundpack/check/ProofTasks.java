@@ -6,6 +6,7 @@ import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.runtime.SolverCountTree;
+import io.roundpack.runtime.SolverHostTrees;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.ProofChecker;
@@ -58,7 +59,8 @@ public final class ProofTasks {
                         run.rules(),
                         run.records().blobs(),
                         TaskCode.createTaskFunction()::replayTask,
-                        SolverCountTree::new)
+                        SolverCountTree::new,
+                        SolverHostTrees::new)
                 .checkTasks(iterateTasks(), threadCount);
     }
 

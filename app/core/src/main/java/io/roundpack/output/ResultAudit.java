@@ -62,7 +62,8 @@ public final class ResultAudit {
                 .toList();
         RunResult result;
         try {
-            result = new ResultDecoder(definition, workload, rounds).readResult(directory, record);
+            result = new ResultDecoder(definition, workload, rounds, run.readRefinement(output.manifest()))
+                    .readResult(directory, record);
             PlanCheck.checkTradeOffs(new DeliveredPlan(result.plan(), result.moves()), record.getPlans());
         } catch (BadInputException e) {
             throw new VerificationException(e, StoredResult.FILE_NAME);

@@ -6,6 +6,7 @@ import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.DeliveredPlan;
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
@@ -25,8 +26,9 @@ import java.util.OptionalInt;
  * Turns the content of result.pb into a result.
  *
  * @param rounds from round 0 to that of the result
+ * @param refinement the stored blob of the last of {@code rounds}, which holds the move certificates
  */
-record ResultDecoder(RunDefinition definition, Workload workload, List<RoundReport> rounds) {
+record ResultDecoder(RunDefinition definition, Workload workload, List<RoundReport> rounds, ByteString refinement) {
     /** Returns whether {@code record} is of a release that stated the bounds of rounded demands as proven. */
     static boolean hasRoundedClaims(ResultRecord record, Workload workload) {
         return !record.hasBound() && ExactDemands.isRounded(workload);
@@ -43,11 +45,19 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
         return createResult(delivered, record);
     }
 
+    /** Returns the plan with the counting bound on moves. */
     DeliveredPlan decodePlan(ByteString plans) throws IOException {
         DeliveredPlan delivered = DeliveredPlan.fromContent(
                 workload, ProblemRecord.parseFrom(definition.getSpec().getProblem()), plans);
-        return new DeliveredPlan(
-                delivered.plan(), delivered.moves().map(moves -> PlanCheck.limitBounds(delivered.plan(), moves)));
+        return PlanCheck.restateBounds(delivered, ByteString.EMPTY);
+    }
+
+    /** Returns the moves of a decoded plan with the bounds of the certificates, unless {@code bound} has failed. */
+    Optional<MoveSummary> applyCertificates(DeliveredPlan delivered, CheckedBound bound) {
+        return (bound.status() == CheckedBound.Status.FAILED
+                        ? delivered
+                        : PlanCheck.restateBounds(delivered, refinement))
+                .moves();
     }
 
     RunResult createResult(DeliveredPlan delivered, ResultRecord record) throws IOException {
@@ -56,16 +66,18 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                 PlanningOptions.parseFrom(definition.getSpec().getPlanningOptions()).objectiveTarget().stream()
                         .map(target -> target + workload.getSpareHostCount())
                         .findFirst();
+        CheckedBound bound =
+                StoredResult.findBound(record).orElseGet(() -> CheckedBound.createUnchecked(round.lowerBound()));
         return new RunResult(
                 delivered.plan(),
                 round,
-                StoredResult.findBound(record).orElseGet(() -> CheckedBound.createUnchecked(round.lowerBound())),
+                bound,
                 StoredResult.getStop(record),
                 Duration.ofNanos(record.getWallNanos()),
                 maxHosts,
                 record.hasMaxGap() ? OptionalInt.of(record.getMaxGap()) : OptionalInt.empty(),
                 record.getSearchMissing(),
-                delivered.moves(),
+                applyCertificates(delivered, bound),
                 workload.hasCurrentHosts() ? Optional.of(MigrationPhase.fromRounds(rounds)) : Optional.empty());
     }
 }

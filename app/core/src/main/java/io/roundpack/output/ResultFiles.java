@@ -103,7 +103,7 @@ public final class ResultFiles {
 
         try {
             AuditedOutput.checkInstance(workload, directory.getRoundLog().getAuditedRun());
-            DeliveredPlan delivered = new ResultDecoder(definition, workload, rounds).decodePlan(plans);
+            DeliveredPlan delivered = createDecoder(workload, rounds).decodePlan(plans);
             PlanCheck.checkFiles(delivered);
             PlanCheck.checkTradeOffs(delivered, plans);
             return new CheckedPlan(delivered, plans);
@@ -122,8 +122,11 @@ public final class ResultFiles {
         Workload workload = delivered.plan().getWorkload();
         List<RoundReport> rounds = directory.getRoundLog().getReports();
         RoundReport round = rounds.get(rounds.size() - 1);
-        ResultDecoder decoder = new ResultDecoder(definition, workload, rounds);
-        CheckedBound bound = checkedBound.confirmPlacement(workload, round.lowerBound(), countFewestHosts(delivered));
+        ResultDecoder decoder = createDecoder(workload, rounds);
+        CheckedBound bound = decoder.applyCertificates(delivered, checkedBound)
+                .map(moves -> checkedBound.confirmMoves(delivered.plan(), moves))
+                .orElse(checkedBound)
+                .confirmPlacement(workload, round.lowerBound(), countFewestHosts(delivered));
         ResultRecord.Builder record = ResultRecord.newBuilder()
                 .setSearchMissing(RunOutcomes.isSearchMissing(directory))
                 .setRound(round.round())
@@ -141,6 +144,11 @@ public final class ResultFiles {
         RunResult result = decoder.createResult(delivered, record.build());
         writeFiles(result, record.build(), new CommittedRun(directory.getStore()).readRootCertificate(round.round()));
         return result;
+    }
+
+    private ResultDecoder createDecoder(Workload workload, List<RoundReport> rounds) throws IOException {
+        return new ResultDecoder(
+                definition, workload, rounds, new CommittedRun(directory.getStore()).readRefinement(rounds.size() - 1));
     }
 
     private static int countFewestHosts(DeliveredPlan delivered) {
@@ -241,8 +249,7 @@ public final class ResultFiles {
                 || ResultDecoder.hasRoundedClaims(stored.get(), workload)) {
             return Optional.empty();
         }
-        return Optional.of(
-                new ResultDecoder(definition, workload, rounds).readResult(directory.getPath(), stored.get()));
+        return Optional.of(createDecoder(workload, rounds).readResult(directory.getPath(), stored.get()));
     }
 
     /** Returns the verdict of an earlier command if it still applies to the ledger's bound, {@code lowerBound}. */

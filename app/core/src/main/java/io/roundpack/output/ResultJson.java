@@ -39,6 +39,11 @@ final class ResultJson {
         result.getAnswer().ifPresent(answer -> fields.put("max_hosts_answer", Ascii.toLowerCase(answer.name())));
         fields.put("spare_hosts", workload.getSpareHostCount());
         result.moves().ifPresent(moves -> putMoves(result.plan(), moves, fields));
+        if (result.moves().isPresent()) {
+            fields.put(
+                    "migrations_proof_check",
+                    Ascii.toLowerCase(result.bound().getMoveStatus().name()));
+        }
         result.migrationPhase().ifPresent(phase -> fields.put("migration_phase", Ascii.toLowerCase(phase.name())));
         fields.put("stop_reason", result.stop().formatReason());
         fields.put("cause", result.stop().cause());

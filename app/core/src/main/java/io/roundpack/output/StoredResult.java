@@ -48,7 +48,8 @@ final class StoredResult {
                         bound.getHostCount(),
                         CheckedBound.Status.valueOf(bound.getStatus()),
                         bound.getDefect(),
-                        Duration.ofNanos(bound.getCheckNanos())))
+                        Duration.ofNanos(bound.getCheckNanos()),
+                        bound.getMoveProofOwed()))
                 : Optional.empty();
     }
 
@@ -58,6 +59,7 @@ final class StoredResult {
                 .setStatus(bound.status().name())
                 .setDefect(bound.defect())
                 .setCheckNanos(bound.checkTime().toNanos())
+                .setMoveProofOwed(bound.isMoveProofOwed())
                 .build();
     }
 

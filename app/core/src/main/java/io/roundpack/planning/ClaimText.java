@@ -1,16 +1,23 @@
 package io.roundpack.planning;
 
+import com.google.common.collect.Lists;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.model.Workload;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 
 /** What the summary and the report say about the limits of a result's claims. */
 public final class ClaimText {
     private ClaimText() {}
 
-    public static String describeProofCheck(CheckedBound.Status status) {
-        return switch (status) {
-            case PASSED -> "Passed. The verifier has proved the lower bound independently of the solver.";
+    /** Describes the worst of {@code bounds}. */
+    public static String describeProofCheck(List<CheckedBound> bounds) {
+        return switch (Collections.max(Lists.transform(bounds, CheckedBound::status))) {
+            case PASSED ->
+                bounds.stream().anyMatch(CheckedBound::isMoveProofOwed)
+                        ? "Passed for the hosts, and owed for the moves. Run verify --full; until then the bound on moves rests on the solver's own searches."
+                        : "Passed. The verifier has proved the lower bound independently of the solver.";
             case OWED -> "Owed. Run verify --full; until then the lower bound rests on the solver's own searches.";
             case FAILED -> "Failed. The lower bound is the one that needs no search.";
         };

@@ -66,7 +66,7 @@ public final class ReportHtml {
                 lowerBound > report.rootBound().hostCount(),
                 report.rootBound().argument() == RunReport.Argument.VOLUME,
                 report.rootBound().argument() == RunReport.Argument.POOL,
-                ClaimText.describeProofCheck(report.bound().status()),
+                ClaimText.describeProofCheck(List.of(report.bound())),
                 Formats.formatSeconds(report.getLastRound().endTime()),
                 Formats.formatSeconds(report.workerTime()),
                 resources,

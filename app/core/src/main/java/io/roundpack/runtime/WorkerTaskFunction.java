@@ -40,8 +40,9 @@ public final class WorkerTaskFunction implements TaskFunction {
         PackingRules rules = new RecordReader(sharedInputs).readRules(task.getSpec());
         ProofResult.Builder result = ProofResult.newBuilder();
         try {
-            ProofCounts counts =
-                    new ProofChecker(rules, sharedInputs, search::replayTask, SolverCountTree::new).checkTask(task);
+            ProofCounts counts = new ProofChecker(
+                            rules, sharedInputs, search::replayTask, SolverCountTree::new, SolverHostTrees::new)
+                    .checkTask(task);
             result.setProved(true)
                     .setCertificateCount(counts.certificateCount())
                     .setNodeCount(counts.nodeCount());

@@ -20,7 +20,6 @@ import io.roundpack.report.ReportHtml;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
@@ -57,10 +56,8 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         formatTable(results, hasCurrentHosts).forEach(presenter::printLine);
         presenter.printLine("");
         presenter.printLine("Proof check:  "
-                + ClaimText.describeProofCheck(results.stream()
-                        .map(result -> result.bound().status())
-                        .max(Comparator.naturalOrder())
-                        .orElseThrow()));
+                + ClaimText.describeProofCheck(
+                        results.stream().map(RunResult::bound).toList()));
         presenter.printLine("Placement:    " + directory.resolve(PlanCsv.PLACEMENT_FILE_NAME));
         if (hasCurrentHosts) {
             presenter.printLine("Plan:         " + directory.resolve(PlanCsv.MIGRATIONS_FILE_NAME) + ", "

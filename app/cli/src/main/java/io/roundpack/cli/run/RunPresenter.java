@@ -24,6 +24,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import picocli.CommandLine.Option;
@@ -96,7 +97,7 @@ final class RunPresenter {
                         result.lastRound().estimates())
                 .ifPresent(text -> printLine("Estimate:     " + text));
         result.getAnswer().ifPresent(answer -> printLine("Answer:       " + explainAnswer(answer, result)));
-        printLine("Proof check:  " + ClaimText.describeProofCheck(result.bound().status()));
+        printLine("Proof check:  " + ClaimText.describeProofCheck(List.of(result.bound())));
         printLine("Stopped:      " + explanation);
         printLine(String.format(
                 Locale.ROOT,

@@ -23,6 +23,8 @@ import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.output.AuditedOutput;
 import io.roundpack.verifier.output.FleetAudit;
+import io.roundpack.verifier.output.MoveBoundCheck;
+import io.roundpack.verifier.proto.HostClaims;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -148,6 +150,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 printFormatted("Not checked without --full: the searches behind the bounds (%s).", claims);
             }
         }
+        checkMoveClaims(run, output);
         int hostCount = output.plan().getHostCount();
         printFormatted(
                 "Verified: %d hosts, lower bound %d, %s%s. The bound %s.",
@@ -159,6 +162,25 @@ public final class VerifyCommand implements Callable<Integer> {
                         ? "holds if the recorded searches were correct"
                         : "is proved independently of the solver");
         return output;
+    }
+
+    private void checkMoveClaims(AuditedRun run, AuditedOutput output) throws IOException, InterruptedException {
+        List<HostClaims> claims =
+                new MoveBoundCheck(output.plan().getWorkload(), run.readRefinement(output.manifest())).listClaims();
+        if (claims.isEmpty()) {
+            return;
+        }
+        int claimCount = claims.stream().mapToInt(HostClaims::getClaimsCount).sum();
+        if (full) {
+            printFormatted(
+                    "Re-proved the bound on moves (host values: %,d, knapsack nodes: %,d).",
+                    claimCount,
+                    runTasks(new ProofTasks(run.selectMoveClaims(claims))).nodeCount());
+        } else {
+            printFormatted(
+                    "Not checked without --full: the searches behind the bound on moves (host values: %,d).",
+                    claimCount);
+        }
     }
 
     /** Releases differ in how they read a file, so a run of an earlier one need not follow from it. */

@@ -139,6 +139,7 @@ public final class FleetFiles {
         if (results.stream().anyMatch(result -> result.hasField("proof_check"))) {
             total.computeIfPresent("migrations_lower_bound", (name, sum) -> FleetMoveBound.computeBound(results));
             selectWorstValue(results, "proof_check", List.of("failed", "owed", "passed"), total);
+            selectWorstValue(results, "migrations_proof_check", List.of("failed", "owed", "passed"), total);
             selectWorstValue(results, "migration_phase", List.of("not_run", "incomplete", "complete"), total);
         }
         if (results.stream().anyMatch(result -> result.hasField("bound_caveat"))) {

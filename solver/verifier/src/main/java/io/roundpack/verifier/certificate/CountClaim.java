@@ -52,7 +52,7 @@ public final class CountClaim implements Claim {
     }
 
     /** A producer may fail in any way on a false certificate. That is a verdict, which a batch job must not retry. */
-    private static <T> T callProducer(Supplier<T> call) {
+    static <T> T callProducer(Supplier<T> call) {
         try {
             return call.get();
         } catch (CancellationException e) {

@@ -29,6 +29,10 @@ final class CountRows {
 
     /** Requires a {@code branching} that {@link PriceArguments} accepts. */
     CountRows(Instance instance, Knapsack knapsack, CountBranching branching) {
+        this(instance, TypeTable.groupItems(instance), knapsack, branching);
+    }
+
+    CountRows(Instance instance, int[] typeByItem, Knapsack knapsack, CountBranching branching) {
         listedRows = branching.getRowsList();
         scaledCapacities = new long[instance.getDimensionCount()];
         scaledDemands = new int[scaledCapacities.length][];
@@ -41,7 +45,6 @@ final class CountRows {
                     .mapToInt(demands -> Math.toIntExact(demands[dimension] >> shift))
                     .toArray();
         }
-        int[] typeByItem = TypeTable.groupItems(instance);
         int[] itemByType = new int[typeByItem.length];
         for (int item = 0; item < typeByItem.length; item++) {
             itemByType[typeByItem[item]] = item;

@@ -82,7 +82,7 @@ final class PriceArguments {
                 cut.getPenalty(), types.stream().mapToLong(table::getCount).sum() / 2);
     }
 
-    private static void checkCountBranching(PriceArgument argument) {
+    static void checkCountBranching(PriceArgument argument) {
         checkCondition(
                 argument.getCutsCount() == 0
                         && argument.getUsableCapacitiesCount() == 0

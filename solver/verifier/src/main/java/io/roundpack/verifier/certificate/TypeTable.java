@@ -28,7 +28,11 @@ final class TypeTable {
 
     /** Creates the root's table. */
     TypeTable(Instance instance) {
-        int[] typeByItem = groupItems(instance);
+        this(instance, groupItems(instance));
+    }
+
+    /** Requires that the items of one type are equal. */
+    TypeTable(Instance instance, int[] typeByItem) {
         typeCount = Ints.max(typeByItem) + 1;
         capacities = instance.copyCapacities();
         demands = new long[typeCount][];

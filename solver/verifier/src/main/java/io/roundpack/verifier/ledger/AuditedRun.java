@@ -1,6 +1,7 @@
 package io.roundpack.verifier.ledger;
 
 import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
@@ -10,8 +11,10 @@ import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.store.BlobId;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.CountTreeProducer;
+import io.roundpack.verifier.certificate.HostProofs;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.proto.ClosingTask;
+import io.roundpack.verifier.proto.HostClaims;
 import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,12 +22,14 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A run whose records are consistent. The lower bound of each manifest holds if the stored bounds and the bounds of the
  * closed subtrees are true, which {@link ProofChecker} decides.
  *
  * @param closedSubtreeCount the subtrees of the main tree that tasks closed
+ * @param moveClaims empty except in the result of {@link #selectMoveClaims}
  */
 public record AuditedRun(
         RecordReader records,
@@ -32,7 +37,8 @@ public record AuditedRun(
         List<Manifest> manifests,
         List<BlobId> manifestIds,
         List<StoredBound> storedBounds,
-        long closedSubtreeCount) {
+        long closedSubtreeCount,
+        List<HostClaims> moveClaims) {
     private static final String MAIN_TREE_KIND = "main_tree";
     /**
      * A bound whose certificate is in the ledger.
@@ -48,7 +54,7 @@ public record AuditedRun(
 
     /** Returns whether any claim is open. */
     public boolean needsSearch() {
-        return !listPriceBounds().isEmpty() || closedSubtreeCount > 0;
+        return !listPriceBounds().isEmpty() || closedSubtreeCount > 0 || !moveClaims.isEmpty();
     }
 
     /** Returns only the claims that {@code lowerBound} rests on: one certificate of the root if that suffices, else all. */
@@ -58,7 +64,13 @@ public record AuditedRun(
                         && bound.certificate().getBound() >= lowerBound)
                 .min(Comparator.comparing(StoredBound::needsSearch))
                 .map(bound -> new AuditedRun(
-                        records, rules, manifests.subList(0, 1), manifestIds.subList(0, 1), List.of(bound), 0))
+                        records,
+                        rules,
+                        manifests.subList(0, 1),
+                        manifestIds.subList(0, 1),
+                        List.of(bound),
+                        0,
+                        List.of()))
                 .orElse(this);
     }
 
@@ -75,13 +87,26 @@ public record AuditedRun(
                 storedBounds.stream()
                         .map(bound -> new StoredBound(bound.certificate(), true, bound.estimatedNodeCount()))
                         .toList(),
-                closedSubtreeCount);
+                closedSubtreeCount,
+                moveClaims);
+    }
+
+    /** Returns a run whose only open claims are {@code claims}, those of the bound on moves. */
+    public AuditedRun selectMoveClaims(List<HostClaims> claims) {
+        return new AuditedRun(records, rules, manifests.subList(0, 1), manifestIds.subList(0, 1), List.of(), 0, claims);
+    }
+
+    /** Returns the blob that holds the move certificates of {@code manifest}. */
+    public ByteString readRefinement(Manifest manifest) throws IOException {
+        return records.readBytes(manifest.getRefinement().getContent());
     }
 
     /** Returns the approximate time of {@link #iterateProofTasks} on one core. A search inside one task counts as zero. */
     public Duration estimateProofTime() throws IOException {
-        Duration time =
-                listPriceBounds().stream().map(ProofShards::estimateTime).reduce(Duration.ZERO, Duration::plus);
+        Duration time = Stream.concat(
+                        listPriceBounds().stream().map(ProofShards::estimateTime),
+                        moveClaims.stream().map(HostProofs::estimateTime))
+                .reduce(Duration.ZERO, Duration::plus);
         for (Manifest manifest : manifests) {
             for (TaskKindRecord kind : manifest.getTaskKindsList()) {
                 if (kind.getKind().equals(MAIN_TREE_KIND)) {
@@ -109,7 +134,10 @@ public record AuditedRun(
         return Iterators.concat(
                 Iterators.concat(Iterators.transform(rounds, this::iterateClosingTasks)),
                 Iterators.concat(Iterators.transform(
-                        listPriceBounds().iterator(), bound -> ProofShards.iterateShards(rules, bound, countTrees))));
+                        listPriceBounds().iterator(), bound -> ProofShards.iterateShards(rules, bound, countTrees))),
+                Iterators.transform(
+                        moveClaims.iterator(),
+                        claims -> ProofTask.newBuilder().setHostClaims(claims).build()));
     }
 
     private Iterator<ProofTask> iterateClosingTasks(int round) {

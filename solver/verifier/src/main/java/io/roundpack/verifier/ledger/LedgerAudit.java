@@ -115,7 +115,7 @@ public final class LedgerAudit {
         });
         checkRounds(streamRounds(), round -> checkRootCertificate(round, rules));
         auditedCount = manifestIds.size();
-        return new AuditedRun(records, rules, manifests, manifestIds, storedBounds, closedSubtreeCount);
+        return new AuditedRun(records, rules, manifests, manifestIds, storedBounds, closedSubtreeCount, List.of());
     }
 
     private IntStream streamRounds() {

@@ -12,6 +12,8 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.Claim;
 import io.roundpack.verifier.certificate.CountClaim;
 import io.roundpack.verifier.certificate.CountTreeProducer;
+import io.roundpack.verifier.certificate.HostProofs;
+import io.roundpack.verifier.certificate.HostTreeProducer;
 import io.roundpack.verifier.certificate.Knapsack;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.certificate.PoolChecker;
@@ -36,6 +38,7 @@ public final class ProofChecker {
     private final BlobReader blobs;
     private final CertificateProducer producer;
     private final CountTreeProducer.Factory countTrees;
+    private final HostTreeProducer.Factory hostTrees;
 
     /** The untrusted source of certificate streams. It must be thread-safe, and call {@code sink} sequentially. */
     @FunctionalInterface
@@ -54,11 +57,16 @@ public final class ProofChecker {
     }
 
     public ProofChecker(
-            PackingRules rules, BlobReader blobs, CertificateProducer producer, CountTreeProducer.Factory countTrees) {
+            PackingRules rules,
+            BlobReader blobs,
+            CertificateProducer producer,
+            CountTreeProducer.Factory countTrees,
+            HostTreeProducer.Factory hostTrees) {
         this.rules = rules;
         this.blobs = blobs;
         this.producer = producer;
         this.countTrees = countTrees;
+        this.hostTrees = hostTrees;
     }
 
     /** Checks {@code tasks} concurrently. The first failure cancels the others. */
@@ -115,6 +123,11 @@ public final class ProofChecker {
     public ProofCounts checkTask(ProofTask task) {
         if (task.hasShard()) {
             return checkShard(task.getShard(), new PoolChecker());
+        }
+        if (task.hasHostClaims()) {
+            return new ProofCounts(
+                    task.getHostClaims().getClaimsCount(),
+                    HostProofs.proveClaims(rules.getInstance(), task.getHostClaims(), hostTrees));
         }
         Manifest parent = task.getClosingTask().getParent();
         TaskRecord record = task.getClosingTask().getRecord();

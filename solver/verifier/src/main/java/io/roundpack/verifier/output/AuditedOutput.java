@@ -71,8 +71,9 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         RunSpec spec = run.records().readMessage(output.manifest.getSpec(), RunSpec.parser());
         boolean requiresOrder =
                 !ProblemRecord.parseFrom(spec.getProblem()).getMigration().isEmpty();
+        MoveBoundCheck bounds = new MoveBoundCheck(output.plan.getWorkload(), run.readRefinement(output.manifest));
         return new AuditedOutput(
-                PlanAudit.auditFiles(directory, result, output.plan, requiresOrder),
+                PlanAudit.auditFiles(directory, result, output.plan, requiresOrder, bounds),
                 output.manifest,
                 output.lowerBound);
     }

@@ -3,19 +3,24 @@ package io.roundpack.verifier.output;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Host;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
+import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.certificate.MoveCertificateCheck;
+import io.roundpack.verifier.proto.HostClaims;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Derives the lower bound on moves of docs/planning.md from the named input. It shares no code with the search, and
- * holds for the exact demands.
+ * Derives the lower bound on moves of docs/move-bound.md from the named input and the stored certificates. It shares no
+ * code with the search, and holds for the exact demands if {@link #listClaims} are true.
  */
 public final class MoveBoundCheck {
     private final long runningCount;
@@ -24,7 +29,21 @@ public final class MoveBoundCheck {
 
     private final long splitCount;
 
+    private final MoveCertificateCheck certificates;
+
+    /** Derives the counting bound alone. */
     public MoveBoundCheck(Workload workload) {
+        this(workload, ByteString.EMPTY);
+    }
+
+    /**
+     * Also uses the certificates in {@code refinement}, unless they are about demands that were rounded up.
+     *
+     * @throws VerificationException if a certificate is malformed
+     */
+    public MoveBoundCheck(Workload workload, ByteString refinement) {
+        certificates =
+                new MoveCertificateCheck(workload, ExactDemands.isRounded(workload) ? ByteString.EMPTY : refinement);
         List<Vm> runningVms = workload.getVms().stream()
                 .filter(vm -> vm.currentHost() != null)
                 .toList();
@@ -49,7 +68,12 @@ public final class MoveBoundCheck {
     /** Returns a number of VMs that every placement on at most {@code hostCount} hosts moves. */
     public int computeBound(int hostCount) {
         long stayingCount = stayingCounts.stream().limit(hostCount).reduce(0L, Long::sum);
-        return (int) Math.max(splitCount, runningCount - stayingCount);
+        return (int) Longs.max(splitCount, runningCount - stayingCount, certificates.computeBound(hostCount));
+    }
+
+    /** Returns the claims of the certificates that only a search can prove. */
+    public List<HostClaims> listClaims() {
+        return certificates.listClaims();
     }
 
     private static long countStayingVms(Workload workload, List<Vm> vms) {

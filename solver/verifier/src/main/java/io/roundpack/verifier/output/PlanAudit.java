@@ -21,6 +21,7 @@ final class PlanAudit {
             "migrations",
             "moved_vms",
             "migrations_lower_bound",
+            "migrations_proof_check",
             "migration_steps",
             "headroom_moves",
             "temporary_hosts",
@@ -37,14 +38,15 @@ final class PlanAudit {
      *
      * @param requiresOrder false for a run of version 0.1.0, which did not order its migrations
      */
-    static Plan auditFiles(Path directory, JsonRecord result, Plan placement, boolean requiresOrder)
+    static Plan auditFiles(
+            Path directory, JsonRecord result, Plan placement, boolean requiresOrder, MoveBoundCheck bounds)
             throws IOException {
         if (!placement.getWorkload().hasCurrentHosts()) {
             checkNoPlan(directory, result);
             return placement;
         }
         Plan plan = requiresOrder || result.hasField("migration_steps")
-                ? auditOrder(directory, result, placement)
+                ? auditOrder(directory, result, placement, bounds)
                 : placement;
         checkContent(directory, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
         result.checkField("migrations", plan.listMigrations().size());
@@ -84,7 +86,8 @@ final class PlanAudit {
         }
     }
 
-    private static Plan auditOrder(Path directory, JsonRecord result, Plan placement) throws IOException {
+    private static Plan auditOrder(Path directory, JsonRecord result, Plan placement, MoveBoundCheck bounds)
+            throws IOException {
         Plan plan;
         try {
             plan = placement.withMigrations(
@@ -98,12 +101,13 @@ final class PlanAudit {
         result.checkField("migration_steps", plan.countSteps());
         result.checkField(
                 "temporary_hosts", plan.listHosts(HostAction.Kind.TEMPORARY).size());
-        long bound = new MoveBoundCheck(plan.getWorkload()).computeBound(plan.getHostCount());
+        int bound = bounds.computeBound(plan.getHostCount());
         checkCondition(
-                result.getCount("migrations_lower_bound") <= bound,
-                "%s: migrations_lower_bound exceeds the proven bound (%d)",
-                result.location(),
-                bound);
+                bound <= plan.countMovedVms(),
+                "a move certificate claims %d moves, but the placement moves %d VMs",
+                bound,
+                plan.countMovedVms());
+        result.checkField("migrations_lower_bound", bound);
         return plan;
     }
 }

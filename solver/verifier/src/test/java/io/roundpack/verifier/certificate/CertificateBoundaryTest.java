@@ -105,7 +105,7 @@ class CertificateBoundaryTest {
         task.getShardBuilder().setShardCount(1).setCertificate(parseClaim(POOL_OF_PAIRS.formatted("prices:[0,0,0]")));
 
         // A stored bound needs neither blobs nor producers.
-        assertThatThrownBy(() -> new ProofChecker(PAIRS, null, null, null).checkTask(task.build()))
+        assertThatThrownBy(() -> new ProofChecker(PAIRS, null, null, null, null).checkTask(task.build()))
                 .hasMessageContaining("no filter has a negative gap");
     }
 

@@ -8,6 +8,7 @@ import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.runtime.SolverCountTree;
+import io.roundpack.runtime.SolverHostTrees;
 import io.roundpack.search.SearchState;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.AuditedRun;
@@ -79,8 +80,8 @@ class ExactnessTest {
         assertThat(run.manifests())
                 .extracting(manifest -> manifest.getLowerBound())
                 .isSorted();
-        ProofChecker checker =
-                new ProofChecker(run.rules(), store, mode.createTaskFunction()::replayTask, SolverCountTree::new);
+        ProofChecker checker = new ProofChecker(
+                run.rules(), store, mode.createTaskFunction()::replayTask, SolverCountTree::new, SolverHostTrees::new);
         run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.runtime.SolverCountTree;
+import io.roundpack.runtime.SolverHostTrees;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
@@ -82,7 +83,8 @@ class ForgedLedgerTest {
                         run.rules(),
                         run.records().blobs(),
                         SolverMode.DEFERRED_PRICING.createTaskFunction()::replayTask,
-                        SolverCountTree::new)
+                        SolverCountTree::new,
+                        SolverHostTrees::new)
                 .checkTasks(run.iterateProofTasks(SolverCountTree::new), 2);
     }
 }

@@ -15,6 +15,7 @@ import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.runtime.SolverCountTree;
+import io.roundpack.runtime.SolverHostTrees;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
@@ -64,7 +65,8 @@ class PoolTreeProofTest {
             AuditedRun run = LedgerAudit.auditRun(store);
             ProofChecker.CertificateProducer producer =
                     (parent, task, blobs, sink) -> function.replayTask(parent, task, blobs, sink.andThen(stream::add));
-            ProofChecker checker = new ProofChecker(run.rules(), store, producer, SolverCountTree::new);
+            ProofChecker checker =
+                    new ProofChecker(run.rules(), store, producer, SolverCountTree::new, SolverHostTrees::new);
             run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
         }
         assertThat(stream)

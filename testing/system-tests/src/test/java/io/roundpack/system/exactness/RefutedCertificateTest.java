@@ -26,6 +26,7 @@ import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.SolverCountTree;
+import io.roundpack.runtime.SolverHostTrees;
 import io.roundpack.runtime.VerifierChecks;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.RoundConclusion;
@@ -134,7 +135,8 @@ class RefutedCertificateTest {
         }
 
         AuditedRun run = LedgerAudit.auditRun(store);
-        ProofChecker checker = new ProofChecker(run.rules(), store, function::replayTask, SolverCountTree::new);
+        ProofChecker checker =
+                new ProofChecker(run.rules(), store, function::replayTask, SolverCountTree::new, SolverHostTrees::new);
         run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
     }
 

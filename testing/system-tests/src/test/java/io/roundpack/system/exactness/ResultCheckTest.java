@@ -136,7 +136,8 @@ class ResultCheckTest {
                 audited.manifests(),
                 audited.manifestIds(),
                 List.of(new AuditedRun.StoredBound(audited.storedBounds().get(0).certificate(), true, 40_000_000)),
-                0);
+                0,
+                List.of());
         List<Integer> jobSizes = new ArrayList<>();
         Duration time = Duration.ofMinutes(5);
 
@@ -153,6 +154,7 @@ class ResultCheckTest {
                             run.workload(),
                             large,
                             3,
+                            false,
                             new ProofBudget(time, time, 2, Duration.ZERO),
                             Optional.of(runner))
                     .awaitBound(() -> false);
@@ -165,7 +167,12 @@ class ResultCheckTest {
 
     private static CheckedBound checkBound(LocalRun run, Optional<JobRunner> runner, Duration time) throws IOException {
         return new BoundCheck(
-                        run.workload(), run.auditLedger(), 4, new ProofBudget(time, time, 2, Duration.ZERO), runner)
+                        run.workload(),
+                        run.auditLedger(),
+                        4,
+                        false,
+                        new ProofBudget(time, time, 2, Duration.ZERO),
+                        runner)
                 .awaitBound(() -> false);
     }
 

@@ -124,7 +124,7 @@ class VerifyCommandTest {
             rounds.jsonl     | .*\\n\\z             | ''               | committed rounds         |
             migrations.csv   | idle,.*\\n           | ''               | does not take VM         | migrations differs
             hosts.csv        | h4,keep              | h4,power_off     | hosts.csv differs        | runs VMs
-            result.json      | (s_lower_bound"\\D*)1 | $12              | exceeds the proven bound |
+            result.json      | (s_lower_bound"\\D*)1 | $12              | is 2, expected 1         |
             migrations.csv   | ,1\\n                 | ,2               | step is 2, expected 1    | step is 2, expected 1
             """)
     void rejectsAnEditedFile(

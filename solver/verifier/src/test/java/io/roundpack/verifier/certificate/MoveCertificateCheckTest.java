@@ -1,0 +1,191 @@
+package io.roundpack.verifier.certificate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.roundpack.model.Host;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
+import io.roundpack.records.moves.MoveCertificate;
+import io.roundpack.records.moves.MoveCertificates;
+import io.roundpack.records.packing.CountBranching;
+import io.roundpack.records.packing.CountProofStep;
+import io.roundpack.verifier.VerificationException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MoveCertificateCheckTest {
+    /** Branches on every item, so it proves exactly the true claims. */
+    private static final HostTreeProducer.Factory EXHAUSTIVE_TREES =
+            (instance, itemPrices) -> (dualValues, threshold) -> new HostTreeProducer.Tree(
+                    IntStream.range(0, dualValues.length).boxed().toList(),
+                    List.of(),
+                    sink -> writeSubtree(0, dualValues.length, sink));
+
+    /** The capacity is 10. On two hosts, b or c must move, and so must a or d; the counting bound is 1. */
+    private static final Workload FLEET = SmallFleets.createWorkload(
+            List.of(
+                    new Vm("a", 1, List.of(4L), null, List.of(), "h0"),
+                    new Vm("b", 2, List.of(6L), null, List.of(), "h1"),
+                    new Vm("c", 3, List.of(6L), null, List.of(), "h1"),
+                    new Vm("d", 4, List.of(4L), null, List.of(), "h0")),
+            List.of(new Host("h0", Host.State.ON), new Host("h1", Host.State.ON)));
+
+    private static final String LEAF = "prices {stay_price:1 item_prices:[0,1,1,0] host_values:[2,2] new_host_value:1}";
+
+    private static void writeSubtree(int position, int positionCount, Consumer<CountProofStep> sink) {
+        if (position == positionCount) {
+            sink.accept(CountProofStep.getDefaultInstance());
+            return;
+        }
+        sink.accept(CountProofStep.newBuilder()
+                .setBranching((long) position << Integer.SIZE)
+                .build());
+        writeSubtree(position + 1, positionCount, sink);
+        writeSubtree(position + 1, positionCount, sink);
+    }
+
+    private static MoveCertificateCheck parseCertificates(String... texts) throws IOException {
+        MoveCertificates.Builder certificates = MoveCertificates.newBuilder();
+        for (String text : texts) {
+            TextFormat.merge(
+                    text.replace("LEAF", LEAF).replace("MAX", "" + Long.MAX_VALUE),
+                    certificates.addCertificatesBuilder());
+        }
+        return new MoveCertificateCheck(FLEET, certificates.build().toByteString());
+    }
+
+    private static MoveCertificateCheck readCertificate(Workload workload, MoveCertificate certificate) {
+        return new MoveCertificateCheck(
+                workload,
+                MoveCertificates.newBuilder()
+                        .addCertificates(certificate)
+                        .build()
+                        .toByteString());
+    }
+
+    private static void proveClaims(Workload workload, MoveCertificateCheck check, HostTreeProducer.Factory trees) {
+        check.listClaims().forEach(claims -> HostProofs.proveClaims(workload.getInstance(), claims, trees));
+    }
+
+    @Test
+    void theBoundIsTheGreatestOfTheCertificatesForEachHostCount() throws IOException {
+        MoveCertificateCheck check = parseCertificates(
+                LEAF, "prices {stay_price:2 item_prices:[0,0,0,0] host_values:[4,3] new_host_value:0}");
+
+        proveClaims(FLEET, check, EXHAUSTIVE_TREES);
+        assertThat(IntStream.of(2, 3, 4, Integer.MAX_VALUE).map(check::computeBound))
+                .containsExactly(2, 1, 1, 1);
+        assertThat(parseCertificates().computeBound(2)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''                                                                                     | node / has neither
+            branching {if_true {LEAF}}                                                             | node /false/ has neither
+            branching {if_false {LEAF}}                                                            | node /true/ has neither
+            branching {host:2 if_true {LEAF} if_false {LEAF}}                                      | host (2)
+            branching {host:-1 if_true {LEAF} if_false {LEAF}}                                     | host (-1)
+            branching {item:4 if_true {LEAF} if_false {LEAF}}                                      | item (4)
+            branching {item:-1 if_true {LEAF} if_false {LEAF}}                                     | item (-1)
+            prices {stay_price:1 item_prices:[0,1,1] host_values:[2,2]}                            | item_prices is 3
+            prices {stay_price:1 item_prices:[0,1,1,0,9] host_values:[2,2]}                        | item_prices is 5
+            prices {stay_price:1 item_prices:[0,1,1,0] host_values:[2]}                            | host_values is 1
+            prices {stay_price:1 item_prices:[0,1,1,0] host_values:[2,2,2]}                        | host_values is 3
+            prices {item_prices:[0,1,1,0] host_values:[2,2]}                                       | stay_price (0)
+            prices {stay_price:1 item_prices:[0,1,1,0] host_values:[2,-1]}                         | must not be negative
+            prices {stay_price:1 item_prices:[0,1,1,0] host_values:[2,2] new_host_value:-1}        | must not be negative
+            prices {stay_price:MAX item_prices:[0,0,0,0] host_values:[2,2]}                        | overflow
+            prices {stay_price:1 item_prices:[MAX,0,0,0] host_values:[2,2]}                        | overflow
+            prices {stay_price:1 item_prices:[MAX,-MAX,MAX,-MAX] host_values:[2,2]}                | overflow
+            prices {stay_price:1 item_prices:[-MAX,-MAX,0,0] host_values:[2,2]}                    | overflow
+            prices {stay_price:1 item_prices:[0,0,0,0] host_values:[MAX,MAX]}                      | overflow
+            prices {stay_price:1 item_prices:[0,0,0,0] host_values:[2,2] new_host_value:MAX}       | overflow
+            """)
+    void rejectsAMalformedCertificate(String text, String message) {
+        assertThatThrownBy(() -> parseCertificates(LEAF, text))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContainingAll("move certificate 1", message);
+    }
+
+    @Test
+    void rejectsABlobThatIsNoMessage() {
+        assertThatThrownBy(() -> new MoveCertificateCheck(FLEET, ByteString.fromHex("1205")))
+                .isInstanceOf(VerificationException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            [0,1,2]     | ''                    | order must hold
+            [0,1,2,3,3] | ''                    | order must hold
+            [0,1,2,3,4] | ''                    | order must hold
+            [-1,0,1,2,3]| ''                    | order must hold
+            [0,1,2,3]   | rows {end:5}          | the range of a count row
+            [0,1,2,3]   | rows {end:1 weights:-1} | the weights
+            [0,1,2,3]   | ''                    | 1 open nodes
+            """)
+    void rejectsAForgedTree(String order, String rows, String message) throws IOException {
+        MoveCertificateCheck check =
+                parseCertificates("prices {stay_price:1 item_prices:[1,1,1,1] host_values:[9,9] new_host_value:2}");
+        HostTreeProducer.Tree tree = new HostTreeProducer.Tree(
+                Arrays.stream(order.replaceAll("[\\[\\]]", "").split(","))
+                        .map(Integer::valueOf)
+                        .toList(),
+                TextFormat.parse(rows, CountBranching.class).getRowsList(),
+                sink -> {});
+
+        assertThatThrownBy(() -> proveClaims(FLEET, check, (instance, prices) -> (dualValues, threshold) -> tree))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContainingAll("the value of a new host", message);
+    }
+
+    @Test
+    void aProducerCannotLowerTheDualValues() throws IOException {
+        MoveCertificateCheck check = parseCertificates(LEAF.replace("[2,2]", "[2,1]"));
+
+        assertThatThrownBy(() -> proveClaims(FLEET, check, (instance, prices) -> (dualValues, threshold) -> {
+                    Arrays.fill(dualValues, 0);
+                    return EXHAUSTIVE_TREES.openLeaf(instance, prices).openTree(dualValues, threshold);
+                }))
+                .hasMessageContainingAll("the value of host 1", "refuted");
+    }
+
+    @Test
+    void acceptsExactlyTheTrueCertificatesAndNoneExceedsTheFewestMoves() {
+        Random random = new Random(1);
+        int tightCount = 0;
+        for (int index = 0; index < 150; index++) {
+            SmallFleets fleet = SmallFleets.generateFleet(random);
+            Workload workload = fleet.workload();
+            int[] minMoveCounts = fleet.computeMinMoveCounts();
+            for (int attempt = 0; attempt < 10; attempt++) {
+                MoveCertificate certificate = fleet.generateCertificate(random);
+                MoveCertificateCheck check = readCertificate(workload, certificate);
+                proveClaims(workload, check, EXHAUSTIVE_TREES);
+                for (int hostCount = 1; hostCount < minMoveCounts.length; hostCount++) {
+                    int bound = check.computeBound(hostCount);
+                    assertThat(bound)
+                            .as("%s on %d hosts", certificate, hostCount)
+                            .isLessThanOrEqualTo(minMoveCounts[hostCount]);
+                    tightCount += bound > 0 && bound == minMoveCounts[hostCount] ? 1 : 0;
+                }
+                SmallFleets.lowerValue(certificate, random)
+                        .ifPresent(forged -> assertThat(catchThrowable(() ->
+                                        proveClaims(workload, readCertificate(workload, forged), EXHAUSTIVE_TREES)))
+                                .as("%s", forged)
+                                .hasMessageContaining("refuted"));
+            }
+        }
+        assertThat(tightCount).isGreaterThan(300);
+    }
+}

@@ -1,0 +1,126 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.roundpack.check.BoundCheck;
+import io.roundpack.check.CheckedBound;
+import io.roundpack.check.CheckedBound.Status;
+import io.roundpack.check.ProofBudget;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.StopReason;
+import io.roundpack.migration.MigrationProblem;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.records.moves.MoveCertificates;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.runtime.VerifierChecks;
+import io.roundpack.search.Refinement;
+import io.roundpack.search.Solution;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows true and forged move certificates from the store to the result files. */
+class MoveProofTest {
+    /** On two hosts 2 VMs move, and the counting bound is 1. */
+    private static final String INPUT = "name,cpu,current_host\na,4,h0\nb,6,h1\nc,6,h1\nd,4,h0\n";
+
+    private static final String TRUE_LEAF =
+            "stay_price:1000 item_prices:[0,1000,1000,0] host_values:[2000,2000] new_host_value:1000";
+
+    @TempDir
+    Path parent;
+
+    /** Commits the rounds of a solver that also stores {@code leaf}. */
+    private LocalRun commitRounds(String leaf) throws IOException, InterruptedException {
+        ByteString certificates = TextFormat.parse("certificates {prices {" + leaf + "}}", MoveCertificates.class)
+                .toByteString();
+        LocalRun run = LocalRun.readInput(parent, INPUT, Map.of("cpu", "10"));
+        run.commitRounds(
+                new SearchTaskFunction(
+                        TaskCode.getVersion(),
+                        PackingProblem::parse,
+                        VerifierChecks::parseProblem,
+                        problem -> MigrationProblem.parse(problem).map(solver -> appendContent(solver, certificates))),
+                Integer.MAX_VALUE);
+        return run;
+    }
+
+    private static Refinement appendContent(Refinement solver, ByteString suffix) {
+        return Reflection.newProxy(Refinement.class, (proxy, method, arguments) -> {
+            Object result = method.invoke(solver, arguments);
+            return result instanceof Solution solution
+                    ? new Solution(solution.objective(), solution.content().concat(suffix))
+                    : result;
+        });
+    }
+
+    private static List<String> readFields(LocalRun run) throws IOException {
+        return Stream.of("moved_vms", "migrations_lower_bound", "migrations_proof_check", "proof_check")
+                .map(run.readResult()::get)
+                .map(node -> node.asText())
+                .toList();
+    }
+
+    @Test
+    void aTrueCertificateRaisesTheBoundAndVerifyRequiresExactlyThatBound() throws Exception {
+        LocalRun run = commitRounds(TRUE_LEAF);
+        run.resumeRun();
+
+        // A busy machine may leave the proof owed.
+        assertThat(readFields(run)).startsWith("2", "2").doesNotContain("failed");
+        run.auditFiles();
+        Path file = run.directory().resolve("result.json");
+        String json = Files.readString(file);
+        for (String bound : List.of("1", "3")) {
+            Files.writeString(file, json.replaceFirst("(\"migrations_lower_bound\" ?: )2", "$1" + bound));
+            assertThatThrownBy(run::auditFiles)
+                    .hasMessageContaining("migrations_lower_bound is " + bound + ", expected 2");
+        }
+    }
+
+    @Test
+    void theProofOfTheMovesIsOwedIfOnlyThatOfTheHostsFits() throws Exception {
+        LocalRun run = commitRounds(TRUE_LEAF);
+
+        assertThat(checkBounds(run, Duration.ZERO))
+                .extracting(CheckedBound::status, CheckedBound::getMoveStatus)
+                .containsExactly(Status.PASSED, Status.OWED);
+        assertThat(checkBounds(run, Duration.ofMinutes(5)).getMoveStatus()).isEqualTo(Status.PASSED);
+    }
+
+    @Test
+    void aFalseValueFailsTheProofCheck() throws Exception {
+        CheckedBound bound = checkBounds(commitRounds(TRUE_LEAF.replace("2000]", "1999]")), Duration.ofMinutes(5));
+
+        assertThat(bound.getMoveStatus()).isEqualTo(Status.FAILED);
+        assertThat(bound.defect()).contains("move certificate", "the value of host 1");
+    }
+
+    @Test
+    void aBoundAboveAPlanFailsTheRunAndKeepsThePlan() throws Exception {
+        LocalRun run = commitRounds(TRUE_LEAF.replace("2000]", "1000]"));
+
+        assertThat(run.resumeRun().stop().reason()).isEqualTo(StopReason.FAILED);
+
+        assertThat(readFields(run)).containsExactly("2", "1", "failed", "failed");
+        assertThatThrownBy(run::auditFiles).hasMessageContaining("records a failed proof check");
+    }
+
+    private static CheckedBound checkBounds(LocalRun run, Duration workTime) throws IOException {
+        ProofBudget budget = new ProofBudget(Duration.ofMinutes(5), workTime, 2, Duration.ZERO);
+        try (BoundCheck check = new BoundCheck(run.workload(), run.auditLedger(), 2, false, budget, Optional.empty())) {
+            return check.awaitBound(() -> false);
+        }
+    }
+}
