@@ -39,7 +39,7 @@ final class EmbeddedExecution implements Execution {
             Runnable backendCloser) {
         this.runFile = runFile;
         this.deadlines = deadlines;
-        this.backend = backend;
+        this.backend = new RunOwnedBackend(backend, runFile.getDefinition().getRunId(), directory.getStore());
         this.backendCloser = backendCloser;
         this.driver = new RunDriver(
                 runFile.getDefinition().getRunId(), directory.getStore(), backend, TaskCode.createTaskFunction());
