@@ -10,7 +10,9 @@ import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
+import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
+import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultAudit;
 import io.roundpack.runtime.TaskCode;
@@ -31,6 +33,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +109,13 @@ public final class VerifyCommand implements Callable<Integer> {
             }
         }
         FleetAudit.auditFleet(directory, index, plans);
+        Map<String, Object> total = Json.readObject(directory.resolve(FleetFiles.RESULT_FILE_NAME));
+        if (total.containsKey("migrations_lower_bound")
+                && !total.containsKey("proof_check")
+                && !Objects.equals(total.get("gap"), 0)) {
+            Console.printWarning(
+                    "Release 0.2.0 wrote the total migrations_lower_bound, which holds only for plans that use no more hosts in any cluster.");
+        }
         printFormatted(
                 "Verified the total of %d clusters, which share no host: %d hosts, lower bound %d.",
                 plans.size(), plans.stream().mapToInt(Plan::getHostCount).sum(), lowerBound);

@@ -93,7 +93,9 @@ class StoredRelease020Test extends CommandTestBase {
     @Test
     void aFleetWithAGapVerifiesAndResumesToItsOptimum() throws IOException {
         copyDirectory(DIRECTORY.resolve("clusters-with-gap"));
-        harness.runCommand("verify", output, "--input", DIRECTORY.resolve("clusters-with-gap.csv"));
+        assertThat(harness.runCommand("verify", output, "--input", DIRECTORY.resolve("clusters-with-gap.csv"))
+                        .readStderr())
+                .contains("warning: Release 0.2.0 wrote the total migrations_lower_bound");
 
         harness.runCommand("resume", output, "--deadline=5m");
 
