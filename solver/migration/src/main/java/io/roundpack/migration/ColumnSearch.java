@@ -23,11 +23,12 @@ final class ColumnSearch {
     private static final double MARGIN_SHARE = 0.002;
 
     /** The shares of the budget of {@link #closeGap} for one call of each step. */
-    private static final double FIRST_COLUMN_SHARE = 0.17;
+    private static final double FIRST_COLUMN_SHARE = 0.25;
 
-    private static final double COLUMN_SHARE = 0.08;
-    private static final double DIVE_SHARE = 0.15;
+    private static final double COLUMN_SHARE = 0.1;
+    private static final double DIVE_SHARE = 0.12;
     private static final double ANNEALING_SHARE = 0.05;
+    private static final double FALLBACK_ANNEALING_SHARE = 0.25;
     private static final double PROOF_SHARE = 0.4;
     /** The part of a dive's budget that is not for improving its result. */
     private static final double ROOT_DIVE_SHARE = 0.6;
@@ -40,6 +41,8 @@ final class ColumnSearch {
     private final Findings findings;
     private final Relaxation relaxation;
     private final int hostCount;
+    /** The last dive on all hosts, while it has items left out. */
+    private Optional<DraftRecord> draft = Optional.empty();
 
     ColumnSearch(Findings findings, Relaxation relaxation) {
         this.findings = findings;
@@ -65,17 +68,26 @@ final class ColumnSearch {
             int initialGap = computeGap();
             generateColumns(slices.apply(cycle == 0 ? FIRST_COLUMN_SHARE : COLUMN_SHARE));
             if (!isProvable() && (cycle == 0 || !prefersProof || !canRaiseBound())) {
-                var unused = diveFromRoot(slices.apply(DIVE_SHARE));
+                WorkBudget slice = slices.apply(DIVE_SHARE);
+                draft.ifPresentOrElse(last -> completeDraft(last, slice), () -> diveFromRoot(slice));
                 if (!isProvable()) {
-                    new AnnealingSearch(findings).improvePlan(hostCount, slices.apply(ANNEALING_SHARE));
+                    double share = draft.isPresent() && !isNear() ? FALLBACK_ANNEALING_SHARE : ANNEALING_SHARE;
+                    new AnnealingSearch(findings).improvePlan(hostCount, slices.apply(share));
                 }
             }
-            boolean isNear = !Effort.needsRounds(findings.computeCost(hostCount), relaxation.estimateBound());
-            if (canRaiseBound() && (isProvable() || (prefersProof && isNear))) {
+            if (canRaiseBound() && (isProvable() || (prefersProof && isNear()))) {
                 proveBound(slices.apply(PROOF_SHARE));
             }
             stalledCount = computeGap() < initialGap ? 0 : stalledCount + 1;
         }
+    }
+
+    Optional<DraftRecord> getDraft() {
+        return draft;
+    }
+
+    private boolean isNear() {
+        return Effort.isNearEstimate(findings.computeCost(hostCount), relaxation.estimateBound());
     }
 
     private int computeGap() {
@@ -95,20 +107,19 @@ final class ColumnSearch {
         ColumnGeneration.improveRelaxation(relaxation, findings.random, budget);
     }
 
-    /** Dives on all hosts, and improves the result with the rest of {@code budget}. Returns it if items are left out. */
-    Optional<DraftRecord> diveFromRoot(WorkBudget budget) {
+    /** Dives on all hosts, and improves the result with the rest of {@code budget}. */
+    void diveFromRoot(WorkBudget budget) {
         DiveSearch search = createSearch();
         search.diveFromRoot(budget.createSlice((long) (ROOT_DIVE_SHARE * budget.getRemaining())));
         search.getPlacement().ifPresent(placement -> findings.offerPlacement(placement, budget));
         improvePlacement(search, budget);
-        return search.createDraft();
+        draft = search.createDraft();
     }
 
-    /** Returns the new draft if items are still left out. */
-    Optional<DraftRecord> completeDraft(DraftRecord draft, WorkBudget budget) {
-        DiveSearch search = new DiveSearch(relaxation, draft, findings.random);
+    void completeDraft(DraftRecord start, WorkBudget budget) {
+        DiveSearch search = new DiveSearch(relaxation, start, findings.random);
         improvePlacement(search, budget);
-        return search.createDraft();
+        draft = search.createDraft();
     }
 
     void improvePlan(WorkBudget budget) {

@@ -35,6 +35,8 @@ record Effort(int itemCount) {
     /** The first further round costs the most, relative to the opening. */
     private static final int MIN_OPENING_GAP = 10;
 
+    private static final int MIN_UNPROVEN_OPENING_GAP = 30;
+
     private static final double MIN_LARGE_GAP_SHARE = 0.03;
     /** A gap is closing if the last rounds have removed this share of it, and more than one move. */
     private static final double MIN_CLOSED_SHARE = 0.1;
@@ -46,9 +48,14 @@ record Effort(int itemCount) {
     private static final int FIRST_PART_COUNT = 3;
     private static final int MAX_WIDTH_LEVEL = 3;
 
-    /** Returns whether a plan of {@code cost} is far enough above the {@code estimate} of its bound to leave the opening. */
-    static boolean needsRounds(int cost, double estimate) {
-        return cost - estimate >= MIN_OPENING_GAP;
+    /** Returns whether a plan of {@code cost} is so near the {@code estimate} of its bound that little can be gained. */
+    static boolean isNearEstimate(int cost, double estimate) {
+        return cost - estimate < MIN_OPENING_GAP;
+    }
+
+    /** Returns whether the opening has left much to gain, or much to prove. */
+    static boolean needsRounds(int cost, int bound, double estimate) {
+        return !isNearEstimate(cost, Math.max(bound, estimate)) || cost - bound >= MIN_UNPROVEN_OPENING_GAP;
     }
 
     static boolean isLargeGap(int cost, int bound) {

@@ -82,7 +82,8 @@ final class TaskRunner {
         annealing.repairPlacements(List.of(hostCount), sliceBudget(budget, REPAIR_SHARE));
         if (!findings.isOptimal(hostCount)) {
             Relaxation relaxation = loadRelaxation(hostCount);
-            new ColumnSearch(findings, relaxation).closeGap(prefersProof, budget);
+            ColumnSearch search = new ColumnSearch(findings, relaxation);
+            search.closeGap(prefersProof, budget);
             findings.ensurePlan(hostCount, budget);
             if (!findings.isOptimal(hostCount)) {
                 result.setRelaxation(RelaxationRecords.toRecord(relaxation));
@@ -96,12 +97,11 @@ final class TaskRunner {
         search.generateColumns(sliceBudget(budget, COLUMN_SHARE));
         result.setRelaxation(RelaxationRecords.toRecord(relaxation));
         switch (task.getMethod()) {
-            case DIVE -> search.diveFromRoot(budget).ifPresent(result::setDraft);
-            case DRAFT ->
-                search.completeDraft(state.getDrafts(task.getPartIndex()), budget)
-                        .ifPresent(result::setDraft);
+            case DIVE -> search.diveFromRoot(budget);
+            case DRAFT -> search.completeDraft(state.getDrafts(task.getPartIndex()), budget);
             default -> search.improvePlan(budget);
         }
+        search.getDraft().ifPresent(result::setDraft);
     }
 
     /** All parts have one state, seed and budget, so each derives the same prices. */

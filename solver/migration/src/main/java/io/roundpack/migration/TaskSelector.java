@@ -100,9 +100,10 @@ final class TaskSelector {
             }
         }
         int hostCount = selected.getHostCount();
-        double estimate =
-                Math.max(bounds.computeBound(hostCount), state.getRelaxation().getEstimate());
-        if (round == 2 && !Effort.needsRounds(computeCost(hostCount), estimate)) {
+        int bound = bounds.computeBound(hostCount);
+        if (round == 2
+                && !Effort.needsRounds(
+                        computeCost(hostCount), bound, state.getRelaxation().getEstimate())) {
             return List.of();
         }
         if (!hasLargeGap(hostCount) || !Effort.isClosing(state, round) || effort.computeRemainingWork(state) <= 0) {
@@ -132,8 +133,7 @@ final class TaskSelector {
             tasks.add(createTask(Method.BRANCHING, hostCount));
         }
         if (round <= LAST_TRADE_OFF_ROUND) {
-            // Successive rounds take every other row.
-            for (int step = round % 2 + 1; step <= TRADE_OFF_RANGE; step *= 4) {
+            for (int step = 1; step <= TRADE_OFF_RANGE; step *= 2) {
                 int relaxedHostCount = addHosts(hostCount, step);
                 if (hasLargeGap(relaxedHostCount)) {
                     tasks.add(createTask(Method.TRADE_OFF, relaxedHostCount));

@@ -3,7 +3,6 @@ package io.roundpack.migration.bound;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.roundpack.migration.columns.Column;
 import io.roundpack.migration.columns.HostModel;
@@ -13,9 +12,7 @@ import io.roundpack.packing.count.CountKnapsacks;
 import io.roundpack.records.moves.MovePrices;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Rounds the prices of a relaxation and proves the value of each host with a count tree. Better columns go to the relaxation. */
@@ -27,8 +24,6 @@ public final class ExactPricing {
     /** A pass may be behind its schedule by the work of this many hosts. */
     private static final int SLACK_HOST_COUNT = 4;
 
-    private static final int MIN_EXCESS_COUNT = 1;
-
     private final Relaxation relaxation;
     private final HostModel model;
     private final Restrictions restrictions;
@@ -38,9 +33,6 @@ public final class ExactPricing {
     private final long[] knownValues;
     /** A host with a lower value does not count in the bound. */
     private final long marginalValue;
-
-    /** By item, the hosts on which it was in a pattern better than those known. */
-    private final int[] excessCounts;
 
     private final long margin;
     private final CountKnapsacks knapsacks;
@@ -58,7 +50,6 @@ public final class ExactPricing {
         Arrays.setAll(
                 itemPrices,
                 item -> restrictions.isFixed(item) ? 2L * HOST_DUAL_VALUE : roundPrice(relaxation.getPrice(item)));
-        excessCounts = new int[itemPrices.length];
         knownValues = IntStream.range(0, model.fleet.getHostCount())
                 .mapToLong(this::findKnownValue)
                 .toArray();
@@ -162,41 +153,15 @@ public final class ExactPricing {
     }
 
     private long computeValue(int host, long startMargin, long workPerMargin, WorkBudget budget) {
-        long knownValue = findKnownValue(host);
+        long knownValue = host < knownValues.length ? knownValues[host] : 0;
         budget.charge(100L * itemPrices.length);
-        CountKnapsacks.Tree tree = knapsacks.openTree(computeDualValues(host));
-        Set<Integer> foreignItems = new HashSet<>();
-        long value = tree.computeUpperBound(
-                restrictions.isRequired(host) ? knownValue : Math.max(knownValue, marginalValue),
-                startMargin,
-                workPerMargin,
-                budget,
-                (pattern, excess) -> {
-                    relaxation.addColumn(host, pattern.toArray());
-                    int[] items = Arrays.stream(pattern.toArray())
-                            .filter(item -> itemPrices[item] > 0
-                                    && !restrictions.isFixed(item)
-                                    && !Ints.contains(model.getOwnItems(host), item))
-                            .toArray();
-                    foreignItems.addAll(Ints.asList(items));
-                    lowerPrices(tree, items, excess);
-                });
-        foreignItems.forEach(item -> excessCounts[item]++);
-        return value;
-    }
-
-    /**
-     * Takes the {@code excess} of a pattern off those of its {@code items} that were in such patterns of other hosts. That costs
-     * the bound as much as raising this host's value, and saves raising those of further hosts.
-     */
-    private void lowerPrices(CountKnapsacks.Tree tree, int[] items, long excess) {
-        int[] overpriced = Arrays.stream(items)
-                .filter(item -> excessCounts[item] >= MIN_EXCESS_COUNT)
-                .toArray();
-        for (int item : overpriced) {
-            long amount = Math.min(itemPrices[item], excess / overpriced.length + 1);
-            itemPrices[item] -= amount;
-            tree.lowerPrice(item, amount);
-        }
+        return knapsacks
+                .openTree(computeDualValues(host))
+                .computeUpperBound(
+                        restrictions.isRequired(host) ? knownValue : Math.max(knownValue, marginalValue),
+                        startMargin,
+                        workPerMargin,
+                        budget,
+                        pattern -> relaxation.addColumn(host, pattern.toArray()));
     }
 }

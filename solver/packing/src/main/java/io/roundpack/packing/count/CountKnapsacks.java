@@ -12,7 +12,6 @@ import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -89,10 +88,10 @@ public final class CountKnapsacks {
          * searched part valid, so each pattern above it raises it on the spot, to {@code margin} above that pattern.
          *
          * @param margin positive; it doubles after each {@code workPerMargin}, which limits the work of any tree
-         * @param patterns receives each such pattern and its excess over the best so far, and may lower prices instead
+         * @param patterns receives the patterns that raised the threshold
          */
         public long computeUpperBound(
-                long minValue, long margin, long workPerMargin, WorkBudget budget, ObjLongConsumer<Pattern> patterns) {
+                long minValue, long margin, long workPerMargin, WorkBudget budget, Consumer<Pattern> patterns) {
             long bestValue = minValue;
             long currentMargin = margin;
             long nextDoublingWork = budget.getUsed() + workPerMargin;
@@ -101,8 +100,8 @@ public final class CountKnapsacks {
                 CountSearch.Outcome outcome = search.evaluateNode();
                 search.chargeWork(budget);
                 if (outcome == CountSearch.Outcome.REFUTED) {
-                    patterns.accept(search.counterexample, prices.computeDualValue(search.counterexample) - bestValue);
-                    bestValue = Math.max(bestValue, prices.computeDualValue(search.counterexample));
+                    patterns.accept(search.counterexample);
+                    bestValue = prices.computeDualValue(search.counterexample);
                 } else if (outcome == CountSearch.Outcome.BRANCHED
                         && (budget.getUsed() >= nextDoublingWork || search.depth >= MAX_DEPTH)) {
                     // The query throws if the attempt was cancelled.
@@ -115,12 +114,6 @@ public final class CountKnapsacks {
                 search.setThreshold(bestValue + currentMargin);
             }
             return bestValue + currentMargin;
-        }
-
-        /** Lower prices keep the searched part valid. */
-        public void lowerPrice(int type, long amount) {
-            prices.lowerPrice(type, amount);
-            search.model.priceVersion++;
         }
 
         /** Writes the proof stream of the root. It ends early if a pattern exceeds {@code threshold}. */

@@ -30,13 +30,11 @@ class CountKnapsacksTest {
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
         CountKnapsacks knapsacks = new CountKnapsacks(knapsack.node, commonPrices, budget);
 
-        assertThat(knapsacks
-                        .openTree(prices)
-                        .computeUpperBound(0, MARGIN, Integer.MAX_VALUE, budget, (pattern, excess) -> {
-                            assertThat(knapsack.patterns).contains(pattern);
-                        }))
+        assertThat(knapsacks.openTree(prices).computeUpperBound(0, MARGIN, Integer.MAX_VALUE, budget, pattern -> {
+                    assertThat(knapsack.patterns).contains(pattern);
+                }))
                 .isBetween(bestValue, bestValue + MARGIN);
-        assertThat(knapsacks.openTree(prices).computeUpperBound(0, MARGIN, 0, budget, (pattern, excess) -> {}))
+        assertThat(knapsacks.openTree(prices).computeUpperBound(0, MARGIN, 0, budget, pattern -> {}))
                 .isGreaterThanOrEqualTo(bestValue);
     }
 
