@@ -49,14 +49,20 @@ record NewRun(String runId, Workload workload, SolveOptions options, long deadli
         return runFile;
     }
 
+    CpuPermit acquirePermit() {
+        return CpuPermit.acquire(Duration.ofMillis(deadlineUnixMillis - System.currentTimeMillis()));
+    }
+
     private RunFile createRunFile(Backend backend, int knownWorkerCount, Duration launchCost) {
         int workerCount = options.workerCount.orElse(
                 knownWorkerCount > 0 ? knownWorkerCount : Runtime.getRuntime().availableProcessors());
-        return RunFiles.createRunFile(
-                RunFiles.createDefinition(runId, workload, options, workerCount, launchCost),
-                backend,
-                deadlineUnixMillis,
-                options.maxRounds.orElse(Integer.MAX_VALUE),
-                options.maxWorkerSeconds.orElse(0));
+        try (CpuPermit unused = acquirePermit()) {
+            return RunFiles.createRunFile(
+                    RunFiles.createDefinition(runId, workload, options, workerCount, launchCost),
+                    backend,
+                    deadlineUnixMillis,
+                    options.maxRounds.orElse(Integer.MAX_VALUE),
+                    options.maxWorkerSeconds.orElse(0));
+        }
     }
 }

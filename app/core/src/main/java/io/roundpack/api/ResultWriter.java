@@ -92,7 +92,7 @@ final class ResultWriter {
         CheckedPlan plan;
         CheckedBound bound;
         if (earlierVerdict.isPresent() && earlierVerdict.get().status() == CheckedBound.Status.FAILED) {
-            plan = files.preparePlan(workload, deadlines.getTimeForResult());
+            plan = preparePlan(files);
             bound = earlierVerdict.get();
         } else {
             try (BoundCheck check = new BoundCheck(
@@ -105,17 +105,30 @@ final class ResultWriter {
                 if (!check.usesJob()) {
                     backendReleaser.run();
                 }
-                plan = files.preparePlan(workload, deadlines.getTimeForResult());
+                plan = preparePlan(files);
                 bound = check.awaitBound(isStopRequested);
             }
         }
-        RunResult result = files.writeResult(plan, stop, bound, measureWallTime(round));
+        RunResult result;
+        try (CpuPermit unused = acquirePermit()) {
+            result = files.writeResult(plan, stop, bound, measureWallTime(round));
+        }
         LOGGER.info(
                 "Run {} has the result of round {}: {}",
                 definition.getRunId(),
                 round.round(),
                 result.stop().formatReason());
         return result;
+    }
+
+    private CheckedPlan preparePlan(ResultFiles files) throws IOException {
+        try (CpuPermit unused = acquirePermit()) {
+            return files.preparePlan(workload, deadlines.getTimeForResult());
+        }
+    }
+
+    private CpuPermit acquirePermit() {
+        return CpuPermit.acquire(RunDeadlines.getRemainingTime(deadlines.cutoff()));
     }
 
     private ProofBudget selectBudget(RunSpec spec, RoundReport round, Stop stop) throws IOException {

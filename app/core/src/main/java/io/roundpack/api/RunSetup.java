@@ -70,9 +70,11 @@ record RunSetup(
             }
             NewRun unconfiguredRun = client != null && runFile == null ? newRun : null;
             runFile = runFile == null ? newRun.configureWithoutLeader(backend) : runFile;
-            OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
-            return new RunSetup(
-                    workload, runFile, backend, StartMode.CREATE, startNanos, client, directory, unconfiguredRun);
+            try (CpuPermit unused = newRun.acquirePermit()) {
+                OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
+                return new RunSetup(
+                        workload, runFile, backend, StartMode.CREATE, startNanos, client, directory, unconfiguredRun);
+            }
         });
     }
 
