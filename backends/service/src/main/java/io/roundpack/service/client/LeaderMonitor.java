@@ -40,7 +40,8 @@ final class LeaderMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderMonitor.class);
     private static final long TICK_MILLIS = 100;
     private static final long LEADER_PROBE_INTERVAL_MILLIS = 400;
-    private static final long PROBE_TIMEOUT_MILLIS = 1000;
+    /** Includes the connection set-up of a cold JVM, so that its first failure names the real cause. */
+    private static final long PROBE_TIMEOUT_MILLIS = 3000;
     /** A leader that has been silent for this long may have been replaced. */
     private static final long SILENCE_MILLIS = 1000;
 
