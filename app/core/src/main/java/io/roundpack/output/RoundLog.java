@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.records.ledger.TaskKindRecord;
+import io.roundpack.report.TreeForecast;
 import io.roundpack.search.Estimates;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.RunReader;
@@ -90,6 +91,7 @@ public final class RoundLog {
         fields.put("hosts", report.incumbentObjective());
         fields.put("lower_bound", report.lowerBound());
         putEstimates(report.estimates(), fields);
+        TreeForecast.fromRound(report).ifPresent(forecast -> forecast.putFields(fields));
         report.findRefinementObjective().ifPresent(moveCount -> fields.put("migrations", moveCount));
         fields.put("tasks", report.taskCount());
         fields.put("task_kinds", describeTaskKinds(report.taskKinds()));

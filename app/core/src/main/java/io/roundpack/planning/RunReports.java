@@ -15,6 +15,7 @@ import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.report.RunReport;
 import io.roundpack.report.RunReport.Argument;
 import io.roundpack.report.RunReport.RootBound;
+import io.roundpack.report.TreeForecast;
 import io.roundpack.verifier.certificate.RootPrices;
 import java.io.IOException;
 import java.util.Arrays;
@@ -48,7 +49,8 @@ public final class RunReports {
                         ? convertCertificate(plan.getWorkload().getInstance(), certificate)
                         : convertArithmeticBound(plan.getWorkload().getInstance(), bound.hostCount()),
                 rounds.stream().map(RunReports::convertRound).toList(),
-                rounds.get(rounds.size() - 1).totalWorkerTime());
+                rounds.get(rounds.size() - 1).totalWorkerTime(),
+                TreeForecast.fromRound(rounds.get(rounds.size() - 1)));
     }
 
     static RootBound convertCertificate(Instance instance, BoundCertificate certificate) {

@@ -37,7 +37,8 @@ public final class ReportHtml {
             List<HostRow> hosts,
             List<TimelineRow> timeline,
             List<TaskKindRow> taskKinds,
-            @Nullable String gapDiagnosis) {}
+            @Nullable String gapDiagnosis,
+            @Nullable String treeForecast) {}
 
     private ReportHtml() {}
 
@@ -84,6 +85,7 @@ public final class ReportHtml {
                                         report.getLastRound().hostCount()),
                                 report.getLastRound().lowerBound(),
                                 report.getLastRound().estimates())
-                        .orElse(null));
+                        .orElse(null),
+                report.treeForecast().map(TreeForecast::formatSentences).orElse(null));
     }
 }

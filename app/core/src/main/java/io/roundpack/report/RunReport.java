@@ -25,7 +25,8 @@ public record RunReport(
         List<String> caveats,
         RootBound rootBound,
         List<Round> rounds,
-        Duration workerTime) {
+        Duration workerTime,
+        Optional<TreeForecast> treeForecast) {
     /**
      * The bound that was proven without branching.
      *

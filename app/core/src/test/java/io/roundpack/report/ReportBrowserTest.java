@@ -120,7 +120,8 @@ class ReportBrowserTest {
                 List.of(),
                 rootBound,
                 rounds,
-                ofSeconds(128)));
+                ofSeconds(128),
+                Optional.of(new TreeForecast(0.25, 4800, 8))));
         browser.get(Files.write(directory.resolve(ReportHtml.FILE_NAME), html)
                 .toUri()
                 .toString());
@@ -173,6 +174,7 @@ class ReportBrowserTest {
         assertThat(findElement("h1").getText()).isEqualTo("3 VMs on 3 hosts: at most 1 above the optimum");
         assertThat(findElement("header").getText())
                 .contains(
+                        "25% done and needs 4,800 more worker-seconds",
                         "Stop reason: deadline",
                         "LP estimate, which is no bound, is 1.50",
                         "a placement on fewer hosts may exist");

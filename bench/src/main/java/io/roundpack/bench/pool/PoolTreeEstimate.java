@@ -10,6 +10,7 @@ import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.pool.NodeSamples;
 import io.roundpack.packing.pool.PairDecision;
 import io.roundpack.packing.pool.PoolNode;
 import io.roundpack.packing.pool.PoolRoot;
@@ -18,6 +19,7 @@ import io.roundpack.packing.pool.PoolSolver.Branched;
 import io.roundpack.search.WorkBudget;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -91,7 +93,8 @@ public final class PoolTreeEstimate implements Runnable {
                 record.getEnumerationWork() / 1e9,
                 nodeCount,
                 work / 1e9,
-                PoolRoot.estimateWork(record, record.getGap()) / 1e9,
+                NodeSamples.estimateWork(record, tree.getSamples(), Collections.nCopies(2, (float) record.getGap()))
+                        / 1e9,
                 (double) (System.nanoTime() - startNanos) / budget.getUsed());
     }
 

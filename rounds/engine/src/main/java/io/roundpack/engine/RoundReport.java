@@ -7,9 +7,11 @@ import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RoundTimings;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.search.Estimates;
+import io.roundpack.search.TreeProgress;
 import io.roundpack.store.BlobId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -117,7 +119,10 @@ public record RoundReport(
 
     private static Estimates decodeEstimates(EstimatesRecord record) {
         return new Estimates(
-                record.hasRelaxationValue() ? OptionalDouble.of(record.getRelaxationValue()) : OptionalDouble.empty());
+                record.hasRelaxationValue() ? OptionalDouble.of(record.getRelaxationValue()) : OptionalDouble.empty(),
+                record.getRemainingTreeWork() > 0
+                        ? Optional.of(new TreeProgress(record.getUsedTreeWork(), record.getRemainingTreeWork()))
+                        : Optional.empty());
     }
 
     /** Returns nothing until a task of the refinement has completed for the incumbent. */

@@ -18,6 +18,7 @@ import io.roundpack.planning.MoveText;
 import io.roundpack.planning.PlanSummary;
 import io.roundpack.report.GapDiagnosis;
 import io.roundpack.report.ReportHtml;
+import io.roundpack.report.TreeForecast;
 import io.roundpack.runtime.Logging;
 import io.roundpack.store.AtomicFiles;
 import java.io.FileOutputStream;
@@ -96,6 +97,8 @@ final class RunPresenter {
                         result.lastRound().lowerBound(),
                         result.lastRound().estimates())
                 .ifPresent(text -> printLine("Estimate:     " + text));
+        TreeForecast.fromRound(result.lastRound())
+                .ifPresent(forecast -> printLine("Open tree:    " + forecast.formatSentences()));
         result.getAnswer().ifPresent(answer -> printLine("Answer:       " + explainAnswer(answer, result)));
         printLine("Proof check:  " + ClaimText.describeProofCheck(List.of(result.bound())));
         printLine("Stopped:      " + explanation);
@@ -177,7 +180,7 @@ final class RunPresenter {
     private static String formatRound(RoundReport round) {
         return String.format(
                 Locale.ROOT,
-                "round %3d  %7.1f s  hosts %d  bound %d  gap %d  tasks %d  nodes %d  open subtrees %d%s%s",
+                "round %3d  %7.1f s  hosts %d  bound %d  gap %d  tasks %d  nodes %d  open subtrees %d%s%s%s",
                 round.round(),
                 Json.toSeconds(round.totalWallTime()),
                 round.incumbentObjective(),
@@ -189,6 +192,9 @@ final class RunPresenter {
                 round.findRefinementObjective().stream()
                         .mapToObj(count -> "  moves " + count)
                         .findFirst()
+                        .orElse(""),
+                TreeForecast.fromRound(round)
+                        .map(forecast -> "  " + forecast.formatBriefly())
                         .orElse(""),
                 round.cutShort() ? "  (cut short)" : "");
     }

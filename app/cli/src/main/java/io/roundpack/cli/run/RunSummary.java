@@ -7,6 +7,7 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
+import io.roundpack.report.TreeForecast;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -122,6 +123,7 @@ record RunSummary(
                     "proof_check",
                     Ascii.toLowerCase(bound.orElseThrow().status().name()));
             fields.put("rounds", round.round());
+            TreeForecast.fromRound(round).ifPresent(forecast -> forecast.putFields(fields));
         });
         fields.put("remaining_seconds", Math.max(0, remainingMillis / 1000));
         return fields;

@@ -224,6 +224,10 @@ public final class CommitLog {
     private static EstimatesRecord encodeEstimates(Estimates estimates) {
         EstimatesRecord.Builder record = EstimatesRecord.newBuilder();
         estimates.relaxationValue().ifPresent(record::setRelaxationValue);
+        estimates
+                .treeProgress()
+                .ifPresent(progress ->
+                        record.setUsedTreeWork(progress.usedWork()).setRemainingTreeWork(progress.remainingWork()));
         return record.build();
     }
 

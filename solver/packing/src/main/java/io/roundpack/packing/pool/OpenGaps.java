@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -21,13 +22,19 @@ public final class OpenGaps {
     /** Returns the effect of {@code changes} in their order. */
     public static OpenGapRecord combineRecords(List<OpenGapRecord> changes) {
         OpenGaps combined = new OpenGaps();
-        for (OpenGapRecord change : changes) {
-            change.getRemovedNodesList().forEach(combined::removeNode);
-            for (int index = 0; index < change.getNodesCount(); index++) {
-                combined.gapsByNode.put(change.getNodes(index), change.getGaps(index));
-            }
-        }
+        changes.forEach(combined::applyChange);
         return combined.toRecord();
+    }
+
+    /** Returns the gaps of {@code record}, to look nodes up. */
+    public static OpenGaps fromRecord(OpenGapRecord record) {
+        OpenGaps gaps = new OpenGaps();
+        gaps.applyChange(record);
+        return gaps;
+    }
+
+    public Optional<Double> findGap(List<Step> path) {
+        return Optional.ofNullable(gapsByNode.get(hashPath(path))).map(Float::doubleValue);
     }
 
     public void addNode(List<Step> path, double gap) {
@@ -44,6 +51,13 @@ public final class OpenGaps {
                 .addAllGaps(gapsByNode.values())
                 .addAllRemovedNodes(removedNodes)
                 .build();
+    }
+
+    private void applyChange(OpenGapRecord change) {
+        change.getRemovedNodesList().forEach(this::removeNode);
+        for (int index = 0; index < change.getNodesCount(); index++) {
+            gapsByNode.put(change.getNodes(index), change.getGaps(index));
+        }
     }
 
     private void removeNode(long node) {

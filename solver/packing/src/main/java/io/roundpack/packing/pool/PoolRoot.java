@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Solves the root LP with cuts over a core of patterns, and estimates the size of the tree below it. */
+/** Solves the root LP with cuts over a core of patterns, and measures the gain per level of the tree below it. */
 public final class PoolRoot {
     private static final int CORE_SIZE = 80_000;
     private static final long LP_WORK_PER_TYPE = 1_200_000;
@@ -47,23 +47,8 @@ public final class PoolRoot {
     private static final double ASSUMED_LEVEL_COUNT = 6;
 
     private static final double MIN_LEVEL_GAIN = 1e-5;
-    /** An LP that equals the target and that no pair raises has a large tree, although it has no gap. */
-    private static final double GAP_UNCERTAINTY = 5e-4;
-
-    /** With this factor, the work of a subtree is about 2 to the power of its levels. */
-    private static final double NODE_WORK_PER_TYPE = 300_000;
 
     private PoolRoot() {}
-
-    /** Returns the work units that a subtree should take whose LP value is {@code gap} hosts below the target. */
-    public static double estimateWork(PoolRootRecord root, double gap) {
-        double nodeWork = NODE_WORK_PER_TYPE * root.getPricing().getPricesCount();
-        double enumerationWork = root.hasDefinition() ? 0 : 2.0 * root.getEnumerationWork();
-        double levelCount = (gap + GAP_UNCERTAINTY) / root.getLevelGain();
-        double enumeratedLevelCount = Math.min(levelCount, root.getCoreGap() / root.getLevelGain());
-        return nodeWork * StrictMath.pow(2, levelCount)
-                + enumerationWork * StrictMath.pow(2, levelCount - enumeratedLevelCount);
-    }
 
     /** Solves the root and scores the pairs of {@code part}. The result has no root if the core does not fit {@code budget}. */
     public static PoolTreeRecord solveRoot(

@@ -5,8 +5,10 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.SearchState;
+import io.roundpack.search.TreeProgress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The state after a round while the kinds of task update it, each seeing the updates of the earlier ones. */
 public final class Conclusion {
@@ -23,6 +25,8 @@ public final class Conclusion {
     public final List<BoundTree> abandonedTrees = new ArrayList<>();
     /** The least LP value of the packing tree's open nodes, or 0. */
     public double treeEstimate;
+    /** What users see of the open tree. */
+    public Optional<TreeProgress> treeProgress = Optional.empty();
 
     Conclusion(PackingNode root, SearchState state, FrontierSummary frontier, SearchHints hints) {
 

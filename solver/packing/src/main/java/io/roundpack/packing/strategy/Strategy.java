@@ -102,7 +102,7 @@ public final class Strategy {
                 next.build().toByteString(),
                 conclusion.openedTrees,
                 conclusion.abandonedTrees,
-                new Estimates(lpEstimate));
+                new Estimates(lpEstimate, conclusion.treeProgress));
     }
 
     private Phase selectPhase(SearchState state, SearchHintsOrBuilder hints) {

@@ -1,6 +1,5 @@
 package io.roundpack.packing.tasks;
 
-import io.roundpack.packing.hints.OpenGapRecord;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PoolRootPart;
 import io.roundpack.packing.hints.PoolRootRecord;
@@ -8,6 +7,7 @@ import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.pool.NodeSamples;
 import io.roundpack.packing.pool.OpenGaps;
 import io.roundpack.packing.pool.PoolRoot;
 import io.roundpack.packing.pool.PseudoCosts;
@@ -17,10 +17,13 @@ import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.TreeProgress;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Finds or excludes a placement on one host fewer than the incumbent, where the LP is just below that count. One round
@@ -62,7 +65,7 @@ final class PoolTreeTasks implements TaskKind {
         // A tree that far outlasts its first estimate gives slots back, whatever the gaps of its open nodes promise.
         PoolTreeRecord tree = context.hints().getPoolTree();
         double expectedWork =
-                PoolRoot.estimateWork(tree.getRoot(), tree.getRoot().getGap())
+                estimateWork(PoolTreeRecord.newBuilder().setRoot(tree.getRoot()).build())
                         + context.scaleBudget(parameters.getPoolTreeBudget());
         double overrunFactor = Math.max(1, tree.getUsedWork() / (MAX_ESTIMATE_ERROR * expectedWork));
         return Math.min(weight, MAX_WEIGHT / (overrunFactor * overrunFactor) + MIN_WEIGHT);
@@ -144,6 +147,7 @@ final class PoolTreeTasks implements TaskKind {
                     .max(Comparator.naturalOrder())
                     .orElse((float) tree.getRoot().getGap());
             conclusion.treeEstimate = tree.getAttemptedTarget() - maxGap;
+            conclusion.treeProgress = Optional.of(new TreeProgress(tree.getUsedWork(), estimateWork(tree)));
         }
     }
 
@@ -151,6 +155,8 @@ final class PoolTreeTasks implements TaskKind {
         PoolTreeRecord.Builder combined = PoolTreeRecord.newBuilder()
                 .setPseudoCosts(PseudoCosts.combineRecords(
                         records.stream().map(PoolTreeRecord::getPseudoCosts).toList()))
+                .setSamples(NodeSamples.combineRecords(
+                        records.stream().map(PoolTreeRecord::getSamples).toList()))
                 .setOpenGaps(OpenGaps.combineRecords(
                         records.stream().map(PoolTreeRecord::getOpenGaps).toList()));
         for (PoolTreeRecord record : records) {
@@ -207,17 +213,16 @@ final class PoolTreeTasks implements TaskKind {
                 && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_UNDELAYED_GAP;
     }
 
-    /** Returns the work units that the open subtrees should take. */
-    private static double estimateWork(PlanningContext context) {
-        PoolRootRecord root = context.hints().getPoolTree().getRoot();
-        OpenGapRecord openGaps = context.hints().getPoolTree().getOpenGaps();
-        if (openGaps.getGapsCount() == 0) {
-            return PoolRoot.estimateWork(root, root.getGap());
-        }
-        double work = 0;
-        for (float parentGap : openGaps.getGapsList()) {
-            work += PoolRoot.estimateWork(root, parentGap) / 2;
-        }
-        return work;
+    /** Returns the work units that the open subtrees should take. The tree must have a root. */
+    static double estimateWork(PlanningContext context) {
+        return estimateWork(context.hints().getPoolTree());
+    }
+
+    private static double estimateWork(PoolTreeRecord tree) {
+        List<Float> gaps = tree.getOpenGaps().getGapsList();
+        return NodeSamples.estimateWork(
+                tree.getRoot(),
+                tree.getSamples(),
+                gaps.isEmpty() ? Collections.nCopies(2, (float) tree.getRoot().getGap()) : gaps);
     }
 }

@@ -1,7 +1,9 @@
 package io.roundpack.packing.tree;
 
+import io.roundpack.packing.hints.PoolRootRecord;
 import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.pool.NodeSamples;
 import io.roundpack.packing.pool.OpenGaps;
 import io.roundpack.packing.pool.PairDecision;
 import io.roundpack.packing.pool.PoolNode;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
 
 /** Runs the {@link PoolSolver} on nodes of the packing tree, whose steps it translates by the markers of docs/pool.md. */
 final class PoolBrancher {
@@ -27,10 +31,15 @@ final class PoolBrancher {
     private final PoolSolver solver;
     private final Map<List<Step>, Start> startsByPath = new HashMap<>();
     private final OpenGaps gapChanges = new OpenGaps();
+    private final PoolRootRecord rootRecord;
+    private final OpenGaps committedGaps;
+    private final NodeSamples samples = new NodeSamples();
     private double usedWork;
 
     PoolBrancher(PackingNode root, PoolTreeRecord record) {
         rootTypeCount = root.getTypeCount();
+        rootRecord = record.getRoot();
+        committedGaps = OpenGaps.fromRecord(record.getOpenGaps());
         // Without the root's pool, that task would enumerate one too.
         maxSmallGap = (MAX_SMALL_LEVEL_COUNT + (record.getRoot().hasDefinition() ? 0 : 1))
                 * record.getRoot().getLevelGain();
@@ -46,6 +55,7 @@ final class PoolBrancher {
         return PoolTreeRecord.newBuilder()
                 .setPseudoCosts(solver.getNewScores())
                 .setUsedWork(usedWork)
+                .setSamples(samples.toRecord())
                 .setOpenGaps(gapChanges.toRecord())
                 .build();
     }
@@ -61,7 +71,15 @@ final class PoolBrancher {
         Start start = startsByPath.remove(path);
         long initialWork = budget.getUsed();
         PoolSolver.Outcome outcome = solver.solveNode(start != null ? start.node() : followPath(path), budget);
-        usedWork += (double) (budget.getUsed() - initialWork);
+        long work = budget.getUsed() - initialWork;
+        usedWork += (double) work;
+        OptionalDouble gap = outcome instanceof PoolSolver.Branched branched
+                ? OptionalDouble.of(branched.gap())
+                : OptionalDouble.empty();
+        Optional.ofNullable(start)
+                .map(Start::parentGap)
+                .or(() -> committedGaps.findGap(path))
+                .ifPresent(parentGap -> samples.addNode(rootRecord, parentGap, gap, work));
         return outcome;
     }
 
