@@ -14,6 +14,7 @@ import io.roundpack.model.files.PlanCsv;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.output.MigrationReplay;
 import io.roundpack.verifier.output.MoveBoundCheck;
+import io.roundpack.verifier.output.UnplannedAudit;
 import java.util.List;
 import java.util.Optional;
 
@@ -38,6 +39,12 @@ public final class PlanCheck {
                             MigrationReplay.replayMigrations(
                                     parsed.withMigrations(PlanCsv.parseMigrations(PlanCsv.formatMigrations(plan))),
                                     moves.limits().maxParallelMoves())));
+            if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
+                checkValue(
+                        "vms_to_relocate",
+                        plan.listVmsToRelocate().size(),
+                        UnplannedAudit.auditFile(plan, PlanCsv.formatUnplannedVms(plan)));
+            }
         } catch (BadInputException e) {
             throw new VerificationException(e, "the plan");
         }

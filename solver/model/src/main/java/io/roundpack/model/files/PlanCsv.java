@@ -123,7 +123,7 @@ public final class PlanCsv {
     }
 
     /** Reverses {@link #formatTable}. The first row is the header. */
-    static List<List<String>> parseTable(byte[] content) throws IOException {
+    public static List<List<String>> parseTable(byte[] content) throws IOException {
         try (CSVParser parser = CSVParser.parse(new String(content, UTF_8), FORMAT)) {
             return parser.stream().map(PlanCsv::unescapeFields).toList();
         }

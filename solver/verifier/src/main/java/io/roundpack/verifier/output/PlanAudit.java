@@ -66,8 +66,9 @@ final class PlanAudit {
                     "the input has no unplanned VMs, but there is %s or vms_to_relocate",
                     PlanCsv.UNPLANNED_FILE_NAME);
         } else {
-            checkContent(directory, PlanCsv.UNPLANNED_FILE_NAME, PlanCsv.formatUnplannedVms(plan));
-            result.checkField("vms_to_relocate", plan.listVmsToRelocate().size());
+            result.checkField(
+                    "vms_to_relocate",
+                    UnplannedAudit.auditFile(plan, AuditedOutput.readFile(directory, PlanCsv.UNPLANNED_FILE_NAME)));
         }
         return plan;
     }
