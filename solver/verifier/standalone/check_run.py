@@ -32,15 +32,31 @@ def read_rows(path):
         return [[re.sub(r"(?<![^;\t\r\n])'", "", cell) for cell in row] for row in csv.reader(file)][1:]
 
 
-def compute_capacity(resource):
+def compute_usable_quantity(resource):
     usable_fraction = resource["overcommit"] * (1 - resource["headroom"])
-    quantity = (resource["host_capacity"] - resource.get("reserved", 0)) * usable_fraction
-    return math.floor((quantity - resource.get("agent_demand", 0)) * resource["scale"])
+    return (resource["host_capacity"] - resource.get("reserved", 0)) * usable_fraction - resource.get("agent_demand", 0)
+
+
+def compute_capacity(resource):
+    return math.floor(compute_usable_quantity(resource) * resource["scale"])
+
+
+def check_fields(result, expected_fields):
+    for field, expected in expected_fields.items():
+        check_condition(result[field] == expected, f"result.json: {field} is {result[field]}, expected {expected}")
+
+
+def list_host_states(instance):
+    """Returns the state of each existing host. Those of a cluster without a plan count as unavailable."""
+    states = {vm["current_host"]: "on" for vm in instance["vms"] if vm.get("current_host") is not None}
+    states |= {vm["host"]: "unavailable" for vm in instance.get("unplanned_vms", []) if vm["kind"] == "immovable"}
+    states |= {host: "unavailable" for entry in instance["source"].get("skipped_clusters", []) for host in entry["hosts"]}
+    return states | {host["name"]: host["state"] for host in instance.get("hosts", [])}
 
 
 def list_closed_hosts(instance):
     """Returns the hosts that accept no VM."""
-    closed_hosts = {host["name"] for host in instance.get("hosts", []) if host["state"] not in ("on", "off")}
+    closed_hosts = {host for host, state in list_host_states(instance).items() if state not in ("on", "off")}
     return closed_hosts | {vm["host"] for vm in instance.get("unplanned_vms", []) if vm["kind"] == "immovable"}
 
 
@@ -140,50 +156,114 @@ def replay_moves(instance, result, moves, final_hosts):
     return headroom_move_count
 
 
-def check_unplanned_vms(directory, instance, result, actions):
-    """Checks that unplanned.csv has every unplanned VM, and leaves none on a host that is emptied."""
-    vms = instance["unplanned_vms"]
-    rows = read_rows(directory / "unplanned.csv")
+def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
+    """Checks that hosts.csv gives each host one action that fits its state and its use, and returns the actions."""
+    states, actions = list_host_states(instance), dict(host_rows)
+    expected_hosts = states.keys() | used_hosts | target_hosts
+    if instance["source"].get("cluster_count", 1) > 1:
+        # Only the fleet's own file lists them.
+        expected_hosts -= {host for entry in instance["source"].get("skipped_clusters", []) for host in entry["hosts"]}
+    is_complete = len(actions) == len(host_rows) and expected_hosts <= actions.keys()
+    check_condition(is_complete, "hosts.csv must list each host once")
+    for host, action in actions.items():
+        is_used, is_target = host in used_hosts, host in target_hosts
+        allowed_actions = {
+            "on": ["keep"] if is_used else ["spare", "power_off"],
+            "off": ["power_on"] + ([] if is_used else ["temporary" if is_target else "off"]),
+            "new": ["add"] + (["temporary"] if is_target and not is_used else []),
+            "maintenance": ["maintenance"],
+            "unavailable": ["unchanged"],
+        }[states.get(host, "new")]
+        check_condition(action in allowed_actions, f"hosts.csv: the action of {host!r} must be {' or '.join(allowed_actions)}")
+    # Version 0.1.0 had no row for a spare that does not exist.
+    if "hosts_to_add" in result:
+        spare_count = sum(actions[host] in ("spare", "power_on", "add") for host in actions.keys() - used_hosts)
+        check_condition(spare_count == instance["source"]["options"]["spare_hosts"], f"hosts.csv has {spare_count} spare hosts")
+        check_fields(result, {"hosts_to_add": Counter(actions.values())["add"]})
+    return actions
+
+
+def check_storage(instance, host_by_name, stopped_rows):
+    """Checks the rows of stopped VMs, each with its demands and whether its host is emptied, against the placement."""
+    real_resources = list_real_resources(instance)
+    residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in host_by_name.values()}
+
+    def has_storage(host, demands):
+        return host in residuals and all(demand <= left for demand, left in zip(demands, residuals[host]))
+
+    def add_vm(name, host, demands):
+        check_condition(has_storage(host, demands), f"unplanned.csv: host {host!r} has no storage left for {name!r}")
+        residuals[host] = [left - demand for demand, left in zip(demands, residuals[host])]
+
+    for vm in instance["vms"]:
+        demands = [Fraction(demand, resource["scale"]) for demand, resource in zip(vm["demands"], instance["resources"])]
+        add_vm(vm["name"], host_by_name[vm["name"]], demands)
+    for (name, _, host, action, _), demands, _ in stopped_rows:
+        if action == "stay" and host in residuals:
+            add_vm(name, host, demands)
+    relocations = [entry for entry in stopped_rows if entry[0][3] == "relocate"]
+    for (name, _, host, _, _), demands, is_emptied in relocations:
+        must_leave = is_emptied or (host in residuals and not has_storage(host, demands))
+        check_condition(must_leave, f"unplanned.csv relocates {name!r}, but its host has storage for it")
+    for (name, _, _, _, target), demands, _ in sorted(relocations, key=lambda entry: not entry[0][4]):
+        if target:
+            add_vm(name, target, demands)
+        else:
+            is_full = not any(has_storage(host, demands) for host in residuals)
+            check_condition(is_full, f"unplanned.csv: {name!r} has no to_host, but a host has storage for it")
+
+
+def check_unplanned_vms(directory, instance, result, actions, host_by_name):
+    """Checks the action and the target of each unplanned VM by the rules of docs/fleets.md."""
+    vms, rows, stopped_rows = instance["unplanned_vms"], read_rows(directory / "unplanned.csv"), []
     is_complete = [row[:3] for row in rows] == [[vm["name"], vm["kind"], vm["host"]] for vm in vms]
     check_condition(is_complete, "unplanned.csv must list each unplanned VM once")
-    for name, kind, host, action, target in rows:
-        is_on = not target or actions.get(target) in ("keep", "power_on", "add")
-        check_condition(is_on, f"unplanned.csv relocates {name!r} to a host that runs no VM")
-        if kind == "immovable":
-            check_condition(actions[host] in ("unchanged", "maintenance"), f"hosts.csv changes the host of {name!r}")
-        if actions[host] in ("power_off", "maintenance"):
-            expected = "stop" if kind in ("agent", "finished") else "relocate"
-            check_condition(action == expected, f"unplanned.csv: the action of {name!r} must be {expected}")
+    for vm, row in zip(vms, rows):
+        name, kind, host, action, target = row
+        is_emptied = actions[host] in ("power_off", "maintenance")
+        expected = "stay" if not is_emptied else "stop" if kind in ("agent", "finished") else "relocate"
+        may_have_target = (kind, action) == ("stopped", "relocate")
+        check_condition(action == expected or may_have_target, f"unplanned.csv: the action of {name!r} must be {expected}")
+        check_condition(may_have_target or not target, f"unplanned.csv: to_host of {name!r} must be empty")
+        if kind == "stopped":
+            stopped_rows.append((row, vm["demands"], is_emptied))
+    check_storage(instance, host_by_name, stopped_rows)
     relocation_count = sum(row[3] == "relocate" for row in rows)
-    check_condition(result["vms_to_relocate"] == relocation_count, "result.json: vms_to_relocate is wrong")
+    check_fields(result, {"vms_to_relocate": relocation_count})
     print(f"Of the {len(rows)} unplanned VMs, {relocation_count} must be relocated.")
 
 
 def check_plan(directory, instance, result, rows):
-    """Checks migrations.csv, hosts.csv and their fields of result.json."""
-    existing_hosts = {vm.get("current_host") for vm in instance["vms"]} - {None}
-    existing_hosts |= {host["name"] for host in instance.get("hosts", [])}
-    existing_hosts |= {vm["host"] for vm in instance.get("unplanned_vms", [])}
-    if not existing_hosts:
+    """Checks migrations.csv, hosts.csv, unplanned.csv and their fields of result.json."""
+    has_unplanned_claims = (directory / "unplanned.csv").exists() or "vms_to_relocate" in result
+    check_condition(has_unplanned_claims == ("unplanned_vms" in instance), "unplanned.csv must exist exactly with unplanned VMs")
+    if not (instance.get("hosts") or has_unplanned_claims or any(vm.get("current_host") for vm in instance["vms"])):
         claims = [name for name in ("migrations.csv", "hosts.csv") if (directory / name).exists()]
         claims += ["migrations in result.json"] if "migrations" in result else []
         check_condition(not claims, f"the input has no current hosts, but there is {' and '.join(claims)}")
         return
-    moves, actions = read_rows(directory / "migrations.csv"), dict(read_rows(directory / "hosts.csv"))
-    for _, host in rows:
-        is_on = actions.get(host) in ("keep", "power_on", "add")
-        check_condition(is_on, f"hosts.csv: host {host!r} runs VMs, but its action is {actions.get(host)}")
+    moves, host_by_name = read_rows(directory / "migrations.csv"), dict(rows)
+    check_fields(result, {"migrations": len(moves)})
+    is_ordered = "migration_steps" in result
+    headroom_move_count = replay_moves(instance, result, moves, host_by_name) if is_ordered else 0
+    host_rows = read_rows(directory / "hosts.csv")
+    actions = check_host_actions(instance, result, host_rows, set(host_by_name.values()), {move[2] for move in moves})
     if "unplanned_vms" in instance:
-        check_unplanned_vms(directory, instance, result, actions)
-    check_condition(result["migrations"] == len(moves), f"result.json: migrations differs from {len(moves)}")
-    if "migration_steps" not in result:
+        check_unplanned_vms(directory, instance, result, actions, host_by_name)
+    if not is_ordered:
         print("Not checked: the moves, which version 0.1.0 did not order.")
         return
-    for _, _, host, _ in moves:
-        check_condition(actions.get(host, "off") != "off", f"hosts.csv does not provide host {host!r} for a move")
-    headroom_move_count = replay_moves(instance, result, moves, dict(rows))
-    check_condition(result["headroom_moves"] == headroom_move_count, "result.json: headroom_moves is wrong")
+    moved_count, bound = len({move[0] for move in moves}), result["migrations_lower_bound"]
+    check_fields(result, {
+        "headroom_moves": headroom_move_count,
+        "moved_vms": moved_count,
+        "migration_steps": len({move[3] for move in moves}),
+        "temporary_hosts": Counter(actions.values())["temporary"],
+    })
+    check_condition(bound <= moved_count, f"result.json: migrations_lower_bound ({bound}) exceeds the moved VMs")
     print(f"The {len(moves)} moves can be made in order, and {headroom_move_count} of them use headroom.")
+    if bound > 0:
+        print(f"Not checked: the lower bound of {bound} moves. `roundpack verify --full` proves it.")
 
 
 def check_volume_bound(instance, certificate):
@@ -230,8 +310,7 @@ def check_price_bound(instance, certificate, rows):
 def check_result(result, host_count, is_complete=True):
     gap = host_count - result["lower_bound"]
     status = "optimal" if is_complete and not gap else "feasible"
-    for field, expected in {"hosts": host_count, "gap": gap, "status": status}.items():
-        check_condition(result[field] == expected, f"result.json: {field} is {result[field]}, expected {expected}")
+    check_fields(result, {"hosts": host_count, "gap": gap, "status": status})
     check_condition(gap >= 0, f"result.json: lower_bound ({result['lower_bound']}) exceeds hosts ({host_count})")
 
 

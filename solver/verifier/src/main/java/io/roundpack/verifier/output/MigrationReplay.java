@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +51,8 @@ public final class MigrationReplay {
         closedHosts = workload.getHosts().stream()
                 .filter(host -> !host.acceptsVms())
                 .map(Host::name)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        workload.getSource().skippedClusters().forEach(cluster -> closedHosts.addAll(cluster.hosts()));
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
             if (vm.currentHost() != null) {

@@ -149,7 +149,7 @@ class FleetTest extends CommandTestBase {
         harness.startStandaloneChecker(output).expectExit(0);
 
         assertEditIsRejected(
-                "clusters/1-east/unplanned.csv", "relocate,e2", "stay,", "unplanned.csv differs", "must be relocate");
+                "clusters/1-east/unplanned.csv", "relocate,e2", "stay,", "expected relocate", "must be relocate");
         assertEditIsRejected(
                 "clusters/1-east/instance.json",
                 "\"demands\":.1,128",
