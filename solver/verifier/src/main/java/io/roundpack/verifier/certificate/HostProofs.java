@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 
 /** Proves the claims of docs/move-bound.md that need a count tree. */
 public final class HostProofs {
-    /** See journal/move-verifier.md. */
-    private static final long NANOS_PER_CLAIM_AND_ITEM = 10_000;
+    /** A certificate records no effort, so this is the typical cost on a worker. See journal/move-verifier.md. */
+    private static final long NANOS_PER_CLAIM_AND_ITEM = 15_000;
 
     private HostProofs() {}
 

@@ -122,7 +122,7 @@ class VerifyCommandTest {
             instance.json    | \\[10,1]             | [11,1]           | differs from the problem |
             rounds.jsonl     | (lower_bound"\\D*)3  | $14              | line 1: lower_bound is 4 |
             rounds.jsonl     | .*\\n\\z             | ''               | committed rounds         |
-            migrations.csv   | idle,.*\\n           | ''               | does not take VM         | migrations differs
+            migrations.csv   | idle,.*\\n           | ''               | does not take VM         | migrations is 1
             hosts.csv        | h4,keep              | h4,power_off     | hosts.csv differs        | must be keep
             result.json      | (s_lower_bound"\\D*)1 | $12              | is 2, expected 1         |
             migrations.csv   | ,1\\n                 | ,2               | step is 2, expected 1    | step is 2, expected 1
