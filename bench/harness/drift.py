@@ -8,7 +8,7 @@ from pathlib import Path
 DRIFT_DEVIATION = 0.02
 CHURN_SHARE = 0.015
 INITIAL_LOAD = 0.6
-# A resource with more distinct demands than this share of the VMs is measured, and drifts. The others are catalog sizes.
+# A resource with more distinct demands than this share of the VMs is measured, and drifts. Others are catalog sizes.
 MEASURED_DISTINCT_SHARE = 0.1
 
 

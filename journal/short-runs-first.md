@@ -1,0 +1,30 @@
+# Short runs beside an open night
+
+## Problem
+
+An open night fills every slot with tasks of up to 40 s. Preemption started after 2 s, and only for an owner whose share was at least one
+slot. With more waiting runs than slots every share is below one, so nothing was preempted exactly when most runs waited.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Preempt sooner by the ratio of the weights | Tried before ([many-runs.md](many-runs.md)): more discarded work at no gain. On 8 slots an open night also keeps a weight of 0.7 for minutes |
+| Run the short task in an extra slot | Not built. It discards nothing, but a worker's heap is sized for its slots |
+| Reserve slots for new runs | Not built. They would idle on a cluster with one run |
+| **After 100 ms, take slots from an owner of eight times the size** | Chosen. Size is the stalled work plus the present job, so the rule has no scale, and ordinary nights do not preempt each other |
+
+Victims are the youngest attempts, so a stream of short runs discards the same restarted task again and again, which costs little. The open
+night always keeps its share, rounded up, and so still advances.
+
+## Measurements
+
+The simulated leader of `OverloadSimulationTest`, 16 workers, an open night with a budget of 40 s. Seconds for short runs that arrive within 10 s.
+
+| Short runs | Without the rule: p50, p99 | With it | No open night |
+|---|---|---|---|
+| 40 | 0.3, 6.3 | 0.3, 0.5 | 0.3, 0.4 |
+| 400 | 0.6, 0.9 | 0.4, 0.5 | 0.3, 0.4 |
+| 4,000 | 40.2, 78.0 | 39.4, 77.2 | 36.6, 72.4 |
+
+The gain depends on where in the open night's round the runs arrive: its last tasks are short, and free their slots anyway.
