@@ -19,10 +19,10 @@ a cold start, with different machines as the leader.
 | Nights per second after 45 s, while submissions arrive | 483 | 304 to 311 |
 | Leader CPU per night then | 8.2 to 8.6 ms | 10.7 to 12.2 ms |
 | While a backlog drains without submissions | Not measured | 459 per second, 7.6 ms |
-| CPU of the other masters per night | About 3 ms each | 5.5 to 7 ms each |
+| CPU of the other masters per night | 3 to 4 ms each | 6 to 7 ms each |
 | Leader's threads; peak resident memory | 334; 4.5 GB | 463; 1.9 GB |
-| p50 and p99 over the whole run | 3.6 s, 11 s | 21 s, 27 s |
-| Additional code | | About 550 lines |
+| p50 and p99 at one client, cold start included | 3.6 s, 11 s | 21 s, 27 s |
+| Additional code | | About 600 lines |
 
 The guess was wrong. Once the store and the calls were cheap, a driver was 38% of the leader's time, about 3.5 ms. Leasing replaces that
 with seven more calls per night, each with its copies, hashes and thread switches. The longer life of each run also makes the limit on new

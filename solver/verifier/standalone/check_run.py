@@ -50,7 +50,8 @@ def list_host_states(instance):
     """Returns the state of each existing host. Those of a cluster without a plan count as unavailable."""
     states = {vm["current_host"]: "on" for vm in instance["vms"] if vm.get("current_host") is not None}
     states |= {vm["host"]: "unavailable" for vm in instance.get("unplanned_vms", []) if vm["kind"] == "immovable"}
-    states |= {host: "unavailable" for entry in instance["source"].get("skipped_clusters", []) for host in entry["hosts"]}
+    skipped_clusters = instance["source"].get("skipped_clusters", [])
+    states |= {host: "unavailable" for entry in skipped_clusters for host in entry["hosts"]}
     return states | {host["name"]: host["state"] for host in instance.get("hosts", [])}
 
 
@@ -108,7 +109,8 @@ def check_target(resources, host, vms, arriving_vm):
     move, uses_headroom = f"the move of {arriving_vm['name']!r} to {host!r}", False
     for dimension, resource in enumerate(resources):
         load = sum(vm["demands"][dimension] for vm in vms)
-        limit = (resource["host_capacity"] * resource["overcommit"] - resource.get("agent_demand", 0)) * resource["scale"]
+        unscaled_limit = resource["host_capacity"] * resource["overcommit"] - resource.get("agent_demand", 0)
+        limit = unscaled_limit * resource["scale"]
         check_condition(load <= limit, f"{move} exceeds capacity x overcommit: {resource['name']} {load} > {limit}")
         uses_headroom |= load > compute_capacity(resource)
     groups = set(arriving_vm["anti_affinity_groups"])
@@ -133,7 +135,7 @@ def replay_moves(instance, result, moves, final_hosts):
             is_on_source = host_by_name.get(name) == source != target and name not in targets
             check_condition(is_on_source, f"step {step}: VM {name!r} cannot move from {source!r} to {target!r}")
             check_condition(not vms[name].get("pinned"), f"step {step}: VM {name!r} is pinned")
-            check_condition(target not in closed_hosts, f"step {step}: host {target!r} is in maintenance or unavailable")
+            check_condition(target not in closed_hosts, f"step {step}: {target!r} is in maintenance or unavailable")
             targets[name], vms_by_host[target][name] = target, vms[name]
             headroom_move_count += check_target(real_resources[target], target, vms_by_host[target].values(), vms[name])
             for host in (source, target):
@@ -174,11 +176,13 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
             "maintenance": ["maintenance"],
             "unavailable": ["unchanged"],
         }[states.get(host, "new")]
-        check_condition(action in allowed_actions, f"hosts.csv: the action of {host!r} must be {' or '.join(allowed_actions)}")
+        allowed_text = " or ".join(allowed_actions)
+        check_condition(action in allowed_actions, f"hosts.csv: the action of {host!r} must be {allowed_text}")
     # Version 0.1.0 had no row for a spare that does not exist.
     if "hosts_to_add" in result:
         spare_count = sum(actions[host] in ("spare", "power_on", "add") for host in actions.keys() - used_hosts)
-        check_condition(spare_count == instance["source"]["options"]["spare_hosts"], f"hosts.csv has {spare_count} spare hosts")
+        expected_spare_count = instance["source"]["options"]["spare_hosts"]
+        check_condition(spare_count == expected_spare_count, f"hosts.csv has {spare_count} spare hosts")
         check_fields(result, {"hosts_to_add": Counter(actions.values())["add"]})
     return actions
 
@@ -196,7 +200,9 @@ def check_storage(instance, host_by_name, stopped_rows):
         residuals[host] = [left - demand for demand, left in zip(demands, residuals[host])]
 
     for vm in instance["vms"]:
-        demands = [Fraction(demand, resource["scale"]) for demand, resource in zip(vm["demands"], instance["resources"])]
+        demands = [
+            Fraction(demand, resource["scale"]) for demand, resource in zip(vm["demands"], instance["resources"])
+        ]
         add_vm(vm["name"], host_by_name[vm["name"]], demands)
     for (name, _, host, action, _), demands, _ in stopped_rows:
         if action == "stay" and host in residuals:
@@ -223,7 +229,9 @@ def check_unplanned_vms(directory, instance, result, actions, host_by_name):
         is_emptied = actions[host] in ("power_off", "maintenance")
         expected = "stay" if not is_emptied else "stop" if kind in ("agent", "finished") else "relocate"
         may_have_target = (kind, action) == ("stopped", "relocate")
-        check_condition(action == expected or may_have_target, f"unplanned.csv: the action of {name!r} must be {expected}")
+        check_condition(
+            action == expected or may_have_target, f"unplanned.csv: the action of {name!r} must be {expected}"
+        )
         check_condition(may_have_target or not target, f"unplanned.csv: to_host of {name!r} must be empty")
         if kind == "stopped":
             stopped_rows.append((row, vm["demands"], is_emptied))
@@ -236,7 +244,9 @@ def check_unplanned_vms(directory, instance, result, actions, host_by_name):
 def check_plan(directory, instance, result, rows):
     """Checks migrations.csv, hosts.csv, unplanned.csv and their fields of result.json."""
     has_unplanned_claims = (directory / "unplanned.csv").exists() or "vms_to_relocate" in result
-    check_condition(has_unplanned_claims == ("unplanned_vms" in instance), "unplanned.csv must exist exactly with unplanned VMs")
+    check_condition(
+        has_unplanned_claims == ("unplanned_vms" in instance), "unplanned.csv must exist exactly with unplanned VMs"
+    )
     if not (instance.get("hosts") or has_unplanned_claims or any(vm.get("current_host") for vm in instance["vms"])):
         claims = [name for name in ("migrations.csv", "hosts.csv") if (directory / name).exists()]
         claims += ["migrations in result.json"] if "migrations" in result else []
@@ -323,7 +333,7 @@ def check_run(directory):
     check_plan(directory, instance, result, rows)
     check_condition(result.get("proof_check") != "failed", "result.json records a failed proof check")
     if instance["source"].get("rounded_resources"):
-        print("The next bound is for demands that were rounded up. `roundpack verify` checks the one for the exact ones.")
+        print("The next bound is for demands that were rounded up. `roundpack verify` checks that for the exact ones.")
     if certificate["argument"] == "volume":
         print(check_volume_bound(instance, certificate))
     elif certificate["argument"] == "conflict_group":
