@@ -11,13 +11,14 @@
   <description>The command line.</description>
 
   <dependencies>
-    <dependency>
-      <groupId>io.roundpack</groupId>
-      <artifactId>roundpack-app</artifactId>
-    </dependency>
+    <!-- First on the class path: the JVM opens the jars in order, and every command starts with the parser. -->
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.roundpack</groupId>
+      <artifactId>roundpack-app</artifactId>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>

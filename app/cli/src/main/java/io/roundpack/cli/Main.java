@@ -1,5 +1,6 @@
 package io.roundpack.cli;
 
+import io.roundpack.runtime.X;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.roundpack.cli.node.ClusterCommand;
@@ -74,8 +75,23 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        if (isLocalSolve(arguments)) {
+        if (isLocalSolve(arguments) && !X.has("n") && !X.has("D") && !X.has("S")) {
             StandbyWorker.startWorker(guessWorkerCount(arguments));
+        }
+        if (!X.has("k")) {
+            System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+            System.setProperty("picocli.disable.closures", "true");
+        }
+        if (!X.has("e") && arguments.length > 0 && arguments[0].equals("solve")) {
+            WarmUp.startInput();
+        }
+        if (!X.has("a") && arguments.length > 0 && arguments[0].equals("solve")) {
+            Thread thread = new Thread(() -> { loadAnnotations(SolveCommand.class); });
+            thread.setDaemon(true);
+            thread.start();
+        }
+        if (!X.has("g") && String.join(" ", arguments).contains("--cluster")) {
+            WarmUp.startSignatures();
         }
         // This opens every jar, which takes about as long as building the parser.
         CompletableFuture<Void> logging = CompletableFuture.runAsync(() -> {
@@ -83,6 +99,7 @@ public final class Main {
             startWarmUp(List.of(arguments));
         });
         CommandLine commandLine = createCommandLine(arguments);
+        if (isLocalSolve(arguments) && X.has("D")) StandbyWorker.startWorker(guessWorkerCount(arguments));
         logging.join();
         int exitStatus = executeCommand(commandLine, arguments);
         // The shutdown aborts any call of a warm-up thread, which gRPC would log as errors.
@@ -90,6 +107,18 @@ public final class Main {
         Transport.shutDown();
         StandbyWorker.discardWorker();
         System.exit(exitStatus);
+    }
+
+    private static void loadAnnotations(Class<?> type) {
+        for (java.lang.reflect.Field field : type.getDeclaredFields()) {
+            if (field.isAnnotationPresent(CommandLine.Mixin.class) || field.isAnnotationPresent(CommandLine.ArgGroup.class)) {
+                loadAnnotations(field.getType());
+            }
+        }
+        for (java.lang.reflect.Method method : type.getDeclaredMethods()) {
+            var unused = method.getAnnotations();
+        }
+        var unused = io.roundpack.api.Backend.createDefault().equals(null);
     }
 
     private static int executeCommand(CommandLine commandLine, String[] arguments) {
@@ -119,12 +148,12 @@ public final class Main {
     /** Guesses from the unparsed arguments what the command will need, because parsing them is itself slow. */
     private static void startWarmUp(List<String> arguments) {
         boolean usesCluster = arguments.stream().anyMatch(argument -> argument.startsWith("--cluster"));
-        if (arguments.indexOf("solve") == 0) {
+        if (arguments.indexOf("solve") == 0 && X.has("e")) {
             WarmUp.startInput();
         }
         if (!arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0))) {
             WarmUp.startOutput();
-            WarmUp.startTransport(usesCluster);
+            if (!X.has("n") && !X.has("d")) WarmUp.startTransport(usesCluster);
         } else if (usesCluster) {
             WarmUp.startTransport(usesCluster);
         }

@@ -54,10 +54,16 @@ final class EmbeddedExecution implements Execution {
             int vmCount,
             @Nullable LocalWorkers sharedWorkers)
             throws IOException {
+        if (io.roundpack.runtime.X.has("n")) {
+            return new EmbeddedExecution(directory, runFile, deadlines, new io.roundpack.runtime.SerialBackend(new io.roundpack.runtime.WorkerTaskFunction()), () -> {});
+        }
         LocalWorkers workers = sharedWorkers == null ? new LocalWorkers(directory.getPath()) : sharedWorkers;
         workers.reserveHeap(vmCount);
         BatchBackend backend =
                 workers.startCluster(local, runFile.getDefinition().getSpec().getSlotCount());
+        if (!io.roundpack.runtime.X.has("f")) {
+            backend = new io.roundpack.runtime.InProcessFirstJob(backend, new io.roundpack.runtime.WorkerTaskFunction());
+        }
         return new EmbeddedExecution(
                 directory, runFile, deadlines, backend, sharedWorkers == null ? workers::close : () -> {});
     }

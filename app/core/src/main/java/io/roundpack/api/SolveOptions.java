@@ -161,7 +161,8 @@ public final class SolveOptions implements Cloneable {
     @CanIgnoreReturnValue
     public SolveOptions setSolverParameters(List<String> assignments) {
         try {
-            solverParameters = ParameterParser.parseAssignments(assignments);
+            // The parser builds protobuf's descriptors, which nothing else in a short command waits for.
+            solverParameters = assignments.isEmpty() && !io.roundpack.runtime.X.has("p") ? SolverParameters.getDefaultInstance() : ParameterParser.parseAssignments(assignments);
         } catch (IllegalArgumentException e) {
             throw new BadInputException("Invalid --solver-parameter: " + e.getMessage(), e);
         }

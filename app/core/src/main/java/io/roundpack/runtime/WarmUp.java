@@ -65,12 +65,36 @@ public final class WarmUp {
 
     /** Loads and compiles the driver and the task code, for a node's first run and for a follower that becomes the leader. */
     public static void startSearch() {
-        startThread("search", () -> solveWorkload(createWorkload(LARGE_VM_COUNT), LARGE_BUDGET));
+        startThread("search", () -> solveWorkload(createWorkload(LARGE_VM_COUNT), LARGE_BUDGET, 1));
+    }
+
+    /** Loads and compiles the elliptic curve code, which checks a master's certificate. */
+    public static void startSignatures() {
+        startThread("signatures", () -> {
+            try {
+                java.security.KeyPair keys = java.security.KeyPairGenerator.getInstance("EC").generateKeyPair();
+                java.security.Signature signature = java.security.Signature.getInstance("SHA256withECDSA");
+                signature.initSign(keys.getPrivate());
+                byte[] bytes = signature.sign();
+                signature.initVerify(keys.getPublic());
+                signature.verify(bytes);
+                javax.crypto.Cipher.getMaxAllowedKeyLength("AES");
+                javax.net.ssl.SSLContext.getInstance("TLS");
+            } catch (java.security.GeneralSecurityException e) {
+                throw new IOException(e);
+            }
+        });
     }
 
     /** Loads the reader of input files. */
     public static void startInput() {
-        startThread("input", WorkloadReader::warmUp);
+        startThread("input", () -> {
+            Workload workload = WorkloadReader.warmUp(X.has("i") ? 1 : X.has("I") ? 1000 : 400);
+            if (!X.has("i")) {
+                InstanceJson.formatWorkload(workload);
+                MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT).toByteString();
+            }
+        });
     }
 
     /** Compiles the kernels of round 1, unless that would take the cores from its tasks. */
@@ -82,12 +106,20 @@ public final class WarmUp {
         startThread("lp", () -> SolverWarmUp.proveBound(SolverWarmUp.createRoot()));
     }
 
+    /** Loads the driver and the task code. */
+    public static void startTasks() {
+        startThread("tasks", () -> solveWorkload(createWorkload(SMALL_VM_COUNT), SMALL_BUDGET, 1));
+    }
+
     /** Loads the driver and the writers of the output directory. */
     public static void startOutput() {
+        if (!X.has("r")) {
+            startTasks();
+        }
         startThread("output", () -> {
-            Workload workload = createWorkload(SMALL_VM_COUNT);
+            Workload workload = createWorkload(X.has("r") || X.has("s") ? SMALL_VM_COUNT : 400);
             InstanceJson.formatWorkload(workload);
-            CommittedRun run = solveWorkload(workload, SMALL_BUDGET);
+            CommittedRun run = solveWorkload(workload, SMALL_BUDGET, X.has("r") ? 1 : 0);
             ProblemRecord problem = ProblemRecord.parseFrom(run.readSpec().getProblem());
             DeliveredPlan delivered = DeliveredPlan.fromContent(
                     workload,
@@ -108,7 +140,7 @@ public final class WarmUp {
         });
     }
 
-    private static CommittedRun solveWorkload(Workload workload, long budget) throws IOException, InterruptedException {
+    private static CommittedRun solveWorkload(Workload workload, long budget, int maxRound) throws IOException, InterruptedException {
         InMemoryRunStore store = new InMemoryRunStore();
         RunOptions options = new RunOptions(
                 MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT)
@@ -118,7 +150,7 @@ public final class WarmUp {
                 PlanningOptions.DEFAULT.withBudgetRange(budget, budget));
         SearchTaskFunction function = TaskCode.createTaskFunction();
         new RunDriver("warm-up", store, new SerialBackend(function), function, Ticker.systemTicker())
-                .startRun(options, RunLimits.NONE.withMaxRound(1), round -> {});
+                .startRun(options, RunLimits.NONE.withMaxRound(maxRound), round -> {});
         var unused = LedgerAudit.auditRun(store);
         return new CommittedRun(store);
     }
@@ -133,7 +165,7 @@ public final class WarmUp {
                 .mapToObj(index -> new Vm(
                         Integer.toString(index),
                         index,
-                        random.longs(RESOURCE_COUNT, 0, MAX_DEMAND).boxed().toList(),
+                        random.longs(RESOURCE_COUNT, 0, vmCount == 400 ? 100 : MAX_DEMAND).boxed().toList(),
                         null,
                         List.of(),
                         null))

@@ -48,6 +48,10 @@ public record Job(
         }
     }
 
+    public Job withTimeLimit(Duration limit) {
+        return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, limit, stalledWork, minWorkerCount);
+    }
+
     public Job withStalledWork(Duration work) {
         return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, work, minWorkerCount);
     }

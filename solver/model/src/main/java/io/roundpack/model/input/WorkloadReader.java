@@ -68,12 +68,16 @@ public final class WorkloadReader {
         return workloads.get(0);
     }
 
-    /** Parses a small table in memory, so that a later read finds its classes loaded. */
-    public static void warmUp() {
-        byte[] table = "name,cpu,current_host,anti_affinity_group,note\na,1.5,h,g,\n".getBytes(UTF_8);
+    /** Parses {@code rowCount} generated rows, so that a later read finds its code loaded and compiled. */
+    public static Workload warmUp(int rowCount) {
+        StringBuilder text = new StringBuilder("name,cpu,memory,current_host,anti_affinity_group,note\n");
+        for (int row = 0; row < rowCount; row++) {
+            text.append("vm" + row + "," + (1 + row % 7) + ".5," + (1 + row % 11) + ",h" + row / 4 + "," + (row % 9 == 0 ? "g" + row / 18 : "") + ",\n");
+        }
+        byte[] table = text.toString().getBytes(UTF_8);
         InputFile file = new InputFile(Path.of("warm-up.csv"), table, null);
-        InputOptions options = InputOptions.forHost(Map.of("cpu", "2"));
-        TableWorkloadParser.parseWorkloads(file, new HostsFile(List.of(), options, List.of()), options);
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "64", "memory", "64"));
+        return TableWorkloadParser.parseWorkloads(file, new HostsFile(List.of(), options, List.of()), options).get(0);
     }
 
     /**
