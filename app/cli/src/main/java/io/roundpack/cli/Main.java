@@ -1,6 +1,5 @@
 package io.roundpack.cli;
 
-import io.roundpack.runtime.X;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.roundpack.cli.node.ClusterCommand;
@@ -20,17 +19,13 @@ import io.roundpack.rpc.Transport;
 import io.roundpack.runtime.Logging;
 import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.TaskCode;
-import io.roundpack.runtime.WarmUp;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -75,31 +70,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        if (isLocalSolve(arguments) && !X.has("n") && !X.has("D") && !X.has("S")) {
-            StandbyWorker.startWorker(guessWorkerCount(arguments));
-        }
-        if (!X.has("k")) {
-            System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
-            System.setProperty("picocli.disable.closures", "true");
-        }
-        if (!X.has("e") && arguments.length > 0 && arguments[0].equals("solve")) {
-            WarmUp.startInput();
-        }
-        if (!X.has("a") && arguments.length > 0 && arguments[0].equals("solve")) {
-            Thread thread = new Thread(() -> { loadAnnotations(SolveCommand.class); });
-            thread.setDaemon(true);
-            thread.start();
-        }
-        if (!X.has("g") && String.join(" ", arguments).contains("--cluster")) {
-            WarmUp.startSignatures();
-        }
-        // This opens every jar, which takes about as long as building the parser.
-        CompletableFuture<Void> logging = CompletableFuture.runAsync(() -> {
-            Logging.redirectLog(OutputStream.nullOutputStream());
-            startWarmUp(List.of(arguments));
-        });
+        CompletableFuture<Void> logging = StartUp.prepareCommand(List.of(arguments));
         CommandLine commandLine = createCommandLine(arguments);
-        if (isLocalSolve(arguments) && X.has("D")) StandbyWorker.startWorker(guessWorkerCount(arguments));
         logging.join();
         int exitStatus = executeCommand(commandLine, arguments);
         // The shutdown aborts any call of a warm-up thread, which gRPC would log as errors.
@@ -109,53 +81,12 @@ public final class Main {
         System.exit(exitStatus);
     }
 
-    private static void loadAnnotations(Class<?> type) {
-        for (java.lang.reflect.Field field : type.getDeclaredFields()) {
-            if (field.isAnnotationPresent(CommandLine.Mixin.class) || field.isAnnotationPresent(CommandLine.ArgGroup.class)) {
-                loadAnnotations(field.getType());
-            }
-        }
-        for (java.lang.reflect.Method method : type.getDeclaredMethods()) {
-            var unused = method.getAnnotations();
-        }
-        var unused = io.roundpack.api.Backend.createDefault().equals(null);
-    }
-
     private static int executeCommand(CommandLine commandLine, String[] arguments) {
         try {
             return commandLine.execute(arguments);
         } catch (OutOfMemoryError e) {
             // picocli passes no Error to its exception handler.
             return reportFailure(e, commandLine.getErr());
-        }
-    }
-
-    /** Guesses from the unparsed arguments whether the command will start workers. */
-    private static boolean isLocalSolve(String[] arguments) {
-        for (String argument : arguments) {
-            if (argument.startsWith("--cluster") || argument.startsWith("--backend") || argument.equals("--help")) {
-                return false;
-            }
-        }
-        return arguments.length > 0 && arguments[0].equals("solve");
-    }
-
-    private static int guessWorkerCount(String[] arguments) {
-        Matcher option = Pattern.compile(" --workers[ =]([1-9]\\d{0,8})").matcher(String.join(" ", arguments));
-        return option.find() ? Integer.parseInt(option.group(1)) : Integer.MAX_VALUE;
-    }
-
-    /** Guesses from the unparsed arguments what the command will need, because parsing them is itself slow. */
-    private static void startWarmUp(List<String> arguments) {
-        boolean usesCluster = arguments.stream().anyMatch(argument -> argument.startsWith("--cluster"));
-        if (arguments.indexOf("solve") == 0 && X.has("e")) {
-            WarmUp.startInput();
-        }
-        if (!arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0))) {
-            WarmUp.startOutput();
-            if (!X.has("n") && !X.has("d")) WarmUp.startTransport(usesCluster);
-        } else if (usesCluster) {
-            WarmUp.startTransport(usesCluster);
         }
     }
 

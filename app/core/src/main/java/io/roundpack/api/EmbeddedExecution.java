@@ -1,6 +1,8 @@
 package io.roundpack.api;
 
 import io.roundpack.batch.BatchBackend;
+import io.roundpack.batch.cluster.local.WorkerJvm;
+import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.batch.slurm.SlurmBackend;
 import io.roundpack.batch.slurm.SlurmConfig;
 import io.roundpack.engine.RunDriver;
@@ -8,13 +10,16 @@ import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.RunOutcome;
 import io.roundpack.engine.StopReason;
+import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.SlurmElementMain;
+import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.WorkerHeap;
+import io.roundpack.runtime.WorkerTaskFunction;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -51,19 +56,24 @@ final class EmbeddedExecution implements Execution {
             OutputDirectory directory,
             RunFile runFile,
             RunDeadlines deadlines,
-            int vmCount,
+            Workload workload,
             @Nullable LocalWorkers sharedWorkers)
             throws IOException {
-        if (io.roundpack.runtime.X.has("n")) {
-            return new EmbeddedExecution(directory, runFile, deadlines, new io.roundpack.runtime.SerialBackend(new io.roundpack.runtime.WorkerTaskFunction()), () -> {});
-        }
         LocalWorkers workers = sharedWorkers == null ? new LocalWorkers(directory.getPath()) : sharedWorkers;
-        workers.reserveHeap(vmCount);
-        BatchBackend backend =
-                workers.startCluster(local, runFile.getDefinition().getSpec().getSlotCount());
-        if (!io.roundpack.runtime.X.has("f")) {
-            backend = new io.roundpack.runtime.InProcessFirstJob(backend, new io.roundpack.runtime.WorkerTaskFunction());
+        workers.reserveHeap(workload.getVms().size());
+        // Scheduler options are for tests of the workers, which must then get every job.
+        boolean startsInProcess = sharedWorkers == null
+                && local.scheduler().equals(SchedulerOptions.DEFAULT)
+                && InProcessFirstJob.isSuitable(workload);
+        if (startsInProcess) {
+            // Its compilation of the solver would take the cores from the first job.
+            var unused = StandbyWorker.takeWorker().thenAcceptAsync(worker -> worker.ifPresent(WorkerJvm::killProcess));
         }
+        BatchBackend cluster =
+                workers.startCluster(local, runFile.getDefinition().getSpec().getSlotCount());
+        BatchBackend backend = startsInProcess
+                ? new InProcessFirstJob(cluster, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
+                : cluster;
         return new EmbeddedExecution(
                 directory, runFile, deadlines, backend, sharedWorkers == null ? workers::close : () -> {});
     }

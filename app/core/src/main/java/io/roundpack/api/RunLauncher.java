@@ -53,6 +53,11 @@ final class RunLauncher {
             return EmbeddedExecution.startSlurmBackend(slurm, setup.directory(), setup.runFile(), deadlines, vmCount);
         }
         return EmbeddedExecution.startLocalWorkers(
-                (Backend.Local) setup.backend(), setup.directory(), setup.runFile(), deadlines, vmCount, sharedWorkers);
+                (Backend.Local) setup.backend(),
+                setup.directory(),
+                setup.runFile(),
+                deadlines,
+                setup.workload(),
+                sharedWorkers);
     }
 }

@@ -161,8 +161,10 @@ public final class SolveOptions implements Cloneable {
     @CanIgnoreReturnValue
     public SolveOptions setSolverParameters(List<String> assignments) {
         try {
-            // The parser builds protobuf's descriptors, which nothing else in a short command waits for.
-            solverParameters = assignments.isEmpty() && !io.roundpack.runtime.X.has("p") ? SolverParameters.getDefaultInstance() : ParameterParser.parseAssignments(assignments);
+            // The parser builds protobuf's descriptors, which would delay every command.
+            solverParameters = assignments.isEmpty()
+                    ? SolverParameters.getDefaultInstance()
+                    : ParameterParser.parseAssignments(assignments);
         } catch (IllegalArgumentException e) {
             throw new BadInputException("Invalid --solver-parameter: " + e.getMessage(), e);
         }

@@ -23,13 +23,9 @@ public final class LocalWorkerMain {
 
     public static void main(String[] arguments) throws IOException {
         if (arguments.length > 0 && arguments[0].equals(WARM_UP_ARGUMENT)) {
-            if (!X.has("v")) WarmUp.startSolver();
+            WarmUp.startSolver();
         }
         Logging.redirectLog(System.err);
-        if (arguments.length > 0 && arguments[0].equals(WARM_UP_ARGUMENT)) {
-            if (X.has("w")) WarmUp.startTransport(false);
-            if (X.has("t")) WarmUp.startTasks();
-        }
         LocalWorkerProcess.runWorker(WorkerTaskFunction::new);
     }
 }

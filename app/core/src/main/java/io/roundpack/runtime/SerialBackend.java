@@ -22,20 +22,15 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Runs each task once on the calling thread, without a time limit. That suffices only for a {@link WarmUp}. */
-public record SerialBackend(TaskFunction function) implements BatchBackend {
+record SerialBackend(TaskFunction function) implements BatchBackend {
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
         Map<BlobId, Blob> blobs = Maps.uniqueIndex(job.sharedInputs(), Blob::id);
         List<Optional<ByteString>> results = new ArrayList<>();
         Map<CombineTree.Node, ByteString> summaries = new HashMap<>();
-        List<TaskOutput> outputs = job.tasks().parallelStream().map(task -> {
-            try {
-                return function.runTask(task.input(), id -> requireNonNull(blobs.get(id)).content());
-            } catch (IOException | InterruptedException e) {
-                throw new IllegalStateException(e);
-            }
-        }).toList();
-        for (TaskOutput output : outputs) {
+        for (Task task : job.tasks()) {
+            TaskOutput output = function.runTask(
+                    task.input(), id -> requireNonNull(blobs.get(id)).content());
             summaries.put(CombineTree.Node.ofTask(results.size()), output.summary());
             results.add(Optional.of(output.result()));
         }

@@ -48,7 +48,12 @@ public final class WarmUp {
     private static final long SMALL_BUDGET = 100_000;
     private static final int LARGE_VM_COUNT = 1000;
     private static final long LARGE_BUDGET = 50_000_000;
-    private static final int MIN_SOLVER_CORE_COUNT = 4;
+    /** Enough for the JIT compiler to compile what runs once for each VM. */
+    private static final int MEDIUM_VM_COUNT = 400;
+
+    private static final int MEDIUM_MAX_DEMAND = 100;
+    /** With fewer cores, compiling ahead would take them from the command itself. */
+    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
 
     private interface Action {
         void run() throws IOException, InterruptedException;
@@ -65,61 +70,35 @@ public final class WarmUp {
 
     /** Loads and compiles the driver and the task code, for a node's first run and for a follower that becomes the leader. */
     public static void startSearch() {
-        startThread("search", () -> solveWorkload(createWorkload(LARGE_VM_COUNT), LARGE_BUDGET, 1));
+        startThread("search", () -> solveWorkload(createWorkload(LARGE_VM_COUNT, MAX_DEMAND), LARGE_BUDGET, 1));
     }
 
-    /** Loads and compiles the elliptic curve code, which checks a master's certificate. */
-    public static void startSignatures() {
-        startThread("signatures", () -> {
-            try {
-                java.security.KeyPair keys = java.security.KeyPairGenerator.getInstance("EC").generateKeyPair();
-                java.security.Signature signature = java.security.Signature.getInstance("SHA256withECDSA");
-                signature.initSign(keys.getPrivate());
-                byte[] bytes = signature.sign();
-                signature.initVerify(keys.getPublic());
-                signature.verify(bytes);
-                javax.crypto.Cipher.getMaxAllowedKeyLength("AES");
-                javax.net.ssl.SSLContext.getInstance("TLS");
-            } catch (java.security.GeneralSecurityException e) {
-                throw new IOException(e);
-            }
-        });
-    }
-
-    /** Loads the reader of input files. */
+    /** Loads and compiles the reader of input files. It does not log. */
     public static void startInput() {
         startThread("input", () -> {
-            Workload workload = WorkloadReader.warmUp(X.has("i") ? 1 : X.has("I") ? 1000 : 400);
-            if (!X.has("i")) {
-                InstanceJson.formatWorkload(workload);
-                MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT).toByteString();
-            }
+            Workload workload = WorkloadReader.warmUp(HAS_SPARE_CORES ? MEDIUM_VM_COUNT : 1);
+            InstanceJson.formatWorkload(workload);
+            var unused = MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT)
+                    .toByteString();
         });
     }
 
     /** Compiles the kernels of round 1, unless that would take the cores from its tasks. */
     public static void startSolver() {
-        if (Runtime.getRuntime().availableProcessors() < MIN_SOLVER_CORE_COUNT) {
+        if (!HAS_SPARE_CORES) {
             return;
         }
         startThread("local-search", () -> SolverWarmUp.searchLocally(SolverWarmUp.createRoot()));
         startThread("lp", () -> SolverWarmUp.proveBound(SolverWarmUp.createRoot()));
     }
 
-    /** Loads the driver and the task code. */
-    public static void startTasks() {
-        startThread("tasks", () -> solveWorkload(createWorkload(SMALL_VM_COUNT), SMALL_BUDGET, 1));
-    }
-
-    /** Loads the driver and the writers of the output directory. */
+    /** Loads the driver, the task code and the writers of the output directory. */
     public static void startOutput() {
-        if (!X.has("r")) {
-            startTasks();
-        }
+        startThread("tasks", () -> solveWorkload(createWorkload(SMALL_VM_COUNT, MAX_DEMAND), SMALL_BUDGET, 1));
         startThread("output", () -> {
-            Workload workload = createWorkload(X.has("r") || X.has("s") ? SMALL_VM_COUNT : 400);
+            Workload workload = createWorkload(HAS_SPARE_CORES ? MEDIUM_VM_COUNT : SMALL_VM_COUNT, MEDIUM_MAX_DEMAND);
             InstanceJson.formatWorkload(workload);
-            CommittedRun run = solveWorkload(workload, SMALL_BUDGET, X.has("r") ? 1 : 0);
+            CommittedRun run = solveWorkload(workload, SMALL_BUDGET, 0);
             ProblemRecord problem = ProblemRecord.parseFrom(run.readSpec().getProblem());
             DeliveredPlan delivered = DeliveredPlan.fromContent(
                     workload,
@@ -140,7 +119,8 @@ public final class WarmUp {
         });
     }
 
-    private static CommittedRun solveWorkload(Workload workload, long budget, int maxRound) throws IOException, InterruptedException {
+    private static CommittedRun solveWorkload(Workload workload, long budget, int maxRound)
+            throws IOException, InterruptedException {
         InMemoryRunStore store = new InMemoryRunStore();
         RunOptions options = new RunOptions(
                 MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT)
@@ -155,7 +135,7 @@ public final class WarmUp {
         return new CommittedRun(store);
     }
 
-    private static Workload createWorkload(int vmCount) {
+    private static Workload createWorkload(int vmCount, int maxDemand) {
         Random random = new Random(0);
         List<Resource> resources = IntStream.range(0, RESOURCE_COUNT)
                 .mapToObj(index -> new Resource(
@@ -165,7 +145,7 @@ public final class WarmUp {
                 .mapToObj(index -> new Vm(
                         Integer.toString(index),
                         index,
-                        random.longs(RESOURCE_COUNT, 0, vmCount == 400 ? 100 : MAX_DEMAND).boxed().toList(),
+                        random.longs(RESOURCE_COUNT, 0, maxDemand).boxed().toList(),
                         null,
                         List.of(),
                         null))

@@ -49,7 +49,8 @@ public record Job(
     }
 
     public Job withTimeLimit(Duration limit) {
-        return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, limit, stalledWork, minWorkerCount);
+        return new Job(
+                owner, epoch, codeVersion, tasks, sharedInputs, combineInput, limit, stalledWork, minWorkerCount);
     }
 
     public Job withStalledWork(Duration work) {

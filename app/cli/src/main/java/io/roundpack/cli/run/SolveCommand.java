@@ -1,6 +1,5 @@
 package io.roundpack.cli.run;
 
-import io.roundpack.service.client.ClusterClient;
 import io.roundpack.api.Backend;
 import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
@@ -116,13 +115,10 @@ public final class SolveCommand implements Callable<Integer> {
         if (workerCount != null) {
             options.setWorkerCount(workerCount);
         }
-        // The clients of a process share their connection, so this one sets it up while the input is read.
-        try (ClusterClient unused = backend instanceof Backend.Cluster cluster && !io.roundpack.runtime.X.has("c") ? cluster.openClient() : null) {
         List<Workload> workloads = WorkloadReader.readFleet(inputFile, inputOptions.toInputOptions());
         return workloads.get(0).getSource().clusterCount() == 1
                 ? solveWorkload(workloads.get(0), options)
                 : solveFleet(workloads, options);
-        }
     }
 
     private int solveWorkload(Workload workload, SolveOptions options) throws IOException, InterruptedException {

@@ -72,12 +72,14 @@ public final class WorkloadReader {
     public static Workload warmUp(int rowCount) {
         StringBuilder text = new StringBuilder("name,cpu,memory,current_host,anti_affinity_group,note\n");
         for (int row = 0; row < rowCount; row++) {
-            text.append("vm" + row + "," + (1 + row % 7) + ".5," + (1 + row % 11) + ",h" + row / 4 + "," + (row % 9 == 0 ? "g" + row / 18 : "") + ",\n");
+            text.append("vm" + row + "," + (1 + row % 7) + ".5," + (1 + row % 11) + ",h" + row / 4 + ","
+                    + (row % 9 == 0 ? "g" + row / 18 : "") + ",\n");
         }
         byte[] table = text.toString().getBytes(UTF_8);
         InputFile file = new InputFile(Path.of("warm-up.csv"), table, null);
         InputOptions options = InputOptions.forHost(Map.of("cpu", "64", "memory", "64"));
-        return TableWorkloadParser.parseWorkloads(file, new HostsFile(List.of(), options, List.of()), options).get(0);
+        return TableWorkloadParser.parseWorkloads(file, new HostsFile(List.of(), options, List.of()), options)
+                .get(0);
     }
 
     /**

@@ -4,19 +4,40 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Ints;
 import io.roundpack.system.harness.RoundpackProcess;
+import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestInstance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SolveCommandTest extends CommandTestBase {
+    @Test
+    void aFirstJobInTheCommandsProcessGivesTheSameRoundsAsOneOnWorkers() throws IOException {
+        Random random = new Random(1);
+        List<String> rows = new ArrayList<>(List.of("name,a,b,c"));
+        while (rows.size() <= 200) {
+            rows.add(rows.size() + "," + Ints.join(",", random.ints(3, 1, 96).toArray()));
+        }
+        Path file = Files.write(harness.resolvePath("small.csv"), rows);
+        List<?> arguments = List.of("solve", file, "--host=a=1000,b=1000,c=1000", "--workers=2", "--max-rounds=1");
+        RunOutput workerOutput = new RunOutput(harness.resolvePath("workers"));
+
+        harness.runCommand(arguments, "-o", output);
+        harness.runCommand(arguments, "-o", workerOutput, "--duplicate-attempts");
+
+        assertThat(output.readStateDigests()).hasSize(2).isEqualTo(workerOutput.readStateDigests());
+    }
+
     @Test
     void writesAVerifiedPrivateOutputDirectory() throws IOException {
         TestInstance instance = TestInstance.createEasyInstance();

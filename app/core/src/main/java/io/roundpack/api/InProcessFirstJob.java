@@ -1,4 +1,4 @@
-package io.roundpack.runtime;
+package io.roundpack.api;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +13,8 @@ import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
+import io.roundpack.model.Instance;
+import io.roundpack.model.Workload;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
 import java.io.IOException;
@@ -30,24 +32,46 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 
 /**
  * Tries the first job on threads of this process, for about as long as the local workers still need to start. That
  * completes an easy instance. Otherwise the workers run the whole job, and since a task is a pure function of its input,
  * the round is the same either way. See journal/cold-start.md.
  */
-public final class InProcessFirstJob implements BatchBackend {
-    private static final Duration TIMEOUT = Duration.ofMillis(X.has("T") ? 300 : 200);
+final class InProcessFirstJob implements BatchBackend {
+    static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(300);
+    // Outside these limits, the first round takes longer than the timeout.
+    private static final int MAX_ITEM_COUNT = 1500;
+    private static final int MIN_ITEMS_PER_HOST = 18;
 
     private final BatchBackend workers;
     private final TaskFunction function;
+    private final Duration timeout;
     private final AtomicBoolean isFirstJob = new AtomicBoolean(true);
 
     private record CompleteAttempt(TaskOutput output, Duration runTime) {}
 
-    public InProcessFirstJob(BatchBackend workers, TaskFunction function) {
+    InProcessFirstJob(BatchBackend workers, TaskFunction function, Duration timeout) {
+        this.timeout = timeout;
         this.workers = workers;
         this.function = function;
+    }
+
+    /** Returns whether a short local search is likely to be the whole run: many small VMs, and no moves to plan. */
+    static boolean isSuitable(Workload workload) {
+        Instance instance = workload.getInstance();
+        int itemCount = instance.getItemCount();
+        double volumeBound = IntStream.range(0, instance.getDimensionCount())
+                .mapToDouble(dimension -> IntStream.range(0, itemCount)
+                                .mapToDouble(item -> instance.getDemand(item, dimension))
+                                .sum()
+                        / Math.max(1, instance.getCapacity(dimension)))
+                .max()
+                .orElse(0);
+        return !workload.hasCurrentHosts()
+                && itemCount <= MAX_ITEM_COUNT
+                && itemCount >= MIN_ITEMS_PER_HOST * volumeBound;
     }
 
     @Override
@@ -55,7 +79,7 @@ public final class InProcessFirstJob implements BatchBackend {
         // A job that is short of time gets all of it on the workers.
         if (!isFirstJob.getAndSet(false)
                 || job.tasks().size() > getWorkerCount()
-                || job.timeLimit().compareTo(TIMEOUT.multipliedBy(2)) < 0) {
+                || job.timeLimit().compareTo(timeout.multipliedBy(2)) < 0) {
             return workers.runJob(job);
         }
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -71,7 +95,8 @@ public final class InProcessFirstJob implements BatchBackend {
         List<Callable<CompleteAttempt>> attempts = job.tasks().stream()
                 .<Callable<CompleteAttempt>>map(task -> () -> new CompleteAttempt(
                         function.runTask(
-                                task.input(), id -> requireNonNull(blobs.get(id)).content()),
+                                task.input(),
+                                id -> requireNonNull(blobs.get(id)).content()),
                         stopwatch.elapsed()))
                 .toList();
         ExecutorService executor = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
@@ -80,7 +105,7 @@ public final class InProcessFirstJob implements BatchBackend {
                 .build());
         try {
             return Optional.of(collectResults(
-                    executor.invokeAll(attempts, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS), stopwatch.elapsed()));
+                    executor.invokeAll(attempts, timeout.toNanos(), TimeUnit.NANOSECONDS), stopwatch.elapsed()));
         } catch (ExecutionException | CancellationException e) {
             return Optional.empty();
         } finally {
