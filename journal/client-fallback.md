@@ -40,3 +40,17 @@ With an unreachable cluster, `--deadline 2s` took 22 s, and so did 12 clusters a
 a deleted run. An empty file `submitted` now records the arrival. A flag in `run.pb` would rewrite the whole input once more for each
 run, and tombstones on the masters would never expire. One window remains: a command that is killed between the cluster's answer and
 that file, whose run is then deleted.
+
+## Measured
+
+`--deadline 2s` against a refused connection and against a listener that never answers, three runs each on 8 idle cores, in seconds
+until `result.json`:
+
+| Input | `solve` | `resume` |
+|---|---|---|
+| 1,000 VMs with current hosts | 1.84 to 1.96 | 1.92 to 1.98 |
+| 12 clusters of 200 VMs | 1.35 to 1.39 | 1.58 to 1.74 |
+
+On 32 cores at a load average of 50, the first row was 2.1 to 2.3 s, also against a master without a quorum, and single runs were later
+still. After these measurements, a cluster that has never responded is given up at the end of the search and not at the cutoff, a quarter of
+the reserve earlier.

@@ -54,3 +54,70 @@ A native client would remove most of it, at the price of a second build and runt
 `./roundpack` takes 22 ms to checksum the sources. Timestamps would be faster, but they rebuild after every copy of the tree
 and cannot name an immutable build. The JVM's warning about incubator modules has no switch, so stderr passes through a
 filter. Loading the module through JDK internals would avoid the warning and was not tried.
+
+## Towards 0.7 s
+
+The target is 0.7 s for an easy night of 1,000 VMs, with or without a cluster. **It is missed: 0.80 s for both.**
+
+Stack samples of the main thread gave, in milliseconds: 208 for picocli, 25 for the first `equals` of a record, 53 for protobuf's
+descriptors (to validate an empty list of solver parameters), 123 for the input, 99 for the directory, 375 for the rounds, most of it
+waiting for the worker's JVM, and 119 for the result. The search itself takes 11 ms on a warm worker. The two JVMs use 4.6 CPU seconds
+in one second on 8 virtual cores, so the command is limited by contention as much as by its critical path.
+
+### Each change by itself
+
+`bench/cold-start`, seed 1, 8 virtual cores of an idle AMD EPYC machine, JDK 17. Each figure is the mean of three medians, of 4 runs in
+the first table and 6 in the second. Equal variants differ by up to 0.05 s, so smaller differences mean nothing. The commit "Try start-up
+experiments" has every variant.
+
+| With workers only | Seconds | CPU | Decision |
+|---|---|---|---|
+| Before | 0.99 | 4.7 | |
+| Only string concatenation compiled inline | 1.00 | 4.7 | No measurable gain. Kept: it is one compiler flag and links less at run time |
+| All changes of this table | 0.88 | 4.9 | |
+| Without: no descriptors for empty parameters | 0.88 | 4.8 | Kept for the 53 ms in the profile |
+| Without: the input warm-up starts before logging | 0.90 | 5.0 | Kept |
+| Without: it parses 400 rows, not one | 0.90 | 5.0 | Kept, see below. 1,000 rows gave 0.95 |
+| Without: the writers warm up on 400 VMs, in their own thread | 0.89 | 4.8 | Kept, see below |
+| Without: the worker warms up gRPC; the task code | 0.89; 0.90 | 4.8; 4.8 | Removed |
+| Without: fewer picocli converters; annotations read on another thread | 0.90; 0.91 | 4.9; 5.0 | Removed |
+| Without the worker's existing warm-up of the solver | 0.84 | 3.6 | Hard nights need it |
+| Serial collector; no performance data; lower C1 thresholds; `-Xmn200m` | 0.86; 0.87; 0.88; 0.87 | | No gain |
+| No worker and no gRPC at all: tasks on threads of the command | 0.61 | 2.0 | The floor. It has no isolation, and only C1 for hard nights |
+
+| With the first job tried in the command's process for 0.2 s | Easy | CPU | Four hard nights |
+|---|---|---|---|
+| Reference | 0.76 | 3.9 | 2.23 |
+| Without that attempt | 0.91 | 4.6 | 2.25 |
+| Without the two warm-ups on 400 VMs | 0.83 | 4.2 | |
+| Without the command's warm-up of gRPC | 0.74 | 3.8 | |
+| Without the worker's warm-up of the solver | 0.66 | 2.9 | |
+| The standby worker starts after the parser is built | 0.68 | 3.0 | Not measured |
+| No standby worker and no warm-up of gRPC | 0.62 | 2.2 | 2.66 |
+
+So 0.7 s is within reach without the standby worker, but that costs a hard night 0.4 s, and 23 of the 27 hosting nights need more than
+80 million work units in round 1. The other four all have at least 20 VMs per host, which is known only once the input is read. The command
+therefore still starts the standby. For an input of that density it then kills the standby, which gained 0.1 s on a busy machine, and tries
+the first job itself for 0.3 s while a plain worker starts.
+
+On a cluster (0.81 s) nothing was measurable by itself: connecting while the input is read (0.81 without it), compiling the elliptic curve
+code ahead (0.83), the larger warm-ups (0.80) and the picocli changes (0.79). The first two were removed. In a class-loading log the first
+response arrives at about 0.6 s, after logging, Netty's native TLS library, gRPC and the handshake, which depend on each other.
+
+Two more findings. Any archived lambda of `Main` makes the dump link `picocli.CommandLine` and drop it, so that class was read from its jar
+behind the thread that opens all jars, for 60 ms; the class list now omits those lambdas. And `--add-modules` costs at most 10 ms, not the
+50 ms that we had guessed from the loss of the archived module graph.
+
+### Result
+
+Seed 7, which was not used above, against release 0.2.0 in alternating runs; the median of three medians. The new build also checks its
+plan and its proof, and has other changes to the solver.
+
+| Nights | 0.2.0 | Now |
+|---|---|---|
+| Easy, without a cluster | 0.92 s, 4.6 CPU seconds | 0.80 s, 3.7 |
+| Easy, on a cluster | 0.85 s, 2.1 | 0.80 s, 2.4 |
+| Four hard ones | 1.67 s | 1.52 s |
+
+Not tried: starting the replacement worker only after the attempt has failed, a client without Netty, and a cheaper `HeadroomBalancer`,
+which takes about 30 ms.

@@ -155,8 +155,11 @@ final class ClusterExecution implements Execution {
             return;
         }
         if (mode != StartMode.CREATE) {
-            // Detects an outage sooner than the calls below.
-            var unused = client.getLeaderStatus(createProbeDeadline());
+            // Detects an outage sooner than the calls below. A deadline that has passed can no longer be missed.
+            var unused = client.getLeaderStatus(
+                    deadlines.result().isExpired()
+                            ? createProbeDeadline()
+                            : createProbeDeadline().minimum(deadlines.search()));
         }
         submission.submitRun(deadlines.search());
         if (mode != StartMode.CREATE) {

@@ -56,7 +56,7 @@ final class ClusterSubmission {
      * @throws ClusterUnreachableException if the call must be repeated
      */
     void submitRun(Deadline searchDeadline) throws IOException {
-        configureRun();
+        configureRun(searchDeadline);
         // A client computes no round after round 0, and releases before 0.3.0 wrote no marker.
         if (isResumed
                 && (OutputDirectory.wasSubmitted(directory.getPath())
@@ -68,7 +68,7 @@ final class ClusterSubmission {
         recordSubmission(directory);
     }
 
-    private void configureRun() throws IOException {
+    private void configureRun(Deadline searchDeadline) throws IOException {
         NewRun newRun;
         synchronized (this) {
             newRun = unconfiguredRun;
@@ -77,7 +77,9 @@ final class ClusterSubmission {
             return;
         }
         RunFile runFile = newRun.configureForCluster(
-                cluster, client, Deadline.after(CONFIGURATION_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+                cluster,
+                client,
+                Deadline.after(CONFIGURATION_TIMEOUT_SECONDS, TimeUnit.SECONDS).minimum(searchDeadline));
         synchronized (this) {
             if (unconfiguredRun != null) {
                 directory.writeRunFile(runFile);

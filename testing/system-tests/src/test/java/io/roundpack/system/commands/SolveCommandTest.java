@@ -25,11 +25,11 @@ class SolveCommandTest extends CommandTestBase {
     void aFirstJobInTheCommandsProcessGivesTheSameRoundsAsOneOnWorkers() throws IOException {
         Random random = new Random(1);
         List<String> rows = new ArrayList<>(List.of("name,a,b,c"));
-        while (rows.size() <= 200) {
+        while (rows.size() <= 400) {
             rows.add(rows.size() + "," + Ints.join(",", random.ints(3, 1, 96).toArray()));
         }
         Path file = Files.write(harness.resolvePath("small.csv"), rows);
-        List<?> arguments = List.of("solve", file, "--host=a=1000,b=1000,c=1000", "--workers=2", "--max-rounds=1");
+        List<?> arguments = List.of("solve", file, "--host=a=990,b=990,c=990", "--workers=2", "--max-rounds=1");
         RunOutput workerOutput = new RunOutput(harness.resolvePath("workers"));
 
         harness.runCommand(arguments, "-o", output);
