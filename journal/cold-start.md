@@ -68,7 +68,7 @@ in one second on 8 virtual cores, so the command is limited by contention as muc
 
 `bench/cold-start`, seed 1, 8 virtual cores of an idle AMD EPYC machine, JDK 17. Each figure is the mean of three medians, of 4 runs in
 the first table and 6 in the second. Equal variants differ by up to 0.05 s, so smaller differences mean nothing. The commit "Try start-up
-experiments" has every variant.
+experiments" (e3f392e8) has every variant.
 
 | With workers only | Seconds | CPU | Decision |
 |---|---|---|---|
