@@ -17,16 +17,21 @@ final class PatternPool {
     /** From 0 to 1, a function of the pattern and not of its index, so that it is the same in every pool. */
     final float[] tieBreakers;
 
+    /** A bit for each type of a pattern, by its id modulo 64, which rules most types out without a search. */
+    private final long[] signatures;
+
     PatternPool(int[] counts, Collection<Pattern> patterns) {
         this.counts = counts;
         starts = new int[patterns.size() + 1];
         types = new int[patterns.stream().mapToInt(Pattern::size).sum()];
         tieBreakers = new float[patterns.size()];
+        signatures = new long[patterns.size()];
         int patternCount = 0;
         for (Pattern pattern : patterns) {
             tieBreakers[patternCount] = (float) new SeededRandom(pattern.hashCode()).nextDouble();
             int end = starts[patternCount++];
             for (int index = 0; index < pattern.size(); index++) {
+                signatures[patternCount - 1] |= 1L << pattern.getType(index);
                 types[end++] = pattern.getType(index);
             }
             starts[patternCount] = end;
@@ -42,6 +47,9 @@ final class PatternPool {
     }
 
     boolean containsType(int pattern, int type) {
+        if ((signatures[pattern] >>> type & 1) == 0) {
+            return false;
+        }
         for (int entry = starts[pattern]; entry < starts[pattern + 1]; entry++) {
             if (types[entry] == type) {
                 return true;

@@ -132,7 +132,7 @@ final class PoolLp {
                     child.fixColumn(getRowCount() + index);
                 }
             }
-            budget.charge(15L * columnPatterns.length);
+            budget.charge(6L * columnPatterns.length);
         }
 
         /** Returns the rise of the objective after at most {@code iterationLimit} further iterations. */

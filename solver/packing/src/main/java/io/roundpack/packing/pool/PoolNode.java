@@ -54,14 +54,18 @@ public final class PoolNode {
     int[] selectPatterns() {
         int[] selected = patterns;
         for (PairDecision decision : decisions.subList(decisions.size() - newDecisionCount, decisions.size())) {
-            selected = Arrays.stream(selected)
-                    .filter(pattern -> decision.admitsPattern(pool, pattern))
-                    .toArray();
+            int[] admitted = new int[selected.length];
+            int count = 0;
+            for (int pattern : selected) {
+                admitted[count] = pattern;
+                count += decision.admitsPattern(pool, pattern) ? 1 : 0;
+            }
+            selected = Arrays.copyOf(admitted, count);
         }
         return selected;
     }
 
     long estimateSelectionWork() {
-        return 8L * patterns.length * newDecisionCount;
+        return 3L * patterns.length * newDecisionCount;
     }
 }

@@ -9,11 +9,14 @@ import java.util.Map;
 /**
  * Finds rank-1 cuts that a fractional partition violates. With the numerator sums taken modulo the denominator, a cut is
  * violated if the residues of the patterns, weighted by their values, add up to less than the residue of all VMs. A tabu
- * search from each type minimizes that sum, changing one numerator per move.
+ * search from every other type minimizes that sum, changing one numerator per move.
  */
 final class RankOneSeparator {
     private static final double SIZE_PENALTY = 0.002;
     private static final int MOVE_COUNT = 30;
+    /** Searches from neighboring types mostly find the same cuts. */
+    private static final int START_STRIDE = 2;
+
     private static final int TABU_TENURE = 5;
     private static final double MIN_VIOLATION = 0.03;
 
@@ -29,6 +32,13 @@ final class RankOneSeparator {
     /** At {@code type * denominator + step}, the change of {@link #residueSum} if the numerator rises by step. */
     private final double[] changes;
 
+    /** For each type, its copies in patterns of non-zero residue. Only a move on such a type can lower the sum. */
+    private final int[] residualCounts;
+    /** The types whose residual count has been positive in this search, and whether each type is among them. */
+    private final int[] neighbors;
+
+    private final boolean[] isNeighbor;
+    private int neighborCount;
     private final int[] tabuEnds;
     private final int[] touchedTypes = new int[MOVE_COUNT];
     private int touchedCount;
@@ -45,6 +55,9 @@ final class RankOneSeparator {
         this.denominator = denominator;
         numerators = new int[pool.counts.length];
         tabuEnds = new int[numerators.length];
+        residualCounts = new int[numerators.length];
+        neighbors = new int[numerators.length];
+        isNeighbor = new boolean[numerators.length];
         residues = new int[patterns.length];
         changes = new double[numerators.length * denominator];
         indexesByType = new int[numerators.length][0];
@@ -68,9 +81,12 @@ final class RankOneSeparator {
         for (int denominator = 2; denominator <= maxDenominator; denominator++) {
             RankOneSeparator separator =
                     new RankOneSeparator(pool, solution.patterns(), solution.values(), denominator);
-            for (int type = 0; type < pool.counts.length; type++) {
-                for (int step = 1; step < denominator && separator.indexesByType[type].length > 1; step++) {
-                    separator.searchFrom(type, step, scores);
+            // The offset gives the next separation other starts.
+            for (int type = solution.patterns().length % START_STRIDE;
+                    type < pool.counts.length;
+                    type += START_STRIDE) {
+                if (separator.indexesByType[type].length > 1) {
+                    separator.searchFrom(type, 1 + type / START_STRIDE % (denominator - 1), scores);
                 }
             }
             budget.charge(separator.work);
@@ -116,45 +132,59 @@ final class RankOneSeparator {
             raiseNumerator(type, (denominator - numerators[type]) % denominator);
             tabuEnds[type] = 0;
         }
+        while (neighborCount > 0) {
+            isNeighbor[neighbors[--neighborCount]] = false;
+        }
     }
 
     /** Returns the best index of {@link #changes} among the types that share a pattern of non-zero residue, or -1. */
     private int selectMove() {
         int best = -1;
-        for (int member = 0; member < touchedCount; member++) {
-            for (int index : indexesByType[touchedTypes[member]]) {
-                int end = residues[index] == 0 ? 0 : pool.starts[patterns[index] + 1];
-                for (int entry = pool.starts[patterns[index]]; entry < end; entry++) {
-                    int type = pool.types[entry];
-                    for (int step = 1; step < denominator && tabuEnds[type] <= moveNumber; step++) {
-                        int move = type * denominator + step;
-                        best = best < 0 || changes[move] < changes[best] ? move : best;
-                    }
-                    work += 2L * denominator;
+        double bestChange = Double.MAX_VALUE;
+        for (int index = 0; index < neighborCount; index++) {
+            int type = neighbors[index];
+            for (int move = type * denominator + 1; move < (type + 1) * denominator; move++) {
+                if (changes[move] < bestChange && residualCounts[type] > 0 && tabuEnds[type] <= moveNumber) {
+                    best = move;
+                    bestChange = changes[move];
                 }
-                work += 4;
             }
         }
+        work += (long) neighborCount * (denominator + 1);
         return best;
     }
 
     private void raiseNumerator(int type, int increase) {
         memberCount -= Integer.signum(numerators[type]);
-        numerators[type] = (numerators[type] + increase) % denominator;
+        numerators[type] = reduceSum(numerators[type] + increase);
         memberCount += Integer.signum(numerators[type]);
         totalResidue = (totalResidue + increase * pool.counts[type]) % denominator;
         for (int index : indexesByType[type]) {
             int before = residues[index];
-            int after = (before + increase) % denominator;
+            int after = reduceSum(before + increase);
             residues[index] = after;
             residueSum += values[index] * (after - before);
-            for (int step = 1; step < denominator; step++) {
-                int wraps = (before + step >= denominator ? 1 : 0) - (after + step >= denominator ? 1 : 0);
-                for (int entry = pool.starts[patterns[index]]; entry < pool.starts[patterns[index] + 1]; entry++) {
-                    changes[pool.types[entry] * denominator + step] += wraps * denominator * values[index];
+            // These steps wrap for the greater of the two residues alone.
+            int firstStep = denominator - Math.max(before, after);
+            int endStep = denominator - Math.min(before, after);
+            double change = Integer.signum(before - after) * denominator * values[index];
+            for (int entry = pool.starts[patterns[index]]; entry < pool.starts[patterns[index] + 1]; entry++) {
+                int member = pool.types[entry];
+                for (int step = firstStep; step < endStep; step++) {
+                    changes[member * denominator + step] += change;
+                }
+                residualCounts[member] += Integer.signum(after) - Integer.signum(before);
+                if (!isNeighbor[member]) {
+                    isNeighbor[member] = true;
+                    neighbors[neighborCount++] = member;
                 }
             }
-            work += 20L * denominator;
+            work += 45;
         }
+    }
+
+    /** Returns {@code sum} modulo the denominator, for a sum of two residues. */
+    private int reduceSum(int sum) {
+        return sum < denominator ? sum : sum - denominator;
     }
 }

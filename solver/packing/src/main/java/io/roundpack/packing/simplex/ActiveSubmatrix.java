@@ -1,6 +1,7 @@
 package io.roundpack.packing.simplex;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The part of a square sparse matrix that Gaussian elimination has not reached yet. */
 final class ActiveSubmatrix {
@@ -8,6 +9,7 @@ final class ActiveSubmatrix {
     private static final double MIN_PIVOT = 1e-7;
     private static final int ELIMINATED = Integer.MAX_VALUE;
     private static final int CANDIDATE_COLUMN_COUNT = 3;
+    private static final int LENGTH_CLASS_COUNT = 24;
 
     record Pivot(int row, int column, double value) {}
 
@@ -21,6 +23,10 @@ final class ActiveSubmatrix {
     private final int[] columnLengths;
     /** For each column, 1 + its index in the row that is being updated, or 0. */
     private final int[] entryByColumn;
+    /** The columns that are left, by their length; the last set also holds the longer ones. */
+    private final BitSet[] columnsByLength = new BitSet[LENGTH_CLASS_COUNT];
+
+    private final BitSet singletonRows = new BitSet();
 
     long work;
 
@@ -38,27 +44,24 @@ final class ActiveSubmatrix {
                 addEntry(columns.indexes[entry], column, columns.values[entry]);
             }
         }
+        Arrays.setAll(columnsByLength, length -> new BitSet(size));
+        for (int index = 0; index < size; index++) {
+            getLengthClass(index).set(index);
+            singletonRows.set(index, rowLengths[index] == 1);
+        }
     }
 
     /** Returns a stable pivot of low Markowitz cost, or one with row -1 if none costs at most {@code maxCost}. */
     Pivot selectPivot(long maxCost) {
-        int minColumnLength = ELIMINATED;
-        int singletonRow = -1;
-        for (int index = 0; index < rowLengths.length && minColumnLength > 1; index++) {
-            minColumnLength = Math.min(minColumnLength, columnLengths[index]);
-            singletonRow = rowLengths[index] == 1 ? index : singletonRow;
-        }
-        work += 2L * rowLengths.length;
-        Pivot best = new Pivot(-1, -1, 0);
-        if (singletonRow >= 0) {
-            best = selectInColumn(columnsByRow[singletonRow][0]);
-        }
+        int singletonRow = singletonRows.nextSetBit(0);
+        Pivot best = singletonRow < 0 ? new Pivot(-1, -1, 0) : selectInColumn(columnsByRow[singletonRow][0]);
         long bestCost = best.row() < 0 ? ELIMINATED : computeCost(best);
-        for (int column = 0, count = 0;
-                column < columnLengths.length && count < CANDIDATE_COLUMN_COUNT && bestCost > 0;
-                column++) {
-            if (columnLengths[column] == minColumnLength && minColumnLength != ELIMINATED) {
-                count++;
+        int count = 0;
+        for (int length = 0; length < LENGTH_CLASS_COUNT && count == 0; length++) {
+            BitSet columns = columnsByLength[length];
+            for (int column = columns.nextSetBit(0);
+                    column >= 0 && count++ < CANDIDATE_COLUMN_COUNT && bestCost > 0;
+                    column = columns.nextSetBit(column + 1)) {
                 Pivot candidate = selectInColumn(column);
                 if (candidate.row() >= 0 && computeCost(candidate) < bestCost) {
                     best = candidate;
@@ -76,9 +79,13 @@ final class ActiveSubmatrix {
         double[] pivotValues = valuesByRow[pivot.row()];
         int pivotLength = rowLengths[pivot.row()];
         rowLengths[pivot.row()] = ELIMINATED;
+        singletonRows.clear(pivot.row());
+        getLengthClass(pivot.column()).clear(pivot.column());
         columnLengths[pivot.column()] = ELIMINATED;
         for (int entry = 0; entry < pivotLength; entry++) {
             upper.addEntry(pivotColumns[entry], pivotValues[entry]);
+            // Only the columns of the pivot's row change their length.
+            getLengthClass(pivotColumns[entry]).clear(pivotColumns[entry]);
             columnLengths[pivotColumns[entry]]--;
         }
         for (int index = 0; index < columnListLengths[pivot.column()]; index++) {
@@ -88,6 +95,7 @@ final class ActiveSubmatrix {
             }
             double multiplier = removeEntry(row, pivot.column()) / pivot.value();
             if (multiplier == 0) {
+                singletonRows.set(row, rowLengths[row] == 1);
                 continue;
             }
             lower.addEntry(row, multiplier);
@@ -106,7 +114,11 @@ final class ActiveSubmatrix {
             for (int entry = 0; entry < length; entry++) {
                 entryByColumn[columnsByRow[row][entry]] = 0;
             }
+            singletonRows.set(row, rowLengths[row] == 1);
             work += 40 + 3L * length + 10L * pivotLength;
+        }
+        for (int entry = 0; entry < pivotLength; entry++) {
+            getLengthClass(pivotColumns[entry]).set(pivotColumns[entry]);
         }
         lower.finishVector();
         upper.finishVector();
@@ -120,11 +132,15 @@ final class ActiveSubmatrix {
         return columnLengths[column] != ELIMINATED;
     }
 
-    /** Writes each entry of {@code row} to {@code target} at the index of its column in {@code indexByColumn}. */
-    void copyRow(int row, int[] indexByColumn, double[] target) {
+    /** Writes each entry of {@code row} to {@code targets[indexByColumn[its column]][targetIndex]}. */
+    void copyRow(int row, int[] indexByColumn, double[][] targets, int targetIndex) {
         for (int entry = 0; entry < rowLengths[row]; entry++) {
-            target[indexByColumn[columnsByRow[row][entry]]] = valuesByRow[row][entry];
+            targets[indexByColumn[columnsByRow[row][entry]]][targetIndex] = valuesByRow[row][entry];
         }
+    }
+
+    private BitSet getLengthClass(int column) {
+        return columnsByLength[Math.min(LENGTH_CLASS_COUNT - 1, columnLengths[column])];
     }
 
     private long computeCost(Pivot pivot) {

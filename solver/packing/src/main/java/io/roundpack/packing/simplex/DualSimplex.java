@@ -1,9 +1,7 @@
 package io.roundpack.packing.simplex;
 
 import io.roundpack.search.WorkBudget;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /** The dual simplex method with steepest-edge pricing, Harris's ratio test and product-form updates. */
 public final class DualSimplex {
@@ -11,7 +9,6 @@ public final class DualSimplex {
     private static final double DUAL_TOLERANCE = 2e-9;
     private static final double MIN_PIVOT = 1e-6;
     private static final double MIN_WEIGHT = 1e-4;
-    private static final int MAX_UPDATE_COUNT = 100;
 
     public enum Status {
         OPTIMAL,
@@ -20,10 +17,6 @@ public final class DualSimplex {
         /** The iteration limit was reached, or the basis became singular. */
         UNFINISHED
     }
-
-    /** The column that replaced a basis position, in terms of the previous basis, with that position's entry apart. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Update(int position, double pivot, double[] column) {}
 
     private final LinearProgram program;
     private final int rowCount;
@@ -41,12 +34,14 @@ public final class DualSimplex {
     /** 1 at the lower bound, -1 at the upper bound, and 0 for a basic or fixed column. */
     private final byte[] directions;
 
-    private final List<Update> updates;
+    private final BasisUpdates updates;
     private LuFactorization factors;
     private double objective;
 
     private final DenseVectors dense = new DenseVectors();
-    private final double[] scratch;
+    /** The right-hand sides of two systems. */
+    private final double[][] inputs;
+
     private final double[] inverseRow;
     private final double[] weightTerms;
     private final double[] pivotRow;
@@ -64,8 +59,8 @@ public final class DualSimplex {
         duals = DenseVectors.createVector(rowCount);
         reducedCosts = new double[upperBounds.length];
         directions = new byte[upperBounds.length];
-        updates = new ArrayList<>();
-        scratch = DenseVectors.createVector(rowCount);
+        updates = new BasisUpdates();
+        inputs = new double[][] {DenseVectors.createVector(rowCount), DenseVectors.createVector(rowCount)};
         inverseRow = DenseVectors.createVector(rowCount);
         weightTerms = DenseVectors.createVector(rowCount);
         pivotRow = new double[upperBounds.length];
@@ -86,10 +81,10 @@ public final class DualSimplex {
         duals = source.duals.clone();
         reducedCosts = source.reducedCosts.clone();
         directions = source.directions.clone();
-        updates = new ArrayList<>(source.updates);
+        updates = new BasisUpdates(source.updates);
         factors = source.factors;
         objective = source.objective;
-        scratch = source.scratch;
+        inputs = source.inputs;
         inverseRow = source.inverseRow;
         weightTerms = source.weightTerms;
         pivotRow = source.pivotRow;
@@ -126,7 +121,7 @@ public final class DualSimplex {
     /** Lowers the upper bound of {@code column} to 0. */
     public void fixColumn(int column) {
         if (directions[column] < 0) {
-            DenseVectors.addMultiple(basicValues, solveColumn(column), upperBounds[column], 0);
+            DenseVectors.addMultiple(basicValues, solveColumn(column), upperBounds[column]);
             objective -= reducedCosts[column] * upperBounds[column];
         }
         upperBounds[column] = 0;
@@ -142,11 +137,6 @@ public final class DualSimplex {
     /** Iterates until the basis is optimal or a limit is reached. After {@link Status#ABOVE_LIMIT} it cannot continue. */
     public Status solveLp(double objectiveLimit, int iterationLimit, WorkBudget budget) {
         for (int iteration = 0; objective < objectiveLimit; iteration++) {
-            if (updates.size() >= MAX_UPDATE_COUNT) {
-                // This only lets a cancelled attempt end; the caller limits the work.
-                budget.isExhausted();
-                refactorizeBasis(budget);
-            }
             int position = selectLeavingPosition();
             if (position < 0) {
                 return Status.OPTIMAL;
@@ -154,10 +144,16 @@ public final class DualSimplex {
             if (iteration >= iterationLimit) {
                 return Status.UNFINISHED;
             }
-            budget.charge(3 * factors.getSolveWork()
-                    + (long) rowCount * (12 + updates.size() * 2 / 3)
+            if (updates.isFull()) {
+                // This only lets a cancelled attempt end; the caller limits the work.
+                budget.isExhausted();
+                refactorizeBasis(budget);
+                continue;
+            }
+            budget.charge(factors.getSolveWork()
+                    + (long) rowCount * (14 + updates.size() / 6)
                     + 3L * pivotRow.length
-                    + program.columns().getEntryCount());
+                    + program.columns().getEntryCount() / 2);
             if (!runIteration(position, objectiveLimit)) {
                 break;
             }
@@ -170,14 +166,13 @@ public final class DualSimplex {
         int leaving = basis[position];
         double infeasibility = basicValues[position] - (basicValues[position] < 0 ? 0 : upperBounds[leaving]);
         double sign = Math.signum(infeasibility);
-        Arrays.fill(scratch, 0);
-        scratch[position] = sign;
-        solveTransposedSystem(inverseRow);
+        updates.transformUnitRow(position, sign, inputs[0]);
+        factors.solveTransposedSystem(inputs[0], inverseRow);
         int entering = selectEnteringColumn();
         double maxStep = Math.max(0, objectiveLimit - objective) / Math.abs(infeasibility);
         double step =
                 entering < 0 ? maxStep : Math.min(maxStep, Math.max(0, reducedCosts[entering] / pivotRow[entering]));
-        DenseVectors.addMultiple(duals, inverseRow, step, 0);
+        DenseVectors.addMultiple(duals, inverseRow, step);
         objective += step * Math.abs(infeasibility);
         if (step == maxStep) {
             return false;
@@ -189,7 +184,7 @@ public final class DualSimplex {
         double pivot = column[position];
         updateWeights(position, column, sign);
         double change = infeasibility / pivot;
-        DenseVectors.addMultiple(basicValues, column, -change, 0);
+        DenseVectors.addMultiple(basicValues, column, -change);
         basicValues[position] = change + (directions[entering] < 0 ? upperBounds[entering] : 0);
         costs[entering] -= reducedCosts[entering];
         reducedCosts[entering] = 0;
@@ -197,8 +192,7 @@ public final class DualSimplex {
         reducedCosts[leaving] = -sign * step;
         directions[leaving] = (byte) (upperBounds[leaving] == 0 ? 0 : -sign);
         basis[position] = entering;
-        column[position] = 0;
-        updates.add(new Update(position, pivot, column));
+        updates.addUpdate(position, column);
         return true;
     }
 
@@ -207,8 +201,8 @@ public final class DualSimplex {
         double bestScore = 0;
         for (int position = 0; position < rowCount; position++) {
             double value = basicValues[position];
-            double excess = value - upperBounds[basis[position]];
-            double infeasibility = value < 0 ? -value : excess;
+            double halfRange = upperBounds[basis[position]] / 2;
+            double infeasibility = Math.abs(value - halfRange) - halfRange;
             if (infeasibility * Math.abs(infeasibility) > bestScore * weights[position]
                     && infeasibility > PRIMAL_TOLERANCE) {
                 best = position;
@@ -246,9 +240,7 @@ public final class DualSimplex {
     }
 
     private void updateWeights(int position, double[] column, double sign) {
-        double weight = dense.computeDotProduct(inverseRow, inverseRow, 0);
-        System.arraycopy(inverseRow, 0, scratch, 0, rowCount);
-        solveSystem(weightTerms);
+        double weight = dense.computeDotProduct(inverseRow, inverseRow);
         double inversePivot = 1 / column[position];
         for (int other = 0; other < rowCount; other++) {
             double ratio = column[other] * inversePivot;
@@ -269,12 +261,12 @@ public final class DualSimplex {
         return new LuFactorization(program.columns(), basis, budget);
     }
 
-    /** Computes the duals of the basis, moves each other column to the bound that they call for, and solves for the rest. */
+    /** Computes the duals of a basis without updates, moves each other column to the bound that they call for, and solves for the rest. */
     private void computeSolution(WorkBudget budget) {
         for (int position = 0; position < rowCount; position++) {
-            scratch[position] = costs[basis[position]];
+            inputs[0][position] = costs[basis[position]];
         }
-        solveTransposedSystem(duals);
+        factors.solveTransposedSystem(inputs[0], duals);
         for (int column = 0; column < directions.length; column++) {
             reducedCosts[column] = costs[column] - program.columns().computeDotProduct(column, duals);
             double threshold = (directions[column] < 0 ? 10 : -10) * DUAL_TOLERANCE;
@@ -283,46 +275,31 @@ public final class DualSimplex {
         for (int column : basis) {
             directions[column] = 0;
         }
-        System.arraycopy(program.demands(), 0, scratch, 0, rowCount);
-        objective = dense.computeDotProduct(scratch, duals, 0);
+        System.arraycopy(program.demands(), 0, inputs[0], 0, rowCount);
+        objective = dense.computeDotProduct(inputs[0], duals);
         for (int column = 0; column < directions.length; column++) {
             if (directions[column] < 0) {
-                program.columns().addMultipleTo(scratch, column, -upperBounds[column]);
+                program.columns().addMultipleTo(inputs[0], column, -upperBounds[column]);
                 objective += reducedCosts[column] * upperBounds[column];
             }
         }
-        solveSystem(basicValues);
-        budget.charge(2 * factors.getSolveWork() + 4L * program.columns().getEntryCount());
+        solveSystems(basicValues);
+        budget.charge(factors.getSolveWork() + 4L * program.columns().getEntryCount());
     }
 
+    /** Returns {@code column} in terms of the basis, and solves for {@link #weightTerms} too. */
     private double[] solveColumn(int column) {
-        Arrays.fill(scratch, 0);
-        program.columns().addMultipleTo(scratch, column, 1);
-        double[] solution = new double[scratch.length];
-        solveSystem(solution);
+        Arrays.fill(inputs[0], 0);
+        program.columns().addMultipleTo(inputs[0], column, 1);
+        double[] solution = DenseVectors.createVector(rowCount);
+        solveSystems(solution);
         return solution;
     }
 
-    /** Solves B x = {@link #scratch}. */
-    private void solveSystem(double[] solution) {
-        factors.solveSystem(scratch, solution);
-        for (Update update : updates) {
-            double value = solution[update.position()] / update.pivot();
-            if (value != 0) {
-                DenseVectors.addMultiple(solution, update.column(), -value, 0);
-                solution[update.position()] = value;
-            }
-        }
-    }
-
-    /** Solves y B = {@link #scratch}. */
-    private void solveTransposedSystem(double[] solution) {
-        for (int index = updates.size() - 1; index >= 0; index--) {
-            Update update = updates.get(index);
-            scratch[update.position()] =
-                    (scratch[update.position()] - dense.computeDotProduct(update.column(), scratch, 0))
-                            / update.pivot();
-        }
-        factors.solveTransposedSystem(scratch, solution);
+    /** Solves B {@code solution} = the first of {@link #inputs}, and B {@link #weightTerms} = {@link #inverseRow}. */
+    private void solveSystems(double[] solution) {
+        System.arraycopy(inverseRow, 0, inputs[1], 0, rowCount);
+        factors.solveSystems(inputs, new double[][] {solution, weightTerms});
+        updates.transformColumns(solution, weightTerms);
     }
 }

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The LU factors of a basis. Markowitz elimination runs while pivots are cheap, and the rest is factorized as a dense
- * kernel. Not thread-safe.
+ * The LU factors of a basis. Markowitz elimination runs while pivots are cheap, and the rest is a dense kernel.
+ * That is inverted, because a product with the inverse has none of the dependencies of a substitution. Not thread-safe.
  */
 final class LuFactorization {
     /** A sparse update costs this many dense ones, counting the solves that follow. */
@@ -20,15 +20,16 @@ final class LuFactorization {
     private final int[] pivotColumns;
     private final double[] inversePivots;
     private final int sparseCount;
+    /** The sparse pivots whose vector of {@link #lower} has entries. */
+    private final int[] lowerPivots;
 
     private final int[] kernelRows;
     private final int[] kernelColumns;
-    /** Row i holds the entries of L left of the diagonal. */
-    private final double[][] kernelLower;
-    /** Row i holds the entries of U right of the diagonal, and zeros elsewhere. */
-    private final double[][] kernelUpper;
+    /** For each kernel row, the solution for its unit vector. */
+    private final double[][] kernelInverse;
 
-    private final double[] kernelValues;
+    private final double[][] kernelInputs;
+    private final double[][] kernelOutputs;
     private final DenseVectors dense = new DenseVectors();
     private boolean isSingular;
 
@@ -51,21 +52,25 @@ final class LuFactorization {
             matrix.eliminatePivot(pivot, lower, upper);
         }
         sparseCount = count;
+        lowerPivots = IntStream.range(0, count)
+                .filter(pivot -> lower.starts[pivot] < lower.starts[pivot + 1])
+                .toArray();
         kernelRows = IntStream.range(0, size).filter(matrix::hasRow).toArray();
         kernelColumns = IntStream.range(0, size).filter(matrix::hasColumn).toArray();
         int[] indexByColumn = new int[size];
         for (int index = 0; index < kernelColumns.length; index++) {
             indexByColumn[kernelColumns[index]] = index;
         }
-        kernelValues = DenseVectors.createVector(kernelRows.length);
-        kernelLower = new double[kernelRows.length][];
-        kernelUpper = new double[kernelRows.length][kernelValues.length];
+        int vectorLength = DenseVectors.createVector(kernelRows.length).length;
+        kernelInputs = new double[2][vectorLength];
+        kernelOutputs = new double[2][vectorLength];
+        kernelInverse = new double[kernelRows.length][vectorLength];
         for (int index = 0; index < kernelRows.length; index++) {
-            matrix.copyRow(kernelRows[index], indexByColumn, kernelUpper[index]);
+            matrix.copyRow(kernelRows[index], indexByColumn, kernelInverse, index);
         }
-        factorizeKernel();
-        long kernelSize = kernelRows.length;
-        budget.charge(matrix.work + 400L * size + kernelSize * kernelSize * (kernelSize + 150) / 16);
+        long eliminationCount = invertKernel();
+        budget.charge(
+                matrix.work + 150L * size + (eliminationCount + 10L * kernelRows.length) * (40 + vectorLength) / 12);
     }
 
     /** Returns whether the basis is numerically singular, so that no system may be solved. */
@@ -73,35 +78,45 @@ final class LuFactorization {
         return isSingular;
     }
 
-    /** Returns the work units of one solve. */
+    /** Returns the work units of a pair of solves and a transposed one. */
     long getSolveWork() {
-        return 7L * pivotRows.length
-                + lower.getEntryCount()
-                + upper.getEntryCount()
+        return 12L * pivotRows.length
+                + 3L * (lower.getEntryCount() + upper.getEntryCount())
                 + (long) kernelRows.length * kernelRows.length / 5;
     }
 
-    /** Solves B x = {@code rowValues}, which it overwrites. {@code solution} is indexed by basis position. */
-    void solveSystem(double[] rowValues, double[] solution) {
-        for (int pivot = 0; pivot < sparseCount; pivot++) {
-            double value = rowValues[pivotRows[pivot]];
-            if (value != 0) {
-                lower.addMultipleTo(rowValues, pivot, -value);
+    /** Solves B x = b for each of two {@code rowValues}, which it overwrites. Solutions are indexed by basis position. */
+    void solveSystems(double[][] rowValues, double[][] solutions) {
+        for (int side = 0; side < 2; side++) {
+            double[] values = rowValues[side];
+            for (int pivot : lowerPivots) {
+                double value = values[pivotRows[pivot]];
+                if (value != 0) {
+                    lower.addMultipleTo(values, pivot, -value);
+                }
             }
+            for (int index = 0; index < kernelRows.length; index++) {
+                kernelInputs[side][index] = values[kernelRows[index]];
+            }
+            Arrays.fill(kernelOutputs[side], 0);
         }
+        DenseVectors.addCombinations(
+                kernelInverse, kernelRows.length, kernelInputs[0], kernelOutputs[0], kernelInputs[1], kernelOutputs[1]);
+        double[] first = solutions[0];
+        double[] second = solutions[1];
         for (int index = 0; index < kernelRows.length; index++) {
-            kernelValues[index] =
-                    rowValues[kernelRows[index]] - dense.computeDotProduct(kernelLower[index], kernelValues, 0);
-        }
-        for (int index = kernelRows.length - 1; index >= 0; index--) {
-            kernelValues[index] =
-                    (kernelValues[index] - dense.computeDotProduct(kernelUpper[index], kernelValues, index))
-                            * inversePivots[sparseCount + index];
-            solution[kernelColumns[index]] = kernelValues[index];
+            first[kernelColumns[index]] = kernelOutputs[0][index];
+            second[kernelColumns[index]] = kernelOutputs[1][index];
         }
         for (int pivot = sparseCount - 1; pivot >= 0; pivot--) {
-            solution[pivotColumns[pivot]] =
-                    (rowValues[pivotRows[pivot]] - upper.computeDotProduct(pivot, solution)) * inversePivots[pivot];
+            double firstValue = rowValues[0][pivotRows[pivot]];
+            double secondValue = rowValues[1][pivotRows[pivot]];
+            for (int entry = upper.starts[pivot], end = upper.starts[pivot + 1]; entry < end; entry++) {
+                firstValue -= upper.values[entry] * first[upper.indexes[entry]];
+                secondValue -= upper.values[entry] * second[upper.indexes[entry]];
+            }
+            first[pivotColumns[pivot]] = firstValue * inversePivots[pivot];
+            second[pivotColumns[pivot]] = secondValue * inversePivots[pivot];
         }
     }
 
@@ -115,52 +130,48 @@ final class LuFactorization {
             }
         }
         for (int index = 0; index < kernelRows.length; index++) {
-            kernelValues[index] = positionValues[kernelColumns[index]];
+            kernelInputs[0][index] = positionValues[kernelColumns[index]];
         }
         for (int index = 0; index < kernelRows.length; index++) {
-            kernelValues[index] *= inversePivots[sparseCount + index];
-            DenseVectors.addMultiple(kernelValues, kernelUpper[index], -kernelValues[index], index);
+            solution[kernelRows[index]] = dense.computeDotProduct(kernelInverse[index], kernelInputs[0]);
         }
-        for (int index = kernelRows.length - 1; index >= 0; index--) {
-            solution[kernelRows[index]] = kernelValues[index];
-            DenseVectors.addMultiple(kernelValues, kernelLower[index], -kernelValues[index], 0);
-        }
-        for (int pivot = sparseCount - 1; pivot >= 0; pivot--) {
-            solution[pivotRows[pivot]] -= lower.computeDotProduct(pivot, solution);
+        for (int index = lowerPivots.length - 1; index >= 0; index--) {
+            solution[pivotRows[lowerPivots[index]]] -= lower.computeDotProduct(lowerPivots[index], solution);
         }
     }
 
-    /** Eliminates row by row, each pivoting on its largest entry, so that the row under work stays in the cache. */
-    private void factorizeKernel() {
+    /**
+     * Inverts the transposed kernel in place by Gauss-Jordan elimination with partial pivoting, and returns the number of
+     * row operations. Exchanging two of its rows renames two kernel columns.
+     */
+    private long invertKernel() {
+        long eliminationCount = 0;
         for (int index = 0; index < kernelRows.length && !isSingular; index++) {
-            double[] row = kernelUpper[index];
-            kernelLower[index] = DenseVectors.createVector(index);
-            for (int earlier = 0; earlier < index; earlier++) {
-                double multiplier = row[earlier] * inversePivots[sparseCount + earlier];
-                if (multiplier != 0) {
-                    kernelLower[index][earlier] = multiplier;
-                    DenseVectors.addMultiple(row, kernelUpper[earlier], -multiplier, earlier);
+            int best = index;
+            for (int other = index + 1; other < kernelRows.length; other++) {
+                best = Math.abs(kernelInverse[other][index]) > Math.abs(kernelInverse[best][index]) ? other : best;
+            }
+            double[] pivotRow = kernelInverse[best];
+            kernelInverse[best] = kernelInverse[index];
+            kernelInverse[index] = pivotRow;
+            int column = kernelColumns[best];
+            kernelColumns[best] = kernelColumns[index];
+            kernelColumns[index] = column;
+            isSingular = !(Math.abs(pivotRow[index]) >= MIN_PIVOT);
+            double inversePivot = 1 / pivotRow[index];
+            pivotRow[index] = 1;
+            for (int entry = 0; entry < pivotRow.length; entry++) {
+                pivotRow[entry] *= inversePivot;
+            }
+            for (double[] row : kernelInverse) {
+                double multiplier = row[index];
+                if (row != pivotRow && multiplier != 0) {
+                    row[index] = 0;
+                    DenseVectors.addMultiple(row, pivotRow, -multiplier);
+                    eliminationCount++;
                 }
             }
-            int best = index;
-            for (int column = index; column < kernelRows.length; column++) {
-                best = Math.abs(row[column]) > Math.abs(row[best]) ? column : best;
-            }
-            swapKernelColumns(index, best);
-            isSingular = !(Math.abs(row[index]) >= MIN_PIVOT);
-            inversePivots[sparseCount + index] = 1 / row[index];
-            Arrays.fill(row, 0, index + 1, 0);
         }
-    }
-
-    private void swapKernelColumns(int first, int second) {
-        int column = kernelColumns[first];
-        kernelColumns[first] = kernelColumns[second];
-        kernelColumns[second] = column;
-        for (double[] row : kernelUpper) {
-            double value = row[first];
-            row[first] = row[second];
-            row[second] = value;
-        }
+        return eliminationCount;
     }
 }
