@@ -66,7 +66,7 @@ public final class OpenGaps {
         }
     }
 
-    private static long hashPath(List<Step> path) {
+    public static long hashPath(List<Step> path) {
         Hasher hasher = Hashing.murmur3_128().newHasher();
         path.forEach(step -> hasher.putLong(step.branching()).putInt(step.childIndex()));
         return hasher.hash().asLong();

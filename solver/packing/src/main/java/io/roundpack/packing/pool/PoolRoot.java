@@ -45,6 +45,8 @@ public final class PoolRoot {
     private static final int CUTS_PER_ROUND = 100;
     /** Sets the effort of the first branching, from which the gain per level is estimated. */
     private static final double ASSUMED_LEVEL_COUNT = 6;
+    /** A smaller tree takes less work than scoring all pairs. */
+    private static final double MIN_SCORED_LEVEL_COUNT = 7;
 
     private static final double MIN_LEVEL_GAIN = 1e-5;
 
@@ -108,19 +110,31 @@ public final class PoolRoot {
         }
         StrongBranching branching = new StrongBranching(PseudoCostRecord.getDefaultInstance());
         IntPredicate isMarker = type -> pool.counts[type] == 1;
-        branching.scorePairs(
-                lp,
-                isMarker,
-                part.getPartIndex(),
-                part.getPartCount(),
-                budget.createSlice(budget.getRemaining() * 3 / 4));
-        double gain = branching
-                .selectBranching(lp, isMarker, Math.max(MIN_LEVEL_GAIN, lp.getGap() / ASSUMED_LEVEL_COUNT), budget)
-                .map(StrongBranching.Branching::gain)
-                .orElse(0.0);
+        double gain = measureGain(branching, lp, isMarker, budget);
+        if (lp.getGap() > MIN_SCORED_LEVEL_COUNT * gain) {
+            branching.scorePairs(
+                    lp,
+                    isMarker,
+                    part.getPartIndex(),
+                    part.getPartCount(),
+                    budget.createSlice(budget.getRemaining() * 3 / 4));
+            gain = Math.max(gain, measureGain(branching, lp, isMarker, budget));
+        }
         return result.setRoot(record.setLevelGain(Math.max(MIN_LEVEL_GAIN, gain)))
                 .setPseudoCosts(branching.getNewScores())
                 .build();
+    }
+
+    private static double measureGain(StrongBranching branching, PoolLp lp, IntPredicate isMarker, WorkBudget budget) {
+        return branching
+                .selectBranching(
+                        lp,
+                        isMarker,
+                        Math.max(MIN_LEVEL_GAIN, lp.getGap() / ASSUMED_LEVEL_COUNT),
+                        Long.MAX_VALUE,
+                        budget)
+                .map(StrongBranching.Branching::gain)
+                .orElse(0.0);
     }
 
     /** Adds the basis to {@code record}, with the definition of the root's pool if that is small, or else with the core. */

@@ -104,7 +104,15 @@ public final class PoolSolver {
                         .build());
             }
         }
-        return branchNode(node.decisions, relaxation.lp, argument, budget);
+        return branchNode(node.decisions, relaxation.lp, argument, Long.MAX_VALUE, budget);
+    }
+
+    /** Branches in about {@code work} units, with no cuts and no enumeration. It never closes the node. */
+    public Outcome splitNode(PoolNode node, long work, WorkBudget budget) {
+        long endWork = budget.getUsed() + work;
+        budget.charge(node.estimateSelectionWork());
+        PoolLp lp = new NodeRelaxation(root, record, node, budget).lp;
+        return branchNode(node.decisions, lp, node.argument, (endWork - budget.getUsed()) * 2 / 3, budget);
     }
 
     /** Runs more rounds of separation for a larger subtree. */
@@ -122,11 +130,20 @@ public final class PoolSolver {
     }
 
     private Outcome branchNode(
-            List<PairDecision> decisions, PoolLp lp, @Nullable PoolArgument argument, WorkBudget budget) {
+            List<PairDecision> decisions,
+            PoolLp lp,
+            @Nullable PoolArgument argument,
+            long maxScoringWork,
+            WorkBudget budget) {
         BitSet mergedTypes = new BitSet();
         decisions.stream().filter(PairDecision::isTogether).forEach(pair -> mergedTypes.set(pair.secondType()));
         StrongBranching.Branching pair = branching
-                .selectBranching(lp, type -> isMarker(type) && !mergedTypes.get(type), record.getLevelGain(), budget)
+                .selectBranching(
+                        lp,
+                        type -> isMarker(type) && !mergedTypes.get(type),
+                        record.getLevelGain(),
+                        maxScoringWork,
+                        budget)
                 .orElse(null);
         if (pair == null) {
             PoolLp.Solution solution = lp.computeSolution();

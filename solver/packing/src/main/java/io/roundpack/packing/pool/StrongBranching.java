@@ -79,8 +79,10 @@ final class StrongBranching {
      * Returns a pair of types that {@code isEligible} accepts and that share a host in a part of the solution.
      *
      * @param levelGain the usual rise of the LP value per level
+     * @param maxScoringWork the work after which no further candidate is scored
      */
-    Optional<Branching> selectBranching(PoolLp lp, IntPredicate isEligible, double levelGain, WorkBudget budget) {
+    Optional<Branching> selectBranching(
+            PoolLp lp, IntPredicate isEligible, double levelGain, long maxScoringWork, WorkBudget budget) {
         double levelCount = Math.max(0, lp.getGap() / levelGain);
         double candidateCount = MIN_CANDIDATE_COUNT * StrictMath.pow(CANDIDATE_GROWTH_PER_LEVEL, levelCount);
         List<Pair> pairs = rankPairs(lp, isEligible, budget);
@@ -95,7 +97,8 @@ final class StrongBranching {
                 .limit((int) (EXPLORATION_SHARE * rankedCount));
         int iterationLimit = countFirstIterations(lp);
         double typeCount = lp.pool.counts.length;
-        double endWork = budget.getUsed() + Math.max(MIN_SCORING_WORK, SCORING_WORK_FACTOR * typeCount * typeCount);
+        double endWork = budget.getUsed()
+                + Math.min(maxScoringWork, Math.max(MIN_SCORING_WORK, SCORING_WORK_FACTOR * typeCount * typeCount));
         List<Candidate> candidates = new ArrayList<>();
         for (Pair pair :
                 Stream.concat(pairs.stream().limit(rankedCount), untriedPairs).toList()) {

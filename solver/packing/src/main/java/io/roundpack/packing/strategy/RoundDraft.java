@@ -17,6 +17,7 @@ public final class RoundDraft {
     private int mainTreeSlotCount;
     private int boundTreeSlotCount;
     private double minMainTaskShare;
+    private boolean hasOneNode;
 
     RoundDraft(long budget) {
         this.budget = budget;
@@ -45,6 +46,18 @@ public final class RoundDraft {
             remaining -= taskBudget;
         }
         heuristicSlotCount += slotCount;
+    }
+
+    /** Fills one slot with a task whose budget is not the round's. */
+    public void addTask(TaskInput.Builder input, long taskBudget) {
+        addTasks(input.build(), 1, taskBudget);
+        heuristicSlotCount++;
+    }
+
+    /** Makes the round nothing but the visit of one node of the main tree, so that it ends at once. */
+    public void limitToOneNode() {
+        hasOneNode = true;
+        mainTreeSlotCount++;
     }
 
     private void addTasks(TaskInput input, int count, long taskBudget) {
@@ -77,6 +90,8 @@ public final class RoundDraft {
     }
 
     RoundRequest toRequest() {
-        return new RoundRequest(budget, heuristics, mainTreeSlotCount, boundTreeSlotCount, minMainTaskShare);
+        return hasOneNode
+                ? new RoundRequest(1, List.of(), 1, 0)
+                : new RoundRequest(budget, heuristics, mainTreeSlotCount, boundTreeSlotCount, minMainTaskShare);
     }
 }

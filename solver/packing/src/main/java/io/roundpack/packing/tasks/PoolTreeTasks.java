@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PoolRootPart;
 import io.roundpack.packing.hints.PoolRootRecord;
@@ -16,6 +17,7 @@ import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.strategy.TaskKind;
+import io.roundpack.packing.tree.PlannedSplits;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.TreeProgress;
 import io.roundpack.search.WorkBudget;
@@ -27,11 +29,28 @@ import java.util.Optional;
 
 /**
  * Finds or excludes a placement on one host fewer than the incumbent, where the LP is just below that count. One round
- * solves the root and scores its pairs, and the later ones search the packing tree over pattern pools. See docs/pool-tree.md.
+ * solves the root and scores its pairs, two more split it for a large cluster, and the later ones search the packing tree over pattern pools. See docs/pool-tree.md.
  */
 final class PoolTreeTasks implements TaskKind {
-    /** Each task returns several subtrees, and each of those starts again from the root's basis. */
-    private static final double MIN_TASK_SHARE = 0.33;
+    /**
+     * Each task returns several subtrees, and each of those starts again from the root's basis. So a slot has few tasks,
+     * unless the round would wait for the last of many slots.
+     */
+    private static final double MAX_MIN_TASK_SHARE = 0.33;
+
+    private static final double MIN_TASK_SHARE_TIMES_SLOTS = 3;
+    /** The least budget of a task, besides its enumerations. */
+    private static final double MIN_TASK_BUDGET = 1;
+
+    /** Rounds are short until each slot has this many subtrees, which its shorter tasks need. */
+    private static final int MIN_SUBTREES_PER_SLOT = 2;
+
+    /** Fewer slots fill as fast by the ordinary rounds. */
+    private static final int MIN_SPLIT_TASK_COUNT = 8;
+    /** Each task plans two subtrees, unless its path ends early. */
+    private static final double SPLIT_TASKS_PER_SLOT = 0.6;
+
+    private static final double SPLIT_BUDGET = 5;
 
     /** With a larger gap the root waits longer, because a dive is then more likely to find a placement. */
     private static final double MAX_UNDELAYED_GAP = 0.2;
@@ -40,7 +59,10 @@ final class PoolTreeTasks implements TaskKind {
     private static final double MIN_WEIGHT = 0.02;
 
     private static final double MAX_WEIGHT = 20;
-    private static final int MAX_ROOT_TASK_COUNT = 12;
+    private static final int MAX_ROOT_TASK_COUNT = 32;
+    /** Every part solves the root again. */
+    private static final int SLOTS_PER_ROOT_TASK = 4;
+
     private static final int MAX_TYPE_COUNT = 2000;
     private static final double MAX_ESTIMATE_ERROR = 5;
 
@@ -75,8 +97,8 @@ final class PoolTreeTasks implements TaskKind {
     public long getMinBudget(PlanningContext context) {
         SolverParameters parameters = context.parameters();
         if (!hasRoot(context)) {
-            long budget = context.scaleBudget(parameters.getPoolRootBudget());
-            return needsExtendedRootBudget(context) ? EXTENSION_FACTOR * budget : budget;
+            // Most roots need only a part of their budget, and the other kinds should not outlast them.
+            return computeRootBudget(context) / 3;
         }
         if (computeWeight(context) < 1) {
             return 0;
@@ -85,32 +107,58 @@ final class PoolTreeTasks implements TaskKind {
         // idle.
         int slotCount = context.limits().slotCount();
         long longBudget = context.scaleBudget(parameters.getPoolTreeBudget());
-        return context.frontier().mainSubtreeCount() < slotCount
+        return context.frontier().mainSubtreeCount() < (long) MIN_SUBTREES_PER_SLOT * slotCount
                 ? longBudget / 8
                 : (long) Math.max(longBudget / 8.0, Math.min(longBudget, estimateWork(context) / slotCount));
     }
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        if (hasRoot(context)) {
-            round.addTreeSlots(context, slotCount);
-            round.setMinMainTaskShare(MIN_TASK_SHARE);
+        PoolTreeRecord tree = context.hints().getPoolTree();
+        if (!tree.hasRoot()) {
+            int partCount = Ints.constrainToRange(slotCount / SLOTS_PER_ROOT_TASK, 1, MAX_ROOT_TASK_COUNT);
+            addParts(context, partCount, computeRootBudget(context), round);
             return;
         }
-        int partCount = Math.min(slotCount, MAX_ROOT_TASK_COUNT);
+        boolean isUnsplit = tree.getUsedWork() == 0 && context.frontier().mainSubtreeCount() == 1;
+        long splitBudget = context.scaleBudget(SPLIT_BUDGET);
+        int splitTaskCount = (int) Math.min(SPLIT_TASKS_PER_SLOT * slotCount, estimateWork(tree) / (2 * splitBudget));
+        if (isUnsplit && tree.getSplitsCount() > 0) {
+            round.limitToOneNode();
+        } else if (isUnsplit && !tree.getHasSplitAttempt() && splitTaskCount >= MIN_SPLIT_TASK_COUNT) {
+            addParts(context, splitTaskCount, splitBudget, round);
+        } else {
+            round.addTreeSlots(context, slotCount);
+            double startWork = context.scaleBudget(MIN_TASK_BUDGET)
+                    + (tree.getRoot().hasDefinition() ? 0 : tree.getRoot().getEnumerationWork());
+            round.setMinMainTaskShare(Math.min(
+                    MAX_MIN_TASK_SHARE,
+                    Math.max(MIN_TASK_SHARE_TIMES_SLOTS / slotCount, startWork / round.getBudget())));
+        }
+    }
+
+    private static void addParts(PlanningContext context, int partCount, long budget, RoundDraft round) {
         for (int partIndex = 0; partIndex < partCount; partIndex++) {
             PoolRootPart.Builder part = PoolRootPart.newBuilder()
                     .setTarget(context.getHostCount() - 1)
                     .setPartIndex(partIndex)
                     .setPartCount(partCount);
-            round.addTasks(TaskInput.newBuilder().setPoolTree(part), 1);
+            round.addTask(TaskInput.newBuilder().setPoolTree(part), budget);
         }
+    }
+
+    private static long computeRootBudget(PlanningContext context) {
+        long budget = context.scaleBudget(context.parameters().getPoolRootBudget());
+        return needsExtendedRootBudget(context) ? EXTENSION_FACTOR * budget : budget;
     }
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
+        PoolTreeRecord tree = task.getHints().getPoolTree();
         task.summary.setPoolTree(
-                PoolRoot.solveRoot(task.root, task.getRootStart(), input.getPoolTree(), task.random, budget));
+                tree.hasRoot()
+                        ? PlannedSplits.planPath(task.root, tree, input.getPoolTree(), budget)
+                        : PoolRoot.solveRoot(task.root, task.getRootStart(), input.getPoolTree(), task.random, budget));
     }
 
     @Override
@@ -130,6 +178,9 @@ final class PoolTreeTasks implements TaskKind {
         if (summary.hasPoolTree()) {
             PoolTreeRecord.Builder next = combineRecords(List.of(previous, summary.getPoolTree()));
             next.getOpenGapsBuilder().clearRemovedNodes();
+            if (previous.getSplitsCount() > 0) {
+                next.clearSplits();
+            }
             if (next.getRoot().getBasisCount() == 0) {
                 next.clearRoot();
             }
@@ -159,8 +210,13 @@ final class PoolTreeTasks implements TaskKind {
                         records.stream().map(PoolTreeRecord::getSamples).toList()))
                 .setOpenGaps(OpenGaps.combineRecords(
                         records.stream().map(PoolTreeRecord::getOpenGaps).toList()));
+        records.stream()
+                .flatMap(record -> record.getSplitsList().stream())
+                .distinct()
+                .forEach(combined::addSplits);
         for (PoolTreeRecord record : records) {
             combined.setAttemptedTarget(Math.max(combined.getAttemptedTarget(), record.getAttemptedTarget()));
+            combined.setHasSplitAttempt(combined.getHasSplitAttempt() || record.getHasSplitAttempt());
             combined.setUsedWork(combined.getUsedWork() + record.getUsedWork());
             combined.setNeededBudget(Math.max(combined.getNeededBudget(), record.getNeededBudget()));
         }

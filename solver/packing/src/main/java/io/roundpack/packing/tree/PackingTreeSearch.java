@@ -38,6 +38,7 @@ public final class PackingTreeSearch {
     private static final int MAX_CACHED_TYPE_COUNT = 200_000;
 
     private static final int COLUMN_ADAPTATION_WORK = 500;
+    private static final int PLANNED_TREE_WORK = 10_000_000;
     private static final int OVERRUN_DIVISOR = 3;
 
     private record SolvedNode(TreeNode node, WarmStart solution) {}
@@ -164,6 +165,10 @@ public final class PackingTreeSearch {
             if (brancher.getTarget() != incumbent.getHostCount() - 1) {
                 return false;
             }
+            if (pushPlannedLeaves(brancher, path)) {
+                budget.charge(PLANNED_TREE_WORK);
+                return true;
+            }
             PoolSolver.Outcome outcome = brancher.solveNode(path, budget);
             if (outcome instanceof PoolSolver.Closed proven) {
                 closeNode(path, proven.certificate());
@@ -172,7 +177,7 @@ public final class PackingTreeSearch {
             if (outcome instanceof PoolSolver.Branched branched) {
                 TypePair pair = brancher.findPair(path, branched);
                 // Steps that the pool ignores may have made the pair infeasible.
-                if (root.followPath(path).getProblem().isFeasible(Pattern.of(pair.first(), pair.second()))) {
+                if (root.followPath(path).admitsPair(pair)) {
                     brancher.addChildren(path, pair, branched);
                     pushChildren(path, pair);
                     return true;
@@ -182,6 +187,20 @@ public final class PackingTreeSearch {
                         root.getProblem(), unsolved.solution().roundColumns()));
             }
             return false;
+        }
+
+        /** Returns false if no split is planned for the node. */
+        private boolean pushPlannedLeaves(PoolBrancher brancher, List<Step> path) {
+            Optional<TypePair> pair = brancher.applyPlannedSplit(path);
+            if (pair.isPresent()) {
+                for (int childIndex : new int[] {TypePair.APART, TypePair.TOGETHER}) {
+                    List<Step> childPath = pair.get().extendPath(path, childIndex);
+                    if (!pushPlannedLeaves(brancher, childPath)) {
+                        stack.push(new OpenSubtree(Subtree.ofNode(childPath), 0));
+                    }
+                }
+            }
+            return pair.isPresent();
         }
 
         private void visitWithPricing(OpenSubtree open) {

@@ -1,5 +1,6 @@
 package io.roundpack.packing.tree;
 
+import io.roundpack.packing.hints.PlannedSplit;
 import io.roundpack.packing.hints.PoolRootRecord;
 import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.node.PackingNode;
@@ -33,12 +34,14 @@ final class PoolBrancher {
     private final OpenGaps gapChanges = new OpenGaps();
     private final PoolRootRecord rootRecord;
     private final OpenGaps committedGaps;
+    private final Map<Long, PlannedSplit> splitsByNode = new HashMap<>();
     private final NodeSamples samples = new NodeSamples();
     private double usedWork;
 
     PoolBrancher(PackingNode root, PoolTreeRecord record) {
         rootTypeCount = root.getTypeCount();
         rootRecord = record.getRoot();
+        record.getSplitsList().forEach(split -> splitsByNode.put(split.getNode(), split));
         committedGaps = OpenGaps.fromRecord(record.getOpenGaps());
         // Without the root's pool, that task would enumerate one too.
         maxSmallGap = (MAX_SMALL_LEVEL_COUNT + (record.getRoot().hasDefinition() ? 0 : 1))
@@ -81,6 +84,25 @@ final class PoolBrancher {
                 .or(() -> committedGaps.findGap(path))
                 .ifPresent(parentGap -> samples.addNode(rootRecord, parentGap, gap, work));
         return outcome;
+    }
+
+    /** Selects the node's pair in about {@code work} units. */
+    PoolSolver.Outcome splitNode(List<Step> path, long work, WorkBudget budget) {
+        Start start = startsByPath.remove(path);
+        return solver.splitNode(start != null ? start.node() : followPath(path), work, budget);
+    }
+
+    /** Returns the pair that {@link PlannedSplits} chose for the node, if any, and then counts its children as open. */
+    Optional<TypePair> applyPlannedSplit(List<Step> path) {
+        PlannedSplit split = splitsByNode.isEmpty() ? null : splitsByNode.remove(OpenGaps.hashPath(path));
+        if (split == null) {
+            return Optional.empty();
+        }
+        TypePair pair = TypePair.decodeBranching(split.getBranching());
+        gapChanges.removeNode(path);
+        gapChanges.addNode(pair.extendPath(path, TypePair.TOGETHER), split.getGap());
+        gapChanges.addNode(pair.extendPath(path, TypePair.APART), split.getGap());
+        return Optional.of(pair);
     }
 
     private PoolNode followPath(List<Step> path) {

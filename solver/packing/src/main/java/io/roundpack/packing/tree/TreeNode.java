@@ -47,6 +47,10 @@ public final class TreeNode {
         return problem;
     }
 
+    boolean admitsPair(TypePair pair) {
+        return problem.isFeasible(Pattern.of(pair.first(), pair.second()));
+    }
+
     List<Step> getPath() {
         return path;
     }

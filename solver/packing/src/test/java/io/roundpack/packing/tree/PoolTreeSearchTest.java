@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
+import io.roundpack.packing.hints.PlannedSplit;
 import io.roundpack.packing.hints.PoolRootPart;
 import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.lp.ColumnGeneration;
@@ -13,10 +14,13 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.node.VolumeBound;
 import io.roundpack.packing.pool.PoolRoot;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.CertificateSink;
 import io.roundpack.search.MainTreeResult;
 import io.roundpack.search.OpenSubtree;
+import io.roundpack.search.Step;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayDeque;
@@ -24,8 +28,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +58,61 @@ class PoolTreeSearchTest {
         }
         assertThat(innerCertificateCount).isGreaterThan(20);
         assertThat(cutCertificateCount).isGreaterThan(10);
+    }
+
+    @Test
+    void plannedPathsFormOneTreeThatOneVisitOpens() {
+        int maxLeafCount = 0;
+        for (int seed = 0; seed < 10; seed++) {
+            SeededRandom random = new SeededRandom(seed);
+            long[][] demands = new long[60][];
+            Arrays.setAll(
+                    demands,
+                    item -> IntStream.range(0, 3)
+                            .mapToLong(dimension -> 10 + random.nextInt(45))
+                            .toArray());
+            PackingNode root = new RootTypes(new Instance(new long[] {100, 100, 100}, demands)).getNode();
+            WarmStart start = WarmStart.createCold(root);
+            int target = VolumeBound.createCertificate(root).getBound() + 2;
+            PoolRootPart.Builder part =
+                    PoolRootPart.newBuilder().setTarget(target).setPartCount(1);
+            PoolTreeRecord.Builder tree =
+                    PoolRoot.solveRoot(root, start, part.build(), random, new WorkBudget(Long.MAX_VALUE / 4))
+                            .toBuilder();
+            tree.getRootBuilder().setLevelGain(0.1);
+            Set<PlannedSplit> splits = new LinkedHashSet<>();
+            for (int index = 0; index < 12; index++) {
+                part.setPartIndex(index).setPartCount(12);
+                splits.addAll(PlannedSplits.planPath(root, tree.build(), part.build(), new WorkBudget(100_000_000))
+                        .getSplitsList());
+            }
+            TreeNode rootNode = TreeNode.createRoot(root);
+            Incumbent incumbent = new Incumbent(Collections.nCopies(target + 1, Pattern.of(0)), 1);
+            PackingTreeSearch search = new PackingTreeSearch(
+                    rootNode, () -> start, tree.addAllSplits(splits)::build, incumbent, random, true);
+            if (splits.isEmpty()) {
+                continue;
+            }
+
+            MainTreeResult result =
+                    search.search(new OpenSubtree(Subtree.ROOT, 0), new WorkBudget(1), CertificateSink.DISCARD);
+
+            assertThat(splits).extracting(PlannedSplit::getNode).doesNotHaveDuplicates();
+            assertThat(result.open()).hasSize(splits.size() + 1);
+            assertThat(search.buildPoolSummary().orElseThrow().getOpenGaps().getGapsList())
+                    .hasSameSizeAs(result.open());
+            for (OpenSubtree leaf : result.open()) {
+                TreeNode node = rootNode;
+                for (Step step : leaf.subtree().path()) {
+                    TypePair pair = TypePair.decodeBranching(step.branching());
+                    assertThat(node.getProblem().isFeasible(Pattern.of(pair.first(), pair.second())))
+                            .isTrue();
+                    node = node.followPath(List.of(step));
+                }
+            }
+            maxLeafCount = Math.max(maxLeafCount, result.open().size());
+        }
+        assertThat(maxLeafCount).isEqualTo(24);
     }
 
     /** The pool is for fewer hosts than the incumbent's less one, so its certificates would be too weak. */
