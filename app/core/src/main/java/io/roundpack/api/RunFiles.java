@@ -9,6 +9,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
@@ -28,11 +29,24 @@ final class RunFiles {
 
     private RunFiles() {}
 
+    /** Deadlines below the default horizon share it, so that a run that is resumed for longer has the same rounds. */
+    private static SolverParameters createParameters(SolveOptions options) {
+        SolverParameters.Builder parameters = SolverParameters.newBuilder();
+        options.deadline
+                .map(Duration::toSeconds)
+                .filter(seconds -> seconds > parameters.getHorizonSeconds())
+                .ifPresent(parameters::setHorizonSeconds);
+        if (options.usesAllWorkers) {
+            parameters.setUseAllWorkers(true);
+        }
+        return parameters.mergeFrom(options.solverParameters).build();
+    }
+
     static RunDefinition createDefinition(
             String runId, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
         ByteString problem = MigrationRecords.createProblemRecord(workload, options.moveLimits).toBuilder()
                 .setHeuristicsDisabled(options.heuristicsDisabled)
-                .setParameters(options.solverParameters)
+                .setParameters(createParameters(options))
                 .build()
                 .toByteString();
         PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));

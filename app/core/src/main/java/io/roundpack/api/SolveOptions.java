@@ -27,6 +27,7 @@ public final class SolveOptions implements Cloneable {
     OptionalInt workerCount = OptionalInt.empty();
     MoveLimits moveLimits = MoveLimits.DEFAULT;
     long seed;
+    boolean usesAllWorkers;
     boolean heuristicsDisabled;
     SolverParameters solverParameters = SolverParameters.getDefaultInstance();
     boolean clusterRequired;
@@ -144,6 +145,17 @@ public final class SolveOptions implements Cloneable {
     @CanIgnoreReturnValue
     public SolveOptions setSeed(long seed) {
         this.seed = seed;
+        return this;
+    }
+
+    /**
+     * Keeps all workers busy when no result is within reach of the deadline. By default such a search narrows to 8
+     * workers, which saves over 90% of the work of 400. Turn it on if the workers would idle otherwise. It is stored with
+     * the run. See journal/measured-use.md.
+     */
+    @CanIgnoreReturnValue
+    public SolveOptions setUseAllWorkers(boolean usesAllWorkers) {
+        this.usesAllWorkers = usesAllWorkers;
         return this;
     }
 

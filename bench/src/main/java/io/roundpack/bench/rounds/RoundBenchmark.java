@@ -61,6 +61,12 @@ public final class RoundBenchmark implements Callable<Integer> {
     @Option(names = "--heuristic-slots", defaultValue = "0", description = "Whole-slot tasks beside that tree.")
     private int heuristicSlotCount;
 
+    @Option(names = "--stalled-night", paramLabel = "FILE", description = "Plan heuristics for this open VBP night.")
+    private @Nullable Path nightFile;
+
+    @Option(names = "--solver-parameter", paramLabel = "NAME=VALUE", description = "For that night.")
+    private final List<String> solverParameters = new ArrayList<>();
+
     @Option(names = "--cost-depth", defaultValue = "0", description = "Use a random-cost tree of this depth.")
     private int costDepth;
 
@@ -114,6 +120,9 @@ public final class RoundBenchmark implements Callable<Integer> {
 
     private Workload createWorkload(long seed) throws IOException {
         double totalUnits = hours * UNITS_PER_HOUR;
+        if (nightFile != null) {
+            return new Workload(new StalledNightProblem(nightFile, solverParameters), 0);
+        }
         if (outputDirectory != null) {
             return new Workload(
                     new ScaledPricingProblem(outputDirectory, boundSlack, totalUnits, heuristicSlotCount), 0);

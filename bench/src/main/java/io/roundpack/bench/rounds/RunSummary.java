@@ -47,11 +47,12 @@ final class RunSummary {
                 .toList();
         System.out.printf(
                 Locale.ROOT,
-                "%s rounds %d wall %.1f s efficiency %.1f%% utilization %.1f%% (after ramp-up %.1f%%) round %s driver %s"
+                "%s rounds %d wall %.1f s workers %d s efficiency %.1f%% utilization %.1f%% (after ramp-up %.1f%%) round %s driver %s"
                         + " frontier %.2f MB stored %.1f MB nodes %d digest %.6s%n",
                 last.isOptimal() ? "optimal" : "open",
                 last.round(),
                 toSeconds(last.totalWallTime()),
+                last.totalWorkerTime().toSeconds(),
                 100 * idealSeconds / toSeconds(last.totalWallTime()),
                 100 * computeUtilization(rounds),
                 100 * computeUtilization(afterRampUp),

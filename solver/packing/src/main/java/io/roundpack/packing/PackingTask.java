@@ -54,12 +54,17 @@ final class PackingTask implements SearchTask {
 
     @Override
     public void runHeuristic(ByteString heuristic, WorkBudget budget) {
+        long usedWork = budget.getUsed();
         strategy.runTask(PackingRecords.parseMessage(TaskInput.parser(), heuristic), context, budget);
+        context.addWork(budget.getUsed() - usedWork);
     }
 
     @Override
     public MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates) {
-        return treeSearch.search(subtree, budget, certificates);
+        long usedWork = budget.getUsed();
+        MainTreeResult result = treeSearch.search(subtree, budget, certificates);
+        context.addWork(budget.getUsed() - usedWork);
+        return result;
     }
 
     @Override

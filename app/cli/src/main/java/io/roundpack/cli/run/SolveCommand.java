@@ -55,6 +55,11 @@ public final class SolveCommand implements Callable<Integer> {
     private @Nullable Integer workerCount;
 
     @Option(
+            names = "--use-all-workers",
+            description = "Keep all workers busy when no result is within reach. Default: narrow to 8 workers.")
+    private boolean usesAllWorkers;
+
+    @Option(
             names = "--max-hosts",
             paramLabel = "N",
             description =
@@ -102,6 +107,7 @@ public final class SolveCommand implements Callable<Integer> {
                 .setBackend(backend)
                 .setClusterRequired(detach)
                 .setSeed(seed)
+                .setUseAllWorkers(usesAllWorkers)
                 .setMaxParallelMoves(maxParallelMoves)
                 .setHeuristicsDisabled(planning.heuristicsDisabled)
                 .setSolverParameters(planning.solverParameters)

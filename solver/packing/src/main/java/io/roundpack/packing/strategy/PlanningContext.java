@@ -8,6 +8,7 @@ import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.SearchState;
+import io.roundpack.search.WorkBudget;
 
 /** The committed state from which a round is planned, and what follows from it for every kind of task. */
 public record PlanningContext(
@@ -82,6 +83,11 @@ public record PlanningContext(
 
     public boolean isRetryRound() {
         return limits.round() % RETRY_PERIOD < 2;
+    }
+
+    /** Returns the work units of all slots within {@code horizon_seconds}. */
+    public double getHorizonWork() {
+        return parameters.getHorizonSeconds() * WorkBudget.UNITS_PER_SECOND * limits.slotCount();
     }
 
     /** Converts a budget of {@link SolverParameters} to work units. */

@@ -1,5 +1,8 @@
 package io.roundpack.packing.strategy;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.records.packing.SolverParameters;
@@ -16,6 +19,9 @@ import java.util.Optional;
 public final class SlotAllocator {
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
+    /** A stalled search keeps this many slots. */
+    private static final int MIN_SLOT_COUNT = 8;
+
     private SlotAllocator() {}
 
     /** Plans a round for the kinds that {@code rules} give a positive weight, in their order. Empty if there is none. */
@@ -25,22 +31,49 @@ public final class SlotAllocator {
                 .filter(rule -> rule.condition().test(context))
                 .forEach(rule -> weights.putIfAbsent(rule.kind(), rule.weight().applyAsDouble(context)));
         weights.values().removeIf(weight -> weight <= 0);
-        List<TaskKind> kinds = List.copyOf(weights.keySet());
-        List<Double> kindWeights = List.copyOf(weights.values());
-        RoundDraft round = new RoundDraft(selectBudget(context, kinds));
+        RoundDraft round = new RoundDraft(selectBudget(context, List.copyOf(weights.keySet())));
         int slotCount = selectSlotCount(context);
-        for (int index = 0; index < kinds.size(); index++) {
-            double remainingWeight = kindWeights.stream().skip(index).reduce(0.0, Double::sum);
+        // The kinds that are not within reach share this many slots.
+        int speculativeSlotCount = countSpeculativeSlots(context);
+        int index = 0;
+        for (TaskKind kind : List.copyOf(weights.keySet())) {
             // Each kind has its own multiple of the round, so that their roundings are independent.
-            int kindSlotCount = countSlots(
-                    kindWeights.get(index) / remainingWeight,
-                    slotCount - round.countSlots(),
-                    (3 * index + 1) * (context.limits().round() - 1));
-            if (kindSlotCount > 0) {
-                kinds.get(index).planTasks(context, kindSlotCount, round);
+            int rounding = (3 * index++ + 1) * (context.limits().round() - 1);
+            boolean isWithinReach = kind.isWithinReach(context);
+            Map<TaskKind, Double> peers =
+                    Maps.filterKeys(weights, peer -> peer.isWithinReach(context) == isWithinReach);
+            int usedCount = round.countSlots();
+            int freeCount = slotCount - usedCount;
+            int count = countSlots(computeShare(kind, weights), freeCount, rounding);
+            if (isWithinReach) {
+                count = Math.max(
+                        count, countSlots(computeShare(kind, peers), freeCount - speculativeSlotCount, rounding));
+            } else if (!context.parameters().getUseAllWorkers()) {
+                count = Math.min(count, countSlots(computeShare(kind, peers), speculativeSlotCount, rounding));
             }
+            if (count > 0) {
+                kind.planTasks(context, count, round);
+            }
+            if (!isWithinReach) {
+                speculativeSlotCount = Math.max(0, speculativeSlotCount - (round.countSlots() - usedCount));
+            }
+            weights.remove(kind);
         }
         return round.countSlots() == 0 ? Optional.empty() : Optional.of(round.toRequest());
+    }
+
+    private static double computeShare(TaskKind kind, Map<TaskKind, Double> weights) {
+        return requireNonNull(weights.get(kind)) / weights.values().stream().reduce(0.0, Double::sum);
+    }
+
+    /**
+     * The longer a search has failed, the less likely its next work unit succeeds. So its width falls with the square of
+     * its stalled work, and reaches the minimum when that equals the work of as many slots for the horizon.
+     */
+    private static int countSpeculativeSlots(PlanningContext context) {
+        double maxStalledWork = MIN_SLOT_COUNT * context.parameters().getHorizonSeconds() * WorkBudget.UNITS_PER_SECOND;
+        double ratio = Math.max(1, maxStalledWork / (1 + context.hints().getStalledWork()));
+        return (int) Math.min(context.limits().slotCount(), MIN_SLOT_COUNT * ratio * ratio);
     }
 
     /** Returns a round of the trees alone, which has work whenever the frontier is not empty. */

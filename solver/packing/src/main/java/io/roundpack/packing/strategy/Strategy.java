@@ -81,7 +81,8 @@ public final class Strategy {
     }
 
     public TaskSummary combineSummaries(List<TaskSummary> summaries) {
-        TaskSummary.Builder combined = TaskSummary.newBuilder();
+        TaskSummary.Builder combined = TaskSummary.newBuilder()
+                .setWork(summaries.stream().mapToLong(TaskSummary::getWork).sum());
         kinds.forEach(kind -> kind.combineSummaries(root, summaries, combined));
         return combined.build();
     }
@@ -94,6 +95,8 @@ public final class Strategy {
         if (hints.getPhase() == Phase.SEARCH) {
             next.setSearchRoundCount(hints.getSearchRoundCount() + 1);
         }
+        int gap = state.incumbent().objective() - state.lowerBound();
+        next.setGap(gap).setStalledWork(gap == hints.getGap() ? hints.getStalledWork() + summary.getWork() : 0);
         next.setPhase(selectPhase(state, next));
         OptionalDouble lpEstimate = hasUsableLp(next)
                 ? OptionalDouble.of(Math.max(next.getRootLp().getObjective(), conclusion.treeEstimate))

@@ -67,6 +67,10 @@ public final class TaskContext {
         return Budgets.scaleLpBudget(root, budget);
     }
 
+    public void addWork(long units) {
+        summary.setWork(summary.getWork() + units);
+    }
+
     /** Reports a pattern over root types to the shared LP. */
     public void addRootColumn(Pattern pattern) {
         if (rootColumns.size() < MAX_REPORTED_COLUMN_COUNT) {

@@ -19,6 +19,14 @@ public interface TaskKind {
         return 0;
     }
 
+    /**
+     * Returns whether this kind's work ends in a result within the run's horizon. It then gets the slots that the other kinds
+     * lose when they stall. Called only if a {@link Rule} gives it a positive weight.
+     */
+    default boolean isWithinReach(PlanningContext context) {
+        return false;
+    }
+
     /** Adds work for at most {@code slotCount} slots, at least 1. The slots that it leaves go to the later kinds. */
     void planTasks(PlanningContext context, int slotCount, RoundDraft round);
 

@@ -58,6 +58,9 @@ final class PoolTreeTasks implements TaskKind {
     /** Any tree goes on slowly, so that every instance is proven in the end. */
     private static final double MIN_WEIGHT = 0.02;
 
+    /** The weight of a tree that needs all slots for the whole horizon. */
+    private static final double HORIZON_WEIGHT = 2.8;
+
     private static final double MAX_WEIGHT = 20;
     private static final int MAX_ROOT_TASK_COUNT = 32;
     /** Every part solves the root again. */
@@ -82,8 +85,8 @@ final class PoolTreeTasks implements TaskKind {
     /** Returns the weight of the open tree, which falls with its estimated work. */
     static double computeWeight(PlanningContext context) {
         SolverParameters parameters = context.parameters();
-        double secondsPerSlot = estimateWork(context) / context.limits().slotCount() / WorkBudget.UNITS_PER_SECOND;
-        double weight = Math.max(MIN_WEIGHT, StrictMath.pow(parameters.getPoolTreeSeconds() / secondsPerSlot, 2));
+        double weight = Math.max(
+                MIN_WEIGHT, HORIZON_WEIGHT * StrictMath.pow(context.getHorizonWork() / estimateWork(context), 2));
         // A tree that far outlasts its first estimate gives slots back, whatever the gaps of its open nodes promise.
         PoolTreeRecord tree = context.hints().getPoolTree();
         double expectedWork =
@@ -91,6 +94,11 @@ final class PoolTreeTasks implements TaskKind {
                         + context.scaleBudget(parameters.getPoolTreeBudget());
         double overrunFactor = Math.max(1, tree.getUsedWork() / (MAX_ESTIMATE_ERROR * expectedWork));
         return Math.min(weight, MAX_WEIGHT / (overrunFactor * overrunFactor) + MIN_WEIGHT);
+    }
+
+    @Override
+    public boolean isWithinReach(PlanningContext context) {
+        return hasRoot(context) && computeWeight(context) >= HORIZON_WEIGHT;
     }
 
     @Override

@@ -36,6 +36,12 @@ final class RepairTasks implements TaskKind {
         return context.scaleBudget(context.parameters().getMinPricingProverBudget());
     }
 
+    /** A pass is as large as the tree that it repairs. */
+    @Override
+    public boolean isWithinReach(PlanningContext context) {
+        return true;
+    }
+
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         RootProof proof = context.hints().getProof();

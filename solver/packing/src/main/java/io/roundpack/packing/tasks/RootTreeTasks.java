@@ -24,6 +24,12 @@ final class RootTreeTasks implements TaskKind {
         return "root_tree";
     }
 
+    /** No prover proposes a tree above {@code max_tree_seconds}. */
+    @Override
+    public boolean isWithinReach(PlanningContext context) {
+        return true;
+    }
+
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         RootProof proof = context.hints().getProof();

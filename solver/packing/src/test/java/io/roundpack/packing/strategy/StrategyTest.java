@@ -20,6 +20,7 @@ import io.roundpack.search.SearchState;
 import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,9 +34,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StrategyTest {
     private static final int HOST_COUNT = 200;
     private static final PackingNode ROOT = new RootTypes(RandomInstances.create(1, 1000, 5, 1000, 5)).getNode();
-    private static final FrontierSummary FRONTIER = new FrontierSummary(1, List.of());
+    private static final FrontierSummary FRONTIER = new FrontierSummary(1000, List.of());
 
-    private final Strategy strategy = new Strategy(ROOT, SolverParameters.getDefaultInstance(), Escalation.RULES);
+    private Strategy strategy = new Strategy(ROOT, SolverParameters.getDefaultInstance(), Escalation.RULES);
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -96,12 +97,81 @@ class StrategyTest {
         assertThat(conclusion.openedTrees()).hasSize(summary.contains("proposal") ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # stalled seconds | parameters | slots
+            1000 | | 400
+            4000 | | 103
+            14400 | | 8
+            1000000 | | 8
+            14400 | horizon_seconds: 3601 | 32
+            1000000 | use_all_workers: true | 400
+            """)
+    void aStalledSearchNarrows(long stalledSeconds, @Nullable String parameters, int expectedSlotCount)
+            throws IOException {
+        strategy = new Strategy(
+                ROOT, TextFormat.parse(parameters == null ? "" : parameters, SolverParameters.class), Escalation.RULES);
+
+        RoundRequest request = planStalledRound(stalledSeconds, 198, "");
+
+        assertThat(request.countSlots()).isEqualTo(expectedSlotCount);
+    }
+
+    @Test
+    void aRootTreeGetsTheSlotsThatStalledHeuristicsLose() throws IOException {
+        RoundRequest request =
+                planStalledRound(20_000, 197, "proof {certificate {bound: 198} work: 1e13 open_round_count: 9}");
+
+        assertThat(request.countHeuristicSlots()).isBetween(1, 8);
+        assertThat(request.boundTreeSlotCount()).isBetween(392, 399);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.12, 392, 400", "0.6, 0, 1"})
+    void aPoolTreeGetsThoseSlotsOnlyWithinReach(double gap, int minTreeSlotCount, int maxTreeSlotCount)
+            throws IOException {
+        RoundRequest request = planStalledRound(
+                20_000,
+                199,
+                "pool_tree {attempted_target: 199 root {target: 199 gap: %s level_gain: 0.01 pricing {prices: %s}}}"
+                        .formatted(gap, Collections.nCopies(1000, 1)));
+
+        assertThat(request.mainTreeSlotCount()).isBetween(minTreeSlotCount, maxTreeSlotCount);
+        assertThat(request.countHeuristicSlots()).isLessThanOrEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"198, 112", "199, 0"})
+    void stalledWorkAddsUpUntilTheGapChanges(int lowerBound, long expectedWork) throws IOException {
+        TaskSummary summary = strategy.combineSummaries(List.of(
+                TaskSummary.newBuilder().setWork(5).build(),
+                TaskSummary.newBuilder().setWork(7).build()));
+
+        RoundConclusion conclusion = strategy.concludeRound(
+                createState(lowerBound),
+                TextFormat.parse("gap: 2 stalled_work: 100", SearchHints.class),
+                FRONTIER,
+                summary);
+
+        assertThat(SearchHints.parseFrom(conclusion.hints()).getStalledWork()).isEqualTo(expectedWork);
+    }
+
     @Test
     void oneSlotIsSharedOverTheRounds() {
         assertThat(IntStream.range(0, 100)
                         .map(round -> SlotAllocator.countSlots(0.3, 1, round))
                         .sum())
                 .isBetween(29, 31);
+    }
+
+    private RoundRequest planStalledRound(long stalledSeconds, int lowerBound, String hints) throws IOException {
+        return planRound(
+                12,
+                400,
+                0,
+                lowerBound,
+                "phase: SEARCH search_round_count: 9 root_lp {objective: 197.2} stalled_work: %s %s"
+                        .formatted(stalledSeconds * WorkBudget.UNITS_PER_SECOND, hints));
     }
 
     private RoundRequest planRound(int round, int slotCount, long minBudget, int lowerBound, String hints)
