@@ -50,7 +50,8 @@ public record TreeForecast(double doneShare, double workerSeconds, int workerCou
     public String formatSentences() {
         return "By an estimate, the open tree is " + formatShare() + " done and needs " + formatValue(workerSeconds)
                 + " more worker-seconds. With " + workerCount + (workerCount == 1 ? " worker" : " workers")
-                + " on it alone, that takes a further deadline of " + formatTime() + ".";
+                + " on it alone, that takes " + formatTime()
+                + ". The tree gets all workers if that is within 30 minutes or the deadline that the run started with.";
     }
 
     private double computeSeconds() {

@@ -18,7 +18,11 @@ public final class ParameterParser {
         SolverParameters.Builder parameters = SolverParameters.newBuilder();
         for (String assignment : assignments) {
             try {
-                TextFormat.merge(assignment.replaceFirst("=([a-z_]+)$", "='$1'").replace('=', ':'), parameters);
+                TextFormat.merge(
+                        assignment
+                                .replaceFirst("^(disabled_kinds)=([a-z_]+)$", "$1='$2'")
+                                .replace('=', ':'),
+                        parameters);
             } catch (TextFormat.ParseException e) {
                 throw new IllegalArgumentException(
                         "The solver parameter (" + assignment + ") is invalid: " + e.getMessage(), e);

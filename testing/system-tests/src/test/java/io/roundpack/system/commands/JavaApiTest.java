@@ -10,15 +10,21 @@ import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.records.packing.SolverParameters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JavaApiTest extends CommandTestBase {
     @Test
@@ -39,6 +45,24 @@ class JavaApiTest extends CommandTestBase {
         assertThat(rounds).containsExactly(0, 1, 2);
         assertThat(result.stop().reason()).isEqualTo(StopReason.CANCELLED);
         assertThat(HARD_INSTANCE.checkResult(output).get("hosts").intValue()).isEqualTo(result.getHostCount());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, false, 1800", "120, true, 7200"})
+    void theRunStoresItsHorizonAndWhetherItUsesAllWorkers(
+            int deadlineMinutes, boolean usesAllWorkers, int expectedHorizon) throws IOException {
+        createRun(new SolveOptions()
+                        .setDeadline(Duration.ofMinutes(deadlineMinutes))
+                        .setUseAllWorkers(usesAllWorkers))
+                .close();
+
+        SolverParameters stored = ProblemRecord.parseFrom(OutputDirectory.readRunFile(output.directory())
+                        .getDefinition()
+                        .getSpec()
+                        .getProblem())
+                .getParameters();
+        assertThat(stored.getHorizonSeconds()).isEqualTo(expectedHorizon);
+        assertThat(stored.getUseAllWorkers()).isEqualTo(usesAllWorkers);
     }
 
     @Test
