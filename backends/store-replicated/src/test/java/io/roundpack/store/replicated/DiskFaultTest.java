@@ -104,7 +104,7 @@ class DiskFaultTest extends ReplicaFixture {
 
         assertThatThrownBy(() -> cluster.startAll(StartMode.CREATE))
                 .hasMessageContaining("Cannot load the log in " + cluster.getDirectory(0));
-        assertThat(listPacks(0)).hasSize(2);
+        assertHoldsAllPacks(0);
     }
 
     @Test

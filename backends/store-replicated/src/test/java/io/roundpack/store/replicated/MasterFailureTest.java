@@ -47,7 +47,7 @@ class MasterFailureTest extends ReplicaFixture {
             cluster.startMaster(index, StartMode.CREATE);
             cluster.waitForRecovery();
 
-            assertThat(listPacks(index)).hasSize(2 * acknowledgedCommits.size());
+            assertHoldsAllPacks(index);
         }
         assertNoCommitIsLost();
     }

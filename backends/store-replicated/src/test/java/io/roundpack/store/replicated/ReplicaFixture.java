@@ -14,9 +14,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
 import io.roundpack.store.Commit;
+import io.roundpack.store.PackId;
 import io.roundpack.store.PackLocation;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.SegmentFile.StoredEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,18 +86,29 @@ abstract class ReplicaFixture {
 
     /** Waits until the master has the two packs of each acknowledged commit and no other. */
     void waitForPacks(int index) {
-        await().ignoreExceptions()
-                .atMost(Duration.ofMinutes(1))
-                .until(() -> listPacks(index).size() == 2 * acknowledgedCommits.size());
+        await().ignoreExceptions().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertHoldsAllPacks(index));
+    }
+
+    /** A header alone proves nothing: its pack may be torn, or a second copy of another. */
+    void assertHoldsAllPacks(int index) throws IOException {
+        List<PackId> packIds = new ArrayList<>();
+        for (StoredEntry entry : listEntries(index)) {
+            packIds.add(entry.location().readPack(entry.id()).id());
+        }
+        assertThat(packIds).hasSize(2 * acknowledgedCommits.size()).doesNotHaveDuplicates();
     }
 
     /** Returns every pack that is on the master's disk, removed ones included. */
     List<PackLocation> listPacks(int index) throws IOException {
-        List<PackLocation> packs = new ArrayList<>();
+        return Lists.transform(listEntries(index), StoredEntry::location);
+    }
+
+    private List<StoredEntry> listEntries(int index) throws IOException {
+        List<StoredEntry> entries = new ArrayList<>();
         for (Path segment : listFiles(index, SEGMENTS)) {
-            SegmentFile.readEntries(segment).forEach(entry -> packs.add(entry.location()));
+            entries.addAll(SegmentFile.readEntries(segment));
         }
-        return packs;
+        return entries;
     }
 
     void saveDisk(int index) throws IOException {
