@@ -20,7 +20,7 @@ final class AdmissionQueue<T> {
     private static final int COMMITS_PER_LEVEL = 4;
     /** Enough jobs to keep the workers of a small cluster busy while their drivers merge and commit. */
     private static final int MIN_NEW_RUN_COUNT = 64;
-    /** A run's memory is known only once it is loaded, so this bounds the excess over the limit. */
+    /** Keeps the loads of a backlog from delaying the steps of the runs that have begun. */
     private static final int MAX_LOADING_COUNT = 64;
 
     /** A run that is still queued this long before its deadline is ended with its committed rounds. */
@@ -28,10 +28,10 @@ final class AdmissionQueue<T> {
     /** The runs that are queued ahead of it may have to be ended first. */
     private static final long EXPIRY_LEAD_NANOS_PER_RUN = Duration.ofMillis(2).toNanos();
 
-    private record Entry<T>(T driver, int level, long deadlineNanos, long expiryNanos, long sequenceNumber) {}
+    private record Entry<T>(
+            T driver, int level, long byteCount, long deadlineNanos, long expiryNanos, long sequenceNumber) {}
 
-    /** {@code byteCount} is zero until the run is loaded. */
-    private record Admission(int level, long byteCount) {}
+    private record Admission(int level, long byteCount, boolean loading) {}
 
     private final long maxByteCount;
     private final Map<T, Entry<T>> entries = new HashMap<>();
@@ -51,14 +51,19 @@ final class AdmissionQueue<T> {
         this.maxByteCount = maxByteCount;
     }
 
-    /** Queues {@code driver}, which gives up its admission if it has one. */
-    void addDriver(T driver, int commitCount, long deadlineNanos, long nowNanos) {
+    /**
+     * Queues {@code driver}, which gives up its admission if it has one.
+     *
+     * @param driverByteCount the memory that its admission reserves; zero if its spec has not been read
+     */
+    void addDriver(T driver, int commitCount, long driverByteCount, long deadlineNanos, long nowNanos) {
         removeDriver(driver);
         long leadNanos = Math.min(
                 MIN_EXPIRY_LEAD_NANOS + EXPIRY_LEAD_NANOS_PER_RUN * entries.size(), (deadlineNanos - nowNanos) / 2);
         Entry<T> entry = new Entry<>(
                 driver,
                 commitCount / COMMITS_PER_LEVEL,
+                driverByteCount,
                 deadlineNanos,
                 deadlineNanos - leadNanos,
                 nextSequenceNumber++);
@@ -87,7 +92,7 @@ final class AdmissionQueue<T> {
             if (next.level() == 0 && newRunCount >= MIN_NEW_RUN_COUNT + workerCount) {
                 break;
             }
-            setAdmission(next.driver(), new Admission(next.level(), 0));
+            setAdmission(next.driver(), new Admission(next.level(), next.byteCount(), /* loading= */ true));
             drivers.add(next.driver());
         }
         return drivers;
@@ -104,10 +109,22 @@ final class AdmissionQueue<T> {
         return drivers;
     }
 
+    /** Returns false if {@code driver} must be queued again, because others have taken the memory since its admission. */
+    boolean reserveMemory(T driver, long driverByteCount) {
+        Admission admission = admissions.get(driver);
+        if (admission == null || admission.byteCount() >= driverByteCount) {
+            return true;
+        } else if (byteCount - admission.byteCount() >= maxByteCount) {
+            return false;
+        }
+        setAdmission(driver, new Admission(admission.level(), driverByteCount, /* loading= */ true));
+        return true;
+    }
+
     /** Records the progress and the memory of {@code driver}, if it is admitted. */
     void updateDriver(T driver, int commitCount, long driverByteCount) {
         if (admissions.containsKey(driver)) {
-            setAdmission(driver, new Admission(commitCount / COMMITS_PER_LEVEL, Math.max(1, driverByteCount)));
+            setAdmission(driver, new Admission(commitCount / COMMITS_PER_LEVEL, driverByteCount, /* loading= */ false));
         }
     }
 
@@ -135,6 +152,6 @@ final class AdmissionQueue<T> {
     private void countAdmission(Admission admission, int sign) {
         byteCount += sign * admission.byteCount();
         newRunCount += admission.level() == 0 ? sign : 0;
-        loadingCount += admission.byteCount() == 0 ? sign : 0;
+        loadingCount += admission.loading() ? sign : 0;
     }
 }

@@ -70,6 +70,11 @@ final class DriverPool {
         List.copyOf(drivers.values()).forEach(HostedDriver::requestStop);
     }
 
+    /** Returns whether {@code driver} may decode its problem. Otherwise it must be queued again. */
+    synchronized boolean reserveMemory(HostedDriver driver) {
+        return queue.reserveMemory(driver, driver.getByteCount());
+    }
+
     /** Records a step of {@code driver}, and returns whether it must give its memory to a queued run. */
     synchronized boolean recordStep(HostedDriver driver, long byteCount) {
         queue.updateDriver(driver, driver.getCommitCount(), byteCount);
@@ -101,6 +106,7 @@ final class DriverPool {
         queue.addDriver(
                 driver,
                 driver.getCommitCount(),
+                driver.getByteCount(),
                 driver.getDeadlineNanos(),
                 context.ticker().read());
     }

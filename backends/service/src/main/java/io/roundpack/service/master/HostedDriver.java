@@ -38,7 +38,7 @@ import org.slf4j.MDC;
 final class HostedDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedDriver.class);
     /** The decoded problem, the verifier's copy of it and a round's state. See journal/admission.md. */
-    private static final int HEAP_BYTES_PER_SPEC_BYTE = 200;
+    static final int HEAP_BYTES_PER_SPEC_BYTE = 200;
 
     private static final String MEMORY_ADVICE =
             "Give the masters more memory and resume it, or solve it without a cluster.";
@@ -52,13 +52,14 @@ final class HostedDriver {
     private final boolean suspected;
 
     private volatile int commitCount;
+    private volatile long byteCount;
     private volatile boolean stopped;
     private volatile @Nullable Future<?> pendingResult;
     private volatile @Nullable IOException lastError;
     private volatile HeapAccounts.@Nullable Account account;
 
     // Only steps use these, and each step starts the next as its last action.
-    private long byteCount;
+    private boolean loadedAfterDeadline;
     private int failureCount;
     private boolean passedTrial;
 
@@ -83,6 +84,11 @@ final class HostedDriver {
 
     int getCommitCount() {
         return commitCount;
+    }
+
+    /** Returns the memory that the driver needs, or zero until it has read its spec. */
+    long getByteCount() {
+        return byteCount;
     }
 
     long getDeadlineNanos() {
@@ -135,19 +141,21 @@ final class HostedDriver {
             }
         } catch (IOException | ExecutionException e) {
             handleFailure(e instanceof IOException failure ? failure : new IOException(e.getCause()));
-        } catch (RuntimeException | InterruptedException | StackOverflowError e) {
-            LOGGER.error("The driver failed", e);
-            finishRun(CloseReason.forFailure(e.toString()));
         } catch (OutOfMemoryError e) {
             context.heapAccounts().handleOutOfMemory();
             LOGGER.error("The driver ran out of memory", e);
             requeueAfterFailure();
+        } catch (RuntimeException | InterruptedException | Error e) {
+            // The executor would discard it, and the run would stay open and admitted without a next step.
+            LOGGER.error("The driver failed", e);
+            finishRun(CloseReason.forFailure(e.toString()));
         } finally {
             MDC.remove("run_id");
         }
     }
 
     private void loadRun(boolean searches) throws IOException {
+        loadedAfterDeadline = context.ticker().read() > deadlineNanos;
         RunStore store = context.host().openStore(run.runId());
         if (lastError instanceof DiskFullException) {
             setLastError(null);
@@ -159,6 +167,10 @@ final class HostedDriver {
             var unused = pool.recordStep(this, spec.getSerializedSize());
             CompletableFuture<Boolean> exhaustsHeap = context.trial().startTrial(spec);
             continueAfter(exhaustsHeap, () -> finishTrial(exhaustsHeap.get(), searches));
+            return;
+        }
+        if (!pool.reserveMemory(this)) {
+            requeueRun(Duration.ZERO);
             return;
         }
         LOGGER.atInfo().addKeyValue("committed_rounds", commitCount).log("Starting the driver");
@@ -211,8 +223,7 @@ final class HostedDriver {
             finishRun(
                     new CloseReason(stop.outcome().stopReason(), stop.outcome().lastTaskError()));
         } else {
-            unloadRun();
-            pool.requeueDriver(this, Duration.ZERO);
+            requeueRun(Duration.ZERO);
         }
     }
 
@@ -236,7 +247,8 @@ final class HostedDriver {
                 && rejection.getReason() == WriteRejectedException.Reason.RUN_NOT_OPEN) {
             requestStop();
             unloadRun();
-        } else if (lastError != null && context.ticker().read() > deadlineNanos) {
+        } else if (lastError != null && loadedAfterDeadline) {
+            // This load needed no search to close the run, and has failed too.
             finishRun(CloseReason.forFailure(String.valueOf(error.getMessage())));
         } else {
             setLastError(error);
@@ -245,8 +257,12 @@ final class HostedDriver {
     }
 
     private void requeueAfterFailure() {
+        requeueRun(Backoff.computeDelay(failureCount++, context.random()));
+    }
+
+    private void requeueRun(Duration delay) {
         unloadRun();
-        pool.requeueDriver(this, Backoff.computeDelay(failureCount++, context.random()));
+        pool.requeueDriver(this, delay);
     }
 
     private void finishRun(CloseReason reason) {

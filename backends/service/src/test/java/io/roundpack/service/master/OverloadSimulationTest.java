@@ -125,6 +125,24 @@ class OverloadSimulationTest {
     }
 
     @Test
+    void aBacklogLoadsOnlyTheRunsThatFitTheMemory() {
+        int admittedCount = 3;
+        int specBytes = createDefinition("", SHORT_BUDGET).getSpec().getSerializedSize();
+        startCluster((long) admittedCount * HostedDriver.HEAP_BYTES_PER_SPEC_BYTE * specBytes, 1);
+        for (int index = 0; index < 100; index++) {
+            submitShortRun("run-" + index, DEADLINE);
+        }
+
+        cluster.advanceTime(Duration.ofSeconds(30));
+
+        assertThat(leader.runs.values())
+                .extracting(run -> run.closeReason)
+                .containsOnly(new CloseReason(StopReason.MAX_ROUNDS, ""));
+        assertThat(leader.peakJobCount).as("other jobs at a submission").isEqualTo(admittedCount - 1);
+        assertThat(leader.driverStartCount).isEqualTo(leader.runs.size());
+    }
+
+    @Test
     void aNewRunDoesNotWaitForTheTasksOfALongOne() {
         startCluster(AMPLE_HEAP_BYTES, 1);
         RunDefinition.Builder open = createDefinition("long", LONG_BUDGET).toBuilder();

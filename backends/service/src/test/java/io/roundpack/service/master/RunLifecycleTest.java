@@ -70,6 +70,19 @@ class RunLifecycleTest extends MasterFixture {
     }
 
     @Test
+    void anErrorInADriverFailsItsRun() throws IOException {
+        loadListener = definition -> {
+            throw new NoClassDefFoundError("planted");
+        };
+
+        submitRun("run", 1);
+
+        RunStatus status = waitForStop("run");
+        assertThat(status.getStop().getReason()).isEqualTo(StopReason.FAILED);
+        assertThat(status.getCause()).contains("planted");
+    }
+
+    @Test
     void aSubmissionWithAnotherInputOrCodeVersionChangesNothing() throws IOException {
         submitRun("run", 0);
         RunDefinition.Builder otherVersion = createDefinition("other");
