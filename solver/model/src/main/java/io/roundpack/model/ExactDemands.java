@@ -1,6 +1,11 @@
 package io.roundpack.model;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -48,6 +53,43 @@ public final class ExactDemands {
             }
         }
         return new Instance(instance.copyCapacities(), demands, groups);
+    }
+
+    /**
+     * Lowers demands of each item that exceeds {@code resource} only through rounding, until it equals the capacity. The
+     * item then shares a host only with demands of 0, so a placement still fits the exact demands.
+     *
+     * @param quantities returns the exact demand of a VM, in the unit of {@code resource}
+     */
+    public static void fitItems(List<Vm> vms, int dimension, Resource resource, Function<Vm, BigDecimal> quantities) {
+        int[] itemByVm = ItemMerger.assignItems(vms);
+        BigDecimal usableQuantity = resource.computeUsableQuantity();
+        for (List<Integer> indexes : IntStream.range(0, vms.size())
+                .boxed()
+                .collect(groupingBy(index -> itemByVm[index]))
+                .values()) {
+            List<Vm> members = indexes.stream().map(vms::get).toList();
+            BigInteger excess =
+                    Workload.sumDemands(members, dimension).subtract(resource.scaleQuantity(usableQuantity));
+            if (excess.signum() <= 0 || !fitsExactly(members, resource, quantities)) {
+                continue;
+            }
+            // The demands that are rounded down fit, so the excess reaches 0.
+            for (int index : indexes) {
+                Vm vm = vms.get(index);
+                long floor = resource.scaleQuantity(quantities.apply(vm)).longValueExact();
+                if (excess.signum() > 0 && floor < vm.demands().get(dimension)) {
+                    vms.set(index, vm.withDemand(dimension, floor));
+                    excess = excess.subtract(BigInteger.ONE);
+                }
+            }
+        }
+    }
+
+    /** Returns whether the {@code quantities} of {@code vms} fit the usable capacity together. */
+    public static boolean fitsExactly(List<Vm> vms, Resource resource, Function<Vm, BigDecimal> quantities) {
+        BigDecimal total = vms.stream().map(quantities).reduce(BigDecimal.ZERO, BigDecimal::add);
+        return total.compareTo(resource.computeUsableQuantity()) <= 0;
     }
 
     private static int getMaxError(Workload workload, int dimension) {

@@ -54,7 +54,12 @@ public record Resource(
 
     /** Returns hostCapacity * overcommit - agentDemand, scaled: the load that a host may have while VMs move. */
     public BigInteger computeLoadLimit() {
-        return scaleQuantity(hostCapacity.multiply(overcommit).subtract(agentDemand));
+        return scaleQuantity(computeLimitQuantity());
+    }
+
+    /** Returns {@link #computeLoadLimit} exactly, in {@code unit}. */
+    BigDecimal computeLimitQuantity() {
+        return hostCapacity.multiply(overcommit).subtract(agentDemand);
     }
 
     /** Returns floor(quantity * scale). */

@@ -1,10 +1,5 @@
 package io.roundpack.model;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a plan means for one unplanned VM: a row of unplanned.csv.
  *
- * @param targetHost for a stopped VM that is relocated, a host with storage for it in the final placement, if any has
+ * @param targetHost for a stopped VM that is relocated, a host with storage for it, if any has
  */
 public record UnplannedAction(
         UnplannedVm vm, Kind kind, @Nullable String targetHost) {
@@ -24,7 +19,7 @@ public record UnplannedAction(
         STAY,
         /** An agent, or the record of a finished job, ends with its host. */
         STOP,
-        /** Its host is powered off or in maintenance, or has no storage left for it. */
+        /** Its host is powered off or in maintenance, or has no storage left for it during or after the moves. */
         RELOCATE
     }
 
@@ -35,71 +30,43 @@ public record UnplannedAction(
         }
         Map<String, HostAction.Kind> hostActions = new HashMap<>();
         plan.listHostActions().forEach(action -> hostActions.put(action.hostName(), action.kind()));
-        Map<String, List<BigDecimal>> residuals = computeResiduals(plan);
+        FreeStorage storage = new FreeStorage(plan);
         List<UnplannedAction> actions = new ArrayList<>();
         for (UnplannedVm vm : workload.getUnplannedVms()) {
-            HostAction.Kind hostAction = hostActions.get(vm.host());
-            List<BigDecimal> residual = residuals.get(vm.host());
             Kind kind = Kind.STAY;
-            if (hostAction == HostAction.Kind.POWER_OFF || hostAction == HostAction.Kind.MAINTENANCE) {
+            if (isEvacuated(hostActions.get(vm.host()))) {
                 kind = vm.kind() == UnplannedVm.Kind.AGENT || vm.kind() == UnplannedVm.Kind.FINISHED
                         ? Kind.STOP
                         : Kind.RELOCATE;
-            } else if (vm.kind() == UnplannedVm.Kind.STOPPED
-                    && residual != null
-                    && !subtractIfFits(vm.demands(), residual)) {
+            } else if (vm.kind() == UnplannedVm.Kind.STOPPED && !storage.reserveStorage(vm, vm.host(), false)) {
                 kind = Kind.RELOCATE;
             }
             actions.add(new UnplannedAction(vm, kind, null));
         }
         Deque<String> targets = new ArrayDeque<>(plan.getHostNames());
         actions.replaceAll(action -> action.kind == Kind.RELOCATE && action.vm.kind() == UnplannedVm.Kind.STOPPED
-                ? new UnplannedAction(action.vm, action.kind, assignTarget(action.vm, targets, residuals))
+                ? new UnplannedAction(
+                        action.vm,
+                        action.kind,
+                        assignTarget(action.vm, !isEvacuated(hostActions.get(action.vm.host())), targets, storage))
                 : action);
         return actions;
     }
 
-    /** Returns the usable capacity that the placement leaves on each of its hosts, at the host's real size. */
-    private static Map<String, List<BigDecimal>> computeResiduals(Plan plan) {
-        Workload workload = plan.getWorkload();
-        ListMultimap<String, Vm> vmsByHost = ArrayListMultimap.create();
-        for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
-            vmsByHost.put(plan.getHostOfVm(vmIndex), workload.getVms().get(vmIndex));
-        }
-        Map<String, List<BigDecimal>> residuals = new HashMap<>();
-        for (String host : plan.getHostNames()) {
-            List<BigDecimal> residual = new ArrayList<>();
-            for (Resource resource : workload.getHostResources(host)) {
-                residual.add(resource.computeUsableQuantity()
-                        .subtract(resource.toQuantity(Workload.sumDemands(vmsByHost.get(host), residual.size()))));
-            }
-            residuals.put(host, residual);
-        }
-        return residuals;
+    private static boolean isEvacuated(HostAction.@Nullable Kind hostAction) {
+        return hostAction == HostAction.Kind.POWER_OFF || hostAction == HostAction.Kind.MAINTENANCE;
     }
 
     /** Tries {@code targets} round-robin, so that the VMs do not all have to start on one host. */
     private static @Nullable String assignTarget(
-            UnplannedVm vm, Deque<String> targets, Map<String, List<BigDecimal>> residuals) {
+            UnplannedVm vm, boolean movesFirst, Deque<String> targets, FreeStorage storage) {
         for (int attempt = 0; attempt < targets.size(); attempt++) {
             String host = targets.remove();
             targets.add(host);
-            if (subtractIfFits(vm.demands(), requireNonNull(residuals.get(host)))) {
+            if (storage.reserveStorage(vm, host, movesFirst)) {
                 return host;
             }
         }
         return null;
-    }
-
-    private static boolean subtractIfFits(List<BigDecimal> demands, List<BigDecimal> residual) {
-        for (int dimension = 0; dimension < demands.size(); dimension++) {
-            if (demands.get(dimension).compareTo(residual.get(dimension)) > 0) {
-                return false;
-            }
-        }
-        for (int dimension = 0; dimension < demands.size(); dimension++) {
-            residual.set(dimension, residual.get(dimension).subtract(demands.get(dimension)));
-        }
-        return true;
     }
 }

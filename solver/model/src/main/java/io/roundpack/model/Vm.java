@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,12 @@ public record Vm(
     /** Returns the quoted name and the row, for messages. */
     public String formatReference() {
         return BadInputException.quoteText(name) + " (row " + row + ")";
+    }
+
+    Vm withDemand(int dimension, long demand) {
+        List<Long> newDemands = new ArrayList<>(demands);
+        newDemands.set(dimension, demand);
+        return new Vm(name, row, newDemands, affinityGroup, antiAffinityGroups, currentHost, pinned);
     }
 
     public Vm withPin() {

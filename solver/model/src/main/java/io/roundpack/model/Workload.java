@@ -183,13 +183,13 @@ public final class Workload {
 
     /** Returns the caveat that every statement of a bound needs if some hosts have more room than is planned for. */
     public Optional<String> describeHostSizes() {
-        List<Host> usableHosts = hosts.stream().filter(Host::acceptsVms).toList();
         List<String> sizes = new ArrayList<>();
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             Resource resource = resources.get(dimension);
             Map<String, BigDecimal> agentDemands = UnplannedVm.sumAgentDemands(unplannedVms, dimension);
             boolean hasLargerHost = false;
-            for (Host host : usableHosts) {
+            // A host that accepts no VM has capacities only if its excluded rows exceed the planned size.
+            for (Host host : hosts) {
                 hasLargerHost |= !host.capacities().isEmpty()
                         && host.capacities().get(dimension).compareTo(resource.hostCapacity()) > 0;
                 hasLargerHost |= host.state() == Host.State.ON

@@ -2,7 +2,9 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.Iterables;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Resource;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Chooses the host size that one cluster is planned for, and builds its workload. */
@@ -40,20 +43,28 @@ final class ClusterBuilder {
      * @throws BadInputException if the cluster has no placement
      */
     Workload buildWorkload(InputSource source, RowRoles roles) {
-        removeFilledHosts(roles);
+        Set<String> filledHosts = removeFilledHosts(roles);
         vms.replaceAll(vm -> vm.currentHost() != null && roles.isPinned(vm.row()) ? vm.withPin() : vm);
         List<Resource> resources = selectResources();
+        for (int dimension = 0; dimension < columns.size(); dimension++) {
+            ResourceColumn column = columns.get(dimension);
+            if (column.isRounded()) {
+                ExactDemands.fitItems(vms, dimension, resources.get(dimension), column::parseQuantity);
+            }
+        }
         checkDemands(resources);
         return new Workload(
                 source,
                 resources,
                 vms,
-                inventory.stream().map(host -> limitCapacities(host, resources)).toList(),
+                inventory.stream()
+                        .map(host -> limitCapacities(host, resources, filledHosts))
+                        .toList(),
                 unplannedVms);
     }
 
-    /** A host whose excluded rows alone exceed the planned size has no room for any other VM. */
-    private void removeFilledHosts(RowRoles roles) {
+    /** Closes and returns the hosts whose excluded rows alone exceed the planned size. */
+    private Set<String> removeFilledHosts(RowRoles roles) {
         Map<String, List<Vm>> excludedVms = new LinkedHashMap<>();
         for (Vm vm : vms) {
             if (vm.currentHost() != null && roles.isExcluded(vm.row())) {
@@ -66,9 +77,8 @@ final class ClusterBuilder {
         excludedVms
                 .values()
                 .removeIf(hostVms -> IntStream.range(0, resources.size())
-                        .allMatch(dimension ->
-                                Workload.sumDemands(hostVms, dimension).compareTo(getCapacity(resources.get(dimension)))
-                                        <= 0));
+                        .allMatch(dimension -> ExactDemands.fitsExactly(
+                                hostVms, resources.get(dimension), columns.get(dimension)::parseQuantity)));
         List<BigDecimal> noDemands = Collections.nCopies(columns.size(), BigDecimal.ZERO);
         excludedVms.forEach((host, hostVms) -> hostVms.forEach(vm ->
                 unplannedVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands))));
@@ -76,6 +86,29 @@ final class ClusterBuilder {
         vms.removeIf(vm -> roles.isExcluded(vm.row()) && excludedVms.containsKey(vm.currentHost()));
         inventory.replaceAll(
                 host -> excludedVms.containsKey(host.name()) ? host.withState(Host.State.UNAVAILABLE) : host);
+        checkAffinityGroups(Iterables.concat(excludedVms.values()));
+        return excludedVms.keySet();
+    }
+
+    /** No VM of the placement can join or stay with one of {@code immovableVms}. */
+    private void checkAffinityGroups(Iterable<Vm> immovableVms) {
+        Map<String, Vm> immovableVmByGroup = new HashMap<>();
+        for (Vm vm : immovableVms) {
+            if (vm.affinityGroup() != null) {
+                immovableVmByGroup.putIfAbsent(vm.affinityGroup(), vm);
+            }
+        }
+        List<String> problems = new ArrayList<>();
+        for (Vm vm : vms) {
+            Vm immovableVm = immovableVmByGroup.remove(vm.affinityGroup());
+            if (immovableVm != null) {
+                problems.add("affinity_group " + quoteText(String.valueOf(vm.affinityGroup()))
+                        + " requires one host for VM " + vm.formatReference() + " and the excluded "
+                        + immovableVm.formatReference() + ", but the excluded rows alone overload host "
+                        + quoteText(String.valueOf(immovableVm.currentHost())) + ". Exclude all of the group or none.");
+            }
+        }
+        BadInputException.checkNoProblems(problems);
     }
 
     /** Returns for each resource the smallest capacity of a usable host, and the largest demand of one host's agents. */
@@ -143,8 +176,8 @@ final class ClusterBuilder {
                 : CapacityPolicy.createOversizeError(cell, resource);
     }
 
-    /** Keeps the capacities only of a usable host that is larger than the planned size. */
-    private static Host limitCapacities(Host host, List<Resource> resources) {
+    /** Keeps the capacities only of a host that is larger than the planned size, and is usable or was closed for that size. */
+    private static Host limitCapacities(Host host, List<Resource> resources, Set<String> filledHosts) {
         List<BigDecimal> capacities = new ArrayList<>();
         boolean isLarger = false;
         for (BigDecimal capacity : host.capacities()) {
@@ -152,6 +185,7 @@ final class ClusterBuilder {
             isLarger |= capacity.compareTo(plannedCapacity) > 0;
             capacities.add(capacity.max(plannedCapacity));
         }
-        return new Host(host.name(), host.state(), isLarger && host.acceptsVms() ? capacities : List.of());
+        boolean isRelevant = host.acceptsVms() || filledHosts.contains(host.name());
+        return new Host(host.name(), host.state(), isLarger && isRelevant ? capacities : List.of());
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.roundpack.model.Resource;
+import io.roundpack.model.Vm;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -62,7 +63,8 @@ record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded, 
     void reportOversizeDemands(InputErrors errors) {
         long capacity = resource.computeUsableCapacity();
         for (int index = 0; index < cells.size(); index++) {
-            if (demands.get(index) > capacity) {
+            if (demands.get(index) > capacity
+                    && parser.parseDemand(cells.get(index)).compareTo(resource.computeUsableQuantity()) > 0) {
                 errors.addError(CapacityPolicy.createOversizeError(cells.get(index), resource));
             }
         }
@@ -84,6 +86,11 @@ record ResourceColumn(Resource resource, List<Long> demands, boolean isRounded, 
             }
         }
         return allDemands;
+    }
+
+    /** Returns the exact demand of {@code vm}, in the resource's unit. */
+    BigDecimal parseQuantity(Vm vm) {
+        return parser.parseDemand(getCell(vm.row()));
     }
 
     Cell getCell(int row) {

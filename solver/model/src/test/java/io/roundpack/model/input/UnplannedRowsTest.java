@@ -6,16 +6,23 @@ import static io.roundpack.model.WorkloadFixture.readCsv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Plan.Migration;
+import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.model.files.PlanCsv;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** No host is filled or powered off in ignorance of a row that names it. */
 class UnplannedRowsTest {
@@ -64,6 +71,53 @@ class UnplannedRowsTest {
         assertThat(listActions(workload, "h1", "h1"))
                 .containsExactly("h1,keep", "h2,unchanged", "large,immovable,h2,stay,");
         assertThatThrownBy(() -> listActions(workload, "h2", "h2")).hasMessageContaining("unavailable");
+    }
+
+    @Test
+    void affinityGroupIsNotSeparatedFromAnImmovableRow() {
+        String rows = "name,cpu,current_host,team,affinity_group/a,2,h1,us,/large,40,h2,other,g/b,2,h2,";
+
+        assertThatThrownBy(() -> readRows(rows + "us,g", EXCLUDE_OTHERS))
+                .hasMessageContainingAll("affinity_group \"g\"", "\"b\" (row 4)", "\"large\" (row 3)", "host \"h2\"");
+        assertThat(listVmNames(readRows(rows + "other,g", EXCLUDE_OTHERS))).containsExactly("a");
+    }
+
+    @Test
+    void boundsHaveTheSizeCaveatIfTheOnlyLargerHostIsClosedForItsExcludedRows(@TempDir Path directory)
+            throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts.csv"), "name,cpu\nh1,10\nh2,40\n");
+        Workload workload = readRows(
+                "name,cpu,current_host,team/a,1,h1,us/b,1,h2,us/large,12,h2,other",
+                createOptions(
+                        "cpu=40",
+                        reading -> reading.setExclude(List.of("team=other")).setHostsFile(hostsFile.toString())));
+
+        assertThat(workload.describeHostSizes()).get().asString().contains("cpu 10", "that size only");
+    }
+
+    @Test
+    void stoppedVmMustLeaveAHostThatIsOutOfStorageDuringTheMoves() {
+        Workload workload = readRows(
+                V_INFO + "a,poweredOn,,,1,40,e1/b,poweredOn,,,1,40,e2/s,poweredOff,,,1,50,e1/c,poweredOn,,,1,1,e3",
+                RVTOOLS);
+        Plan swap = new Plan(workload, List.of("e2", "e1", "e3"));
+
+        assertThat(swap.withMigrations(List.of(new Migration("a", "e1", "e2", 1), new Migration("b", "e2", "e1", 2)))
+                        .listVmsToRelocate())
+                .isEmpty();
+        assertThat(swap.withMigrations(List.of(new Migration("b", "e2", "e1", 1), new Migration("a", "e1", "e2", 2)))
+                        .listUnplannedActions())
+                .extracting(UnplannedAction::kind, UnplannedAction::targetHost)
+                .containsExactly(tuple(UnplannedAction.Kind.RELOCATE, "e2"));
+    }
+
+    @Test
+    void stoppedVmThatMustMoveFirstGetsNoTargetThatIsStillFull() {
+        Workload workload = readRows(
+                V_INFO + "a,poweredOn,,,1,9,e1/b,poweredOn,,,1,60,e2/c,poweredOn,,,1,1,e2/s,poweredOff,,,1,50,e1",
+                RVTOOLS);
+
+        assertThat(listActions(workload, "e1", "e1", "e2")).endsWith("s,stopped,e1,relocate,");
     }
 
     @Test

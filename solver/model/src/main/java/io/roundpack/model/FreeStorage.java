@@ -1,0 +1,116 @@
+package io.roundpack.model;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.collect.Maps;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The capacity that a plan leaves for stopped VMs on each host, at its real size. The plan itself ignores them. */
+final class FreeStorage {
+    private final Workload workload;
+
+    /** The least that is free when a VM arrives or in the final placement. A host that has neither is absent. */
+    private final Map<String, BigDecimal[]> residuals = new HashMap<>();
+
+    /** What is free before the first move, beside the stopped VMs of that time. */
+    private final Map<String, BigDecimal[]> initialResiduals = new HashMap<>();
+
+    FreeStorage(Plan plan) {
+        workload = plan.getWorkload();
+        Map<String, List<Vm>> vmsByHost = new HashMap<>(workload.getVms().stream()
+                .filter(vm -> vm.currentHost() != null)
+                .collect(groupingBy(Vm::currentHost)));
+        for (String host : plan.getHostNames()) {
+            initialResiduals.put(host, computeResidual(host, vmsByHost.getOrDefault(host, List.of()), false));
+        }
+        workload.getUnplannedVms().stream()
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                .forEach(vm -> subtractDemands(vm, initialResiduals.get(vm.host())));
+        if (plan.isOrdered()) {
+            replayMigrations(plan.listMigrations(), vmsByHost);
+        }
+        IntStream.range(0, workload.getVms().size())
+                .boxed()
+                .collect(groupingBy(plan::getHostOfVm))
+                .forEach((host, indexes) -> lowerResidual(
+                        host, indexes.stream().map(workload.getVms()::get).toList(), true));
+    }
+
+    /**
+     * Takes the storage of {@code vm} from {@code host}, or returns false if it does not fit.
+     *
+     * @param movesFirst whether the VM arrives before the plan's first move
+     */
+    boolean reserveStorage(UnplannedVm vm, String host, boolean movesFirst) {
+        if (!fitsResidual(vm, residuals.get(host)) || (movesFirst && !fitsResidual(vm, initialResiduals.get(host)))) {
+            return false;
+        }
+        subtractDemands(vm, residuals.get(host));
+        if (movesFirst) {
+            subtractDemands(vm, initialResiduals.get(host));
+        }
+        return true;
+    }
+
+    /** A VM occupies both its hosts until its step ends. */
+    private void replayMigrations(List<Plan.Migration> migrations, Map<String, List<Vm>> vmsByHost) {
+        Map<String, Vm> vmsByName = Maps.uniqueIndex(workload.getVms(), Vm::name);
+        for (List<Plan.Migration> step : migrations.stream()
+                .collect(groupingBy(Plan.Migration::step, TreeMap::new, toList()))
+                .values()) {
+            for (Plan.Migration migration : step) {
+                List<Vm> targetVms = vmsByHost.computeIfAbsent(migration.toHost(), host -> new ArrayList<>());
+                targetVms.add(requireNonNull(vmsByName.get(migration.vmName())));
+                lowerResidual(migration.toHost(), targetVms, false);
+            }
+            for (Plan.Migration migration : step) {
+                requireNonNull(vmsByHost.get(migration.fromHost())).remove(vmsByName.get(migration.vmName()));
+            }
+        }
+    }
+
+    private void lowerResidual(String host, List<Vm> vms, boolean isFinal) {
+        residuals.merge(host, computeResidual(host, vms, isFinal), (least, residual) -> {
+            Arrays.setAll(least, dimension -> least[dimension].min(residual[dimension]));
+            return least;
+        });
+    }
+
+    /** Headroom may be used until the placement is final. */
+    private BigDecimal[] computeResidual(String host, List<Vm> vms, boolean isFinal) {
+        List<Resource> resources = workload.getHostResources(host);
+        BigDecimal[] residual = new BigDecimal[resources.size()];
+        Arrays.setAll(residual, dimension -> {
+            Resource resource = resources.get(dimension);
+            BigDecimal limit = isFinal ? resource.computeUsableQuantity() : resource.computeLimitQuantity();
+            return limit.subtract(resource.toQuantity(Workload.sumDemands(vms, dimension)));
+        });
+        return residual;
+    }
+
+    /** A demand of 0 also fits a resource that is overloaded. */
+    private static boolean fitsResidual(UnplannedVm vm, BigDecimal @Nullable [] residual) {
+        return residual == null
+                || IntStream.range(0, residual.length)
+                        .allMatch(dimension ->
+                                vm.demands().get(dimension).compareTo(residual[dimension].max(BigDecimal.ZERO)) <= 0);
+    }
+
+    private static void subtractDemands(UnplannedVm vm, BigDecimal @Nullable [] residual) {
+        if (residual != null) {
+            Arrays.setAll(
+                    residual,
+                    dimension -> residual[dimension].subtract(vm.demands().get(dimension)));
+        }
+    }
+}
