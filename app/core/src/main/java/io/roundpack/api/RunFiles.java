@@ -56,6 +56,8 @@ final class RunFiles {
         }
         RunDefinition.Builder definition = RunDefinition.newBuilder();
         options.maxGap.ifPresent(definition::setMaxGap);
+        definition.setMovesLimited(
+                workload.hasCurrentHosts() && options.moveLimits.maxMoves().isPresent());
         if (ExactDemands.isRounded(workload)) {
             definition.setBoundLimit(ArithmeticBound.computeBound(workload));
         }

@@ -16,7 +16,7 @@ import java.util.Optional;
  *
  * @param locked whether a command is using the directory
  * @param lastRound the last committed round
- * @param hostCount the hosts of the result, or else of the last round
+ * @param hostCount the hosts of the result, or else of the last round if they are known
  * @param bound that of the result, or else what the last round claims for the exact demands
  * @param stop present if the result files describe the last round
  */
@@ -39,9 +39,18 @@ public record DirectoryStatus(
                 runFile,
                 locked,
                 lastRound,
-                stored.map(ResultRecord::getHostCount).or(() -> lastRound.map(RoundReport::getDeliveredObjective)),
+                stored.map(ResultRecord::getHostCount)
+                        .or(() -> lastRound.flatMap(round ->
+                                findHostCount(round, runFile.getDefinition().getMovesLimited()))),
                 stored.flatMap(StoredResult::findBound).or(() -> lastRound.map(round -> limitBound(runFile, round))),
                 stored.map(StoredResult::getStop));
+    }
+
+    /** Returns the hosts of the plan of {@code round}. Under a limit on moves, the incumbent need not be reachable. */
+    public static Optional<Integer> findHostCount(RoundReport round, boolean movesLimited) {
+        return movesLimited && round.refinement().getDeliveredObjective() == 0
+                ? Optional.empty()
+                : Optional.of(round.getDeliveredObjective());
     }
 
     private static CheckedBound limitBound(RunFile runFile, RoundReport round) {

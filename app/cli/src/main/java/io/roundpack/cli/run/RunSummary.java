@@ -61,13 +61,14 @@ record RunSummary(
         Optional<RoundReport> lastRound = status.hasLastManifest()
                 ? Optional.of(RoundReport.fromManifest(status.getLastManifest()))
                 : Optional.empty();
-        Optional<Integer> hostCount = lastRound.map(RoundReport::getDeliveredObjective);
+        Optional<Integer> hostCount =
+                lastRound.flatMap(round -> DirectoryStatus.findHostCount(round, status.getMovesLimited()));
         Optional<CheckedBound> bound = lastRound.map(round -> CheckedBound.createUnchecked(
                 status.hasBoundLimit() ? Math.min(round.lowerBound(), status.getBoundLimit()) : round.lowerBound()));
         if (lastRound.isPresent()) {
             stop = stop.map(value -> value.limitClaim(
                     lastRound.get(),
-                    hostCount.orElseThrow(),
+                    hostCount.orElse(Integer.MAX_VALUE),
                     bound.orElseThrow().hostCount()));
         }
         return new RunSummary(
@@ -114,11 +115,12 @@ record RunSummary(
         fields.put("cause", cause);
         lastRound.ifPresent(round -> {
             int lowerBound = bound.orElseThrow().hostCount();
-            int gap = hostCount.orElseThrow() - lowerBound;
-            fields.put("status", gap == 0 ? "optimal" : "feasible");
-            fields.put("hosts", hostCount.orElseThrow());
+            hostCount.ifPresent(count -> {
+                fields.put("status", count == lowerBound ? "optimal" : "feasible");
+                fields.put("hosts", count);
+            });
             fields.put("lower_bound", lowerBound);
-            fields.put("gap", gap);
+            hostCount.ifPresent(count -> fields.put("gap", count - lowerBound));
             fields.put(
                     "proof_check",
                     Ascii.toLowerCase(bound.orElseThrow().status().name()));

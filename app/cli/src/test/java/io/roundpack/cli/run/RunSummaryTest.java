@@ -28,6 +28,16 @@ class RunSummaryTest {
     }
 
     @Test
+    void underAMoveLimitTheHostsAreUnknownUntilAPlanIsSelected() {
+        assertThat(RunSummary.fromCluster(status.setMovesLimited(true).build()).toFields())
+                .containsAllEntriesOf(Map.of("lower_bound", 8, "stop_reason", "max_moves"))
+                .doesNotContainKeys("status", "hosts", "gap");
+        status.getLastManifestBuilder().getRefinementBuilder().setDeliveredObjective(8);
+        assertThat(RunSummary.fromCluster(status.build()).toFields())
+                .containsAllEntriesOf(Map.of("status", "optimal", "hosts", 8, "stop_reason", "optimal"));
+    }
+
+    @Test
     void theBoundHoldsForTheExactDemands() {
         assertThat(RunSummary.fromCluster(status.setBoundLimit(7).build()).toFields())
                 .containsAllEntriesOf(Map.of("status", "feasible", "lower_bound", 7, "stop_reason", "rounded_demands"));

@@ -122,6 +122,7 @@ final class RunQueries {
                 .setRunId(run.runId())
                 .setMillisSinceStop(run.timeSinceClose().toMillis())
                 .setRemainingMillis(run.remainingTime().toMillis())
+                .setMovesLimited(metadata.getMovesLimited())
                 .setMaxRound(metadata.getMaxRound())
                 .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())
                 .setCommitCount(run.commitCount());

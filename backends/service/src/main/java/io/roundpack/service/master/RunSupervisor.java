@@ -129,7 +129,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 "The run has %s bytes, but the cluster accepts at most %s.",
                 definition.getSerializedSize(),
                 policy.getMaxDefinitionBytes());
-        RunMetadata.Builder metadata = RunMetadata.newBuilder();
+        RunMetadata.Builder metadata = RunMetadata.newBuilder().setMovesLimited(definition.getMovesLimited());
         if (definition.hasBoundLimit()) {
             metadata.setBoundLimit(definition.getBoundLimit());
         }
