@@ -37,6 +37,11 @@ def compute_usable_quantity(resource):
     return (resource["host_capacity"] - resource.get("reserved", 0)) * usable_fraction - resource.get("agent_demand", 0)
 
 
+def compute_limit_quantity(resource):
+    """Returns the load that a host may have while VMs move."""
+    return resource["host_capacity"] * resource["overcommit"] - resource.get("agent_demand", 0)
+
+
 def compute_capacity(resource):
     return math.floor(compute_usable_quantity(resource) * resource["scale"])
 
@@ -109,8 +114,7 @@ def check_target(resources, host, vms, arriving_vm):
     move, uses_headroom = f"the move of {arriving_vm['name']!r} to {host!r}", False
     for dimension, resource in enumerate(resources):
         load = sum(vm["demands"][dimension] for vm in vms)
-        unscaled_limit = resource["host_capacity"] * resource["overcommit"] - resource.get("agent_demand", 0)
-        limit = unscaled_limit * resource["scale"]
+        limit = compute_limit_quantity(resource) * resource["scale"]
         check_condition(load <= limit, f"{move} exceeds capacity x overcommit: {resource['name']} {load} > {limit}")
         uses_headroom |= load > compute_capacity(resource)
     groups = set(arriving_vm["anti_affinity_groups"])
@@ -120,10 +124,13 @@ def check_target(resources, host, vms, arriving_vm):
 
 
 def replay_moves(instance, result, moves, final_hosts):
-    """Executes the rows of migrations.csv by the rules of docs/planning.md, and returns how many use headroom."""
+    """Executes the rows of migrations.csv by the rules of docs/planning.md.
+
+    Returns how many use headroom, and the greatest loads that each target has when a VM arrives.
+    """
     vms = {vm["name"]: vm for vm in instance["vms"] if vm.get("current_host") is not None}
     host_by_name = {name: vm["current_host"] for name, vm in vms.items()}
-    vms_by_host, names_by_group, headroom_move_count = defaultdict(dict), defaultdict(set), 0
+    vms_by_host, names_by_group, headroom_move_count, peak_loads = defaultdict(dict), defaultdict(set), 0, {}
     for name, vm in vms.items():
         vms_by_host[vm["current_host"]][name] = vm
         names_by_group[vm.get("affinity_group")].add(name)
@@ -138,6 +145,8 @@ def replay_moves(instance, result, moves, final_hosts):
             check_condition(target not in closed_hosts, f"step {step}: {target!r} is in maintenance or unavailable")
             targets[name], vms_by_host[target][name] = target, vms[name]
             headroom_move_count += check_target(real_resources[target], target, vms_by_host[target].values(), vms[name])
+            loads = list(map(sum, zip(*(vm["demands"] for vm in vms_by_host[target].values()))))
+            peak_loads[target] = list(map(max, loads, peak_loads.get(target, loads)))
             for host in (source, target):
                 moving_vms_by_host[host].append(vms[name])
         for host, moving_vms in moving_vms_by_host.items():
@@ -155,7 +164,7 @@ def replay_moves(instance, result, moves, final_hosts):
             host_by_name[name] = target
     for name, host in host_by_name.items():
         check_condition(host == final_hosts[name], f"migrations.csv does not take VM {name!r} to {final_hosts[name]!r}")
-    return headroom_move_count
+    return headroom_move_count, peak_loads
 
 
 def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
@@ -187,39 +196,60 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
     return actions
 
 
-def check_storage(instance, host_by_name, stopped_rows):
-    """Checks the rows of stopped VMs, each with its demands and whether its host is emptied, against the placement."""
-    real_resources = list_real_resources(instance)
-    residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in host_by_name.values()}
+def check_storage(instance, host_by_name, peak_loads, stopped_rows):
+    """Checks the rows of stopped VMs, each with its demands and whether its host is emptied, against the plan."""
+    real_resources, used_hosts = list_real_resources(instance), set(host_by_name.values())
+    residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in used_hosts}
+    initial_residuals = {host: list(map(compute_limit_quantity, real_resources[host])) for host in used_hosts}
 
-    def has_storage(host, demands):
-        return host in residuals and all(demand <= left for demand, left in zip(demands, residuals[host]))
+    def subtract_demands(table, host, demands):
+        if host in table:
+            table[host] = [left - demand for demand, left in zip(demands, table[host])]
 
-    def add_vm(name, host, demands):
-        check_condition(has_storage(host, demands), f"unplanned.csv: host {host!r} has no storage left for {name!r}")
-        residuals[host] = [left - demand for demand, left in zip(demands, residuals[host])]
+    def list_tables(entry, host):
+        """A VM that leaves for lack of storage does so before the first move."""
+        return [residuals] if entry[2] or host == entry[0][2] else [residuals, initial_residuals]
+
+    def has_storage(entry, host):
+        tables = list_tables(entry, host)
+        return all(demand <= max(0, left) for table in tables for demand, left in zip(entry[1], table[host]))
+
+    def add_vm(entry, host):
+        message = f"unplanned.csv: host {host!r} has no storage left for {entry[0][0]!r}"
+        check_condition((host == entry[0][2] or host in used_hosts) and has_storage(entry, host), message)
+        for table in list_tables(entry, host):
+            subtract_demands(table, host, entry[1])
 
     for vm in instance["vms"]:
         demands = [
             Fraction(demand, resource["scale"]) for demand, resource in zip(vm["demands"], instance["resources"])
         ]
-        add_vm(vm["name"], host_by_name[vm["name"]], demands)
-    for (name, _, host, action, _), demands, _ in stopped_rows:
-        if action == "stay" and host in residuals:
-            add_vm(name, host, demands)
+        subtract_demands(residuals, host_by_name[vm["name"]], demands)
+        subtract_demands(initial_residuals, vm.get("current_host"), demands)
+    for row, demands, _ in stopped_rows:
+        subtract_demands(initial_residuals, row[2], demands)
+    for host, loads in peak_loads.items():
+        pairs = zip(real_resources[host], loads)
+        peak_residual = [compute_limit_quantity(entry) - Fraction(load, entry["scale"]) for entry, load in pairs]
+        residuals[host] = list(map(min, peak_residual, residuals.get(host, peak_residual)))
+    for entry in stopped_rows:
+        if entry[0][3] == "stay" and entry[0][2] in residuals:
+            add_vm(entry, entry[0][2])
     relocations = [entry for entry in stopped_rows if entry[0][3] == "relocate"]
-    for (name, _, host, _, _), demands, is_emptied in relocations:
-        must_leave = is_emptied or (host in residuals and not has_storage(host, demands))
+    for entry in relocations:
+        (name, _, host, _, _), _, is_emptied = entry
+        must_leave = is_emptied or (host in residuals and not has_storage(entry, host))
         check_condition(must_leave, f"unplanned.csv relocates {name!r}, but its host has storage for it")
-    for (name, _, _, _, target), demands, _ in sorted(relocations, key=lambda entry: not entry[0][4]):
+    for entry in sorted(relocations, key=lambda entry: not entry[0][4]):
+        name, _, _, _, target = entry[0]
         if target:
-            add_vm(name, target, demands)
+            add_vm(entry, target)
         else:
-            is_full = not any(has_storage(host, demands) for host in residuals)
+            is_full = not any(has_storage(entry, host) for host in used_hosts)
             check_condition(is_full, f"unplanned.csv: {name!r} has no to_host, but a host has storage for it")
 
 
-def check_unplanned_vms(directory, instance, result, actions, host_by_name):
+def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads):
     """Checks the action and the target of each unplanned VM by the rules of docs/fleets.md."""
     vms, rows, stopped_rows = instance["unplanned_vms"], read_rows(directory / "unplanned.csv"), []
     is_complete = [row[:3] for row in rows] == [[vm["name"], vm["kind"], vm["host"]] for vm in vms]
@@ -235,7 +265,7 @@ def check_unplanned_vms(directory, instance, result, actions, host_by_name):
         check_condition(may_have_target or not target, f"unplanned.csv: to_host of {name!r} must be empty")
         if kind == "stopped":
             stopped_rows.append((row, vm["demands"], is_emptied))
-    check_storage(instance, host_by_name, stopped_rows)
+    check_storage(instance, host_by_name, peak_loads, stopped_rows)
     relocation_count = sum(row[3] == "relocate" for row in rows)
     check_fields(result, {"vms_to_relocate": relocation_count})
     print(f"Of the {len(rows)} unplanned VMs, {relocation_count} must be relocated.")
@@ -255,11 +285,11 @@ def check_plan(directory, instance, result, rows):
     moves, host_by_name = read_rows(directory / "migrations.csv"), dict(rows)
     check_fields(result, {"migrations": len(moves)})
     is_ordered = "migration_steps" in result
-    headroom_move_count = replay_moves(instance, result, moves, host_by_name) if is_ordered else 0
+    headroom_move_count, peak_loads = replay_moves(instance, result, moves, host_by_name) if is_ordered else (0, {})
     host_rows = read_rows(directory / "hosts.csv")
     actions = check_host_actions(instance, result, host_rows, set(host_by_name.values()), {move[2] for move in moves})
     if "unplanned_vms" in instance:
-        check_unplanned_vms(directory, instance, result, actions, host_by_name)
+        check_unplanned_vms(directory, instance, result, actions, host_by_name, peak_loads)
     if not is_ordered:
         print("Not checked: the moves, which version 0.1.0 did not order.")
         return

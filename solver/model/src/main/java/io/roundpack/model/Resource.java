@@ -58,7 +58,7 @@ public record Resource(
     }
 
     /** Returns {@link #computeLoadLimit} exactly, in {@code unit}. */
-    BigDecimal computeLimitQuantity() {
+    public BigDecimal computeLimitQuantity() {
         return hostCapacity.multiply(overcommit).subtract(agentDemand);
     }
 

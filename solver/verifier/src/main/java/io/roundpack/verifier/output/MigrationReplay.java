@@ -38,6 +38,7 @@ public final class MigrationReplay {
     private final Map<String, String> hostByVm = new HashMap<>();
     private final Map<String, Integer> moveCountByVm = new HashMap<>();
     private final Map<String, BigInteger[]> loads = new HashMap<>();
+    private final Map<String, BigInteger[]> peakLoads = new HashMap<>();
     /** By host, the VMs that have an anti-affinity group. */
     private final SetMultimap<String, String> groupedVms = HashMultimap.create();
 
@@ -73,6 +74,15 @@ public final class MigrationReplay {
      * @throws VerificationException if one cannot be made, or they do not lead to the plan's placement
      */
     public static int replayMigrations(Plan plan, int maxParallelMoves) {
+        return runReplay(plan, maxParallelMoves).headroomMoveCount;
+    }
+
+    /** Returns for each target of a move the greatest load, in each resource, that it has when a VM arrives. */
+    static Map<String, BigInteger[]> computePeakLoads(Plan plan) {
+        return plan.isOrdered() ? runReplay(plan, Integer.MAX_VALUE).peakLoads : Map.of();
+    }
+
+    private static MigrationReplay runReplay(Plan plan, int maxParallelMoves) {
         MigrationReplay replay = new MigrationReplay(plan, maxParallelMoves);
         List<Migration> migrations = plan.listMigrations();
         for (int start = 0, end = 0, step = 1; start < migrations.size(); start = end, step++) {
@@ -95,7 +105,7 @@ public final class MigrationReplay {
                 host.equals(replay.hostByVm.get(name)),
                 "migrations.csv does not take VM %s to its host in placement.csv",
                 quoteText(name)));
-        return replay.headroomMoveCount;
+        return replay;
     }
 
     /** Every VM of a step occupies both its hosts until the step ends. */
@@ -173,6 +183,8 @@ public final class MigrationReplay {
                     quoteText(name));
         }
         BigInteger[] load = changeLoad(vm, host, true);
+        BigInteger[] peakLoad = peakLoads.computeIfAbsent(host, unused -> load.clone());
+        Arrays.setAll(peakLoad, dimension -> peakLoad[dimension].max(load[dimension]));
         boolean usesHeadroom = false;
         List<Resource> resources = workload.getHostResources(host);
         for (int dimension = 0; dimension < load.length; dimension++) {

@@ -6,10 +6,12 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.verifier.VerificationException;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks unplanned.csv by the rules of docs/fleets.md. It shares no code with the choice of the actions. */
 public final class UnplannedAudit {
@@ -33,8 +36,10 @@ public final class UnplannedAudit {
 
     /** The hosts that are powered off or in maintenance after the last move. */
     private final Set<String> emptiedHosts = new HashSet<>();
-    /** The unused usable capacity of each host of the placement, at its real size and in the resources' units. */
+    /** The least capacity that is unused when a VM arrives or in the placement, at the host's real size and in the resources' units. */
     private final Map<String, BigDecimal[]> residuals = new HashMap<>();
+    /** What each host of the placement has unused before the first move. */
+    private final Map<String, BigDecimal[]> initialResiduals = new HashMap<>();
 
     private record Row(UnplannedVm vm, String action, String target) {}
 
@@ -42,19 +47,39 @@ public final class UnplannedAudit {
         Workload workload = plan.getWorkload();
         emptiedHosts.addAll(plan.listHosts(HostAction.Kind.POWER_OFF));
         emptiedHosts.addAll(plan.listHosts(HostAction.Kind.MAINTENANCE));
-        for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
-            BigDecimal[] residual = residuals.computeIfAbsent(
-                    plan.getHostOfVm(vmIndex),
-                    host -> workload.getHostResources(host).stream()
-                            .map(Resource::computeUsableQuantity)
-                            .toArray(BigDecimal[]::new));
-            List<Long> demands = workload.getVms().get(vmIndex).demands();
-            Arrays.setAll(
-                    residual,
-                    dimension -> residual[dimension].subtract(workload.getResources()
-                            .get(dimension)
-                            .toQuantity(BigInteger.valueOf(demands.get(dimension)))));
+        for (String host : plan.getHostNames()) {
+            List<Resource> resources = workload.getHostResources(host);
+            residuals.put(
+                    host,
+                    resources.stream().map(Resource::computeUsableQuantity).toArray(BigDecimal[]::new));
+            initialResiduals.put(
+                    host, resources.stream().map(Resource::computeLimitQuantity).toArray(BigDecimal[]::new));
         }
+        for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
+            Vm vm = workload.getVms().get(vmIndex);
+            List<BigDecimal> demands = Streams.zip(
+                            workload.getResources().stream(),
+                            vm.demands().stream().map(BigInteger::valueOf),
+                            Resource::toQuantity)
+                    .toList();
+            subtractDemands(demands, residuals.get(plan.getHostOfVm(vmIndex)));
+            subtractDemands(demands, initialResiduals.get(vm.currentHost()));
+        }
+        workload.getUnplannedVms().stream()
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                .forEach(vm -> subtractDemands(vm.demands(), initialResiduals.get(vm.host())));
+        MigrationReplay.computePeakLoads(plan).forEach((host, loads) -> {
+            List<Resource> resources = workload.getHostResources(host);
+            BigDecimal[] finalResidual = residuals.get(host);
+            BigDecimal[] residual = new BigDecimal[loads.length];
+            Arrays.setAll(residual, dimension -> {
+                Resource resource = resources.get(dimension);
+                BigDecimal peakResidual =
+                        resource.computeLimitQuantity().subtract(resource.toQuantity(loads[dimension]));
+                return finalResidual == null ? peakResidual : peakResidual.min(finalResidual[dimension]);
+            });
+            residuals.put(host, residual);
+        });
     }
 
     /**
@@ -123,7 +148,7 @@ public final class UnplannedAudit {
                 row.target.isEmpty()
                         || (row.vm.kind() == UnplannedVm.Kind.STOPPED
                                 && row.action.equals(RELOCATE)
-                                && residuals.containsKey(row.target)),
+                                && initialResiduals.containsKey(row.target)),
                 "to_host of %s must be empty or, for a stopped VM to relocate, a host of the placement",
                 name);
     }
@@ -139,26 +164,42 @@ public final class UnplannedAudit {
     private void checkNoTarget(UnplannedVm vm) {
         checkCondition(
                 vm.kind() != UnplannedVm.Kind.STOPPED
-                        || residuals.keySet().stream().noneMatch(host -> hasStorage(vm, host)),
+                        || initialResiduals.keySet().stream().noneMatch(host -> hasStorage(vm, host)),
                 "%s has no to_host, but a host has storage for it",
                 quoteText(vm.name()));
     }
 
-    /** Agents are reserved for on every host, and the plan adds nothing to a host outside the placement. */
+    /** Agents are reserved for on every host, and the plan adds nothing to a host without a residual. */
     private void addVm(UnplannedVm vm, String host) {
-        BigDecimal[] residual = residuals.get(host);
-        if (vm.kind() == UnplannedVm.Kind.STOPPED && residual != null) {
+        if (vm.kind() == UnplannedVm.Kind.STOPPED && residuals.containsKey(host)) {
             checkCondition(
                     hasStorage(vm, host), "host %s has no storage left for %s", quoteText(host), quoteText(vm.name()));
-            Arrays.setAll(
-                    residual,
-                    dimension -> residual[dimension].subtract(vm.demands().get(dimension)));
+            subtractDemands(vm.demands(), residuals.get(host));
+            if (arrivesFirst(vm, host)) {
+                subtractDemands(vm.demands(), initialResiduals.get(host));
+            }
         }
     }
 
+    /** A VM that leaves for lack of storage does so before the first move. */
+    private boolean arrivesFirst(UnplannedVm vm, String host) {
+        return !host.equals(vm.host()) && !emptiedHosts.contains(vm.host());
+    }
+
     private boolean hasStorage(UnplannedVm vm, String host) {
-        BigDecimal[] residual = requireNonNull(residuals.get(host));
+        return fitsResidual(vm, requireNonNull(residuals.get(host)))
+                && (!arrivesFirst(vm, host) || fitsResidual(vm, requireNonNull(initialResiduals.get(host))));
+    }
+
+    private static boolean fitsResidual(UnplannedVm vm, BigDecimal[] residual) {
         return IntStream.range(0, residual.length)
+                .filter(dimension -> vm.demands().get(dimension).signum() > 0)
                 .allMatch(dimension -> vm.demands().get(dimension).compareTo(residual[dimension]) <= 0);
+    }
+
+    private static void subtractDemands(List<BigDecimal> demands, BigDecimal @Nullable [] residual) {
+        for (int dimension = 0; residual != null && dimension < residual.length; dimension++) {
+            residual[dimension] = residual[dimension].subtract(demands.get(dimension));
+        }
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +75,31 @@ class HostFilesTest {
     private static void auditFiles(Path directory) throws IOException {
         var unused = AuditedOutput.auditFiles(
                 directory, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(original.resolve("store"))));
+    }
+
+    /** The only order of the swap takes b to h1 before a leaves, which with s needs 130 of its 100 units of disk. */
+    @Test
+    void bothCheckersRejectAStoppedVmThatStaysOnAHostThatTheMovesFill(@TempDir Path directory) throws IOException {
+        Path run = directory.resolve("run");
+        Path input = Files.writeString(directory.resolve("vms.csv"), """
+                name,cpu,disk,current_host,state,anti_affinity_group,pinned
+                p1,1,0,h1,running,g,true
+                p2,6,0,h2,running,,true
+                a,1,40,h1,running,g,
+                b,4,40,h2,running,,
+                s,1,50,h1,stopped,,
+                """);
+        harness.runCommand("solve", input, List.of("--host=cpu=10,disk=100", "--workers=1", "--output", run));
+        harness.startStandaloneChecker(run).expectExit(0);
+        Path file = run.resolve("unplanned.csv");
+        assertThat(file).content().contains("s,stopped,h1,relocate,h2");
+        Files.writeString(file, Files.readString(file).replace("relocate,h2", "stay,"));
+
+        assertThatThrownBy(() -> AuditedOutput.auditFiles(
+                        run, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(run.resolve("store")))))
+                .hasMessageContaining("has no storage left");
+        assertThat(harness.startStandaloneChecker(run).expectExit(1).readStderr())
+                .contains("has no storage left");
     }
 
     @ParameterizedTest
