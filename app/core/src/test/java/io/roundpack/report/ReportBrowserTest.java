@@ -177,7 +177,7 @@ class ReportBrowserTest {
                         "25% done and needs 4,800 more worker-seconds",
                         "Stop reason: deadline",
                         "LP estimate, which is no bound, is 1.50",
-                        "a placement on fewer hosts may exist");
+                        "does not show whether the placement or the lower bound can improve");
     }
 
     @Test
