@@ -325,7 +325,7 @@ final class NodeLp {
     }
 
     /** Returns an upper bound of a row that the bounds of the columns imply. */
-    long computeMaxActivity(int row) {
+    private long computeMaxActivity(int row) {
         long activity = 0;
         for (int column = rows[row].start; column < rows[row].end; column++) {
             activity += (long) rows[row].getWeight(column) * upperBounds[column];

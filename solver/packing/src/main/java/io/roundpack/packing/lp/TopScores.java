@@ -3,11 +3,11 @@ package io.roundpack.packing.lp;
 import java.util.BitSet;
 
 /** Selects the highest of an array of scores. */
-public final class TopScores {
+final class TopScores {
     private TopScores() {}
 
     /** Returns the indices of the {@code count} highest scores. Ties go to the lower index. */
-    public static BitSet selectIndexes(double[] scores, int count) {
+    static BitSet selectIndexes(double[] scores, int count) {
         BitSet selected = new BitSet(scores.length);
         if (count >= scores.length) {
             selected.set(0, scores.length);

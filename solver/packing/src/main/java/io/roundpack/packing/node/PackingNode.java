@@ -154,12 +154,13 @@ public final class PackingNode {
     /**
      * Returns the subproblem whose type {@code i} is this node's {@code types[i]}, with {@code typeCounts[i]} copies.
      *
-     * @param types ascending; a repeated type is split into several
+     * @param types strictly ascending
      */
     public PackingNode selectTypes(int[] types, int[] typeCounts) {
-        int[] firstIds = new int[counts.length];
-        for (int index = types.length - 1; index >= 0; index--) {
-            firstIds[types[index]] = index;
+        int[] selectedIds = new int[counts.length];
+        Arrays.fill(selectedIds, -1);
+        for (int index = 0; index < types.length; index++) {
+            selectedIds[types[index]] = index;
         }
         long[][] selectedDemands = new long[types.length][];
         BitSet[] selectedConflicts = new BitSet[types.length];
@@ -168,8 +169,8 @@ public final class PackingNode {
             BitSet row = conflicts[types[index]];
             selectedConflicts[index] = row.isEmpty() ? row : new BitSet();
             for (int other = row.nextSetBit(0); other >= 0; other = row.nextSetBit(other + 1)) {
-                for (int id = firstIds[other]; id < types.length && types[id] == other; id++) {
-                    selectedConflicts[index].set(id);
+                if (selectedIds[other] >= 0) {
+                    selectedConflicts[index].set(selectedIds[other]);
                 }
             }
         }
