@@ -50,7 +50,7 @@ final class DiveNode {
     }
 
     /** Returns the node after fixing {@code patterns}, which together must not exceed the residual counts. */
-    private DiveNode fixHosts(List<Pattern> patterns) {
+    DiveNode fixHosts(List<Pattern> patterns) {
         int[] counts = residual.copyCounts();
         patterns.forEach(pattern -> Arrays.stream(pattern.toArray()).forEach(type -> counts[type]--));
         int[] types = IntStream.range(0, counts.length)

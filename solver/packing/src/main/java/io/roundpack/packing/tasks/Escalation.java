@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import io.roundpack.packing.dive.StagedDive;
 import io.roundpack.packing.hints.CountProverRecord;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.strategy.PlanningContext;
@@ -23,6 +24,7 @@ public final class Escalation {
     private static final TaskKind LOCAL_SEARCH = new LocalSearchTasks();
     private static final TaskKind BACKTRACKING_DIVE = new BacktrackingDiveTasks();
     private static final TaskKind RECOMBINATION = new RecombinationTasks();
+    private static final TaskKind STAGED_DIVE = new StagedDiveTasks();
 
     /**
      * In the order in which the kinds take slots and conclude a round. Kinds that can use only a few slots come first, and
@@ -48,7 +50,9 @@ public final class Escalation {
             new Rule(LOCAL_SEARCH, Escalation::needsLocalSearch, 0.05),
             new Rule(BACKTRACKING_DIVE, Escalation::needsIndependentDives, 0.5),
             new Rule(BACKTRACKING_DIVE, PlanningContext::mayImproveIncumbent, 0.08),
-            new Rule(RECOMBINATION, Escalation::needsRecombination, 0.45));
+            new Rule(RECOMBINATION, Escalation::needsRecombination, 0.45),
+            new Rule(STAGED_DIVE, context -> needsStagedDive(context) && hasLargePatterns(context), 0.2),
+            new Rule(STAGED_DIVE, Escalation::needsStagedDive, 0.35));
 
     /** The search rounds that are left to the kinds whose rounds do not build on each other. */
     private static final int EARLY_ROUND_COUNT = 2;
@@ -146,6 +150,13 @@ public final class Escalation {
 
     private static boolean needsIndependentDives(PlanningContext context) {
         return context.mayImproveIncumbent() && (!isLateSearch(context) || hasLargePatterns(context));
+    }
+
+    private static boolean needsStagedDive(PlanningContext context) {
+        return context.mayImproveIncumbent()
+                && isLateSearch(context)
+                && !needsRecombination(context)
+                && context.root().getTypeCount() > StagedDive.MAX_FINAL_TYPE_COUNT;
     }
 
     private static boolean needsRecombination(PlanningContext context) {

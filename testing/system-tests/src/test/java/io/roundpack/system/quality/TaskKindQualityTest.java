@@ -38,6 +38,8 @@ class TaskKindQualityTest {
         HEAVY_TAILED,
         /** The same at about 2.6 VMs per host. */
         SPARSE,
+        /** The same at about 8 VMs per host. */
+        MEDIUM,
         /** Five log-normal demands at about 25 VMs per host. */
         DENSE,
         /** Two triples in which any two VMs, and no VMs of different triples, share a host. The LP value is 3. */
@@ -57,6 +59,7 @@ class TaskKindQualityTest {
             packing_tree      | ODD_CYCLES   | 6   | 4      | 4 | 4 |
             local_search      | HEAVY_TAILED | 269 | 2      | 74 | 72 | backtracking_dive root_lp pricing_prover count_prover
             backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover local_search root_lp packing_tree
+            staged_dive       | MEDIUM       | 524 | 5      | 62 | 62 | backtracking_dive local_search pricing_prover count_prover
             recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover pool_tree local_search backtracking_dive root_lp packing_tree
             """)
     void theKindNarrowsTheGap(
@@ -129,6 +132,7 @@ class TaskKindQualityTest {
         int medianSize = switch (shape) {
             case CATALOGUE -> 6_000;
             case DENSE -> 3_400;
+            case MEDIUM -> 10_000;
             case SPARSE -> 28_000;
             case HEAVY_TAILED, ODD_CYCLES -> 22_000;
         };
