@@ -28,7 +28,7 @@ public final class Recombination {
     /** The LP of those items alone would reward fractional solutions, so the estimate also continues to this many. */
     private static final int LOOKAHEAD_ITEM_COUNT = 25;
 
-    private static final double FIXED_SHARE = 0.08;
+    private static final double FIXED_SHARE = 0.2;
     private static final double MAX_STEP_SIZE = 0.05;
     private static final int FIRST_ITERATION_COUNT = 8;
     private static final int ITERATION_COUNT = 3;

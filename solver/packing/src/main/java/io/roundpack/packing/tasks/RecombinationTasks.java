@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * that has its own, so they share one only when there are more tasks than islands.
  */
 final class RecombinationTasks implements TaskKind {
-    static final int POPULATION_SIZE = 8;
+    static final int POPULATION_SIZE = 16;
     /** A population is discarded once this many children have lowered its mean estimate by less than these hosts. */
     private static final int MAX_STALLED_CHILD_COUNT = 300;
 
