@@ -1,13 +1,15 @@
 package io.roundpack.migration;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
+import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.ProofEffort;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.WorkBudget;
 
 /** How much work the migration phase gets, by the size of the fleet and the gap in moves. See journal/move-effort.md. */
-record Effort(int itemCount) {
+record Effort(int itemCount, boolean limitsMoves) {
     /** Two attempts leave few ordinary nights to luck. */
     static final int OPENING_COUNT = 2;
 
@@ -29,6 +31,12 @@ record Effort(int itemCount) {
     /** Where a further round would wait for a launch, the opening may take this many times longer. */
     private static final int MAX_OPENING_FACTOR = 4;
 
+    private static final int MAX_LAUNCH_FACTOR = 10;
+    /** In moves. */
+    private static final int FULL_BUDGET_GAP = 40;
+
+    private static final double MIN_BUDGET_SHARE = 0.33;
+
     /** A gap is large from this many moves on, and from this share of the moves. */
     private static final int MIN_LARGE_GAP = 6;
 
@@ -47,6 +55,10 @@ record Effort(int itemCount) {
     private static final float HOST_PRICE_FACTOR = 1.5f;
     private static final int FIRST_PART_COUNT = 3;
     private static final int MAX_WIDTH_LEVEL = 3;
+
+    Effort(Fleet fleet) {
+        this(fleet.getItemCount(), fleet.getRecord().hasMaxMoves());
+    }
 
     /** Returns whether a plan of {@code cost} is so near the {@code estimate} of its bound that little can be gained. */
     static boolean isNearEstimate(int cost, double estimate) {
@@ -74,16 +86,29 @@ record Effort(int itemCount) {
                 : MAX_ANNEALED_OPENING_WORK;
     }
 
-    long computeRoundBudget(long minBudget) {
+    /** A small gap starts with short tasks, and each further round makes them longer. */
+    long computeRoundBudget(MigrationState state, RoundLimits limits) {
         long budget = Longs.constrainToRange(ROUND_WORK_PER_ITEM * itemCount, MIN_WORK, MAX_ROUND_WORK);
-        return Longs.constrainToRange(minBudget, budget, 10 * budget);
+        double share = (double) findGap(state, limits) * Math.max(1, limits.round() - 1) / FULL_BUDGET_GAP;
+        return Longs.constrainToRange(
+                limits.minBudget(),
+                (long) (Doubles.constrainToRange(share, MIN_BUDGET_SHARE, 1) * (double) budget),
+                MAX_LAUNCH_FACTOR * budget);
     }
 
-    /** Rounds widen one by one, as far as the remaining work allows. A large fleet needs its parts at once. */
+    /** Returns the gap that the round works on, or the greatest int if that says nothing about its difficulty. */
+    private int findGap(MigrationState state, RoundLimits limits) {
+        int count = Math.min(state.getGapsCount(), limits.round() - 1);
+        return count == 0 || limitsMoves || !usesRelaxation() ? Integer.MAX_VALUE : state.getGaps(count - 1);
+    }
+
+    /** Rounds widen one by one, as far as the gap and the remaining work allow. A large fleet needs its parts at once. */
     int countTasks(MigrationState state, RoundLimits limits) {
         int width = usesRelaxation() ? FIRST_TASK_COUNT * (limits.round() - 1) : MAX_TASK_COUNT;
-        long affordableCount = computeRemainingWork(state) / computeRoundBudget(limits.minBudget());
-        return (int) Math.max(MIN_TASK_COUNT, Longs.min(width, MAX_TASK_COUNT, limits.slotCount(), affordableCount));
+        long affordableCount = computeRemainingWork(state) / computeRoundBudget(state, limits);
+        return (int) Math.max(
+                MIN_TASK_COUNT,
+                Longs.min(width, MAX_TASK_COUNT, limits.slotCount(), findGap(state, limits) / 2, affordableCount));
     }
 
     /** Returns the work that the rounds after {@code state} may still take. */

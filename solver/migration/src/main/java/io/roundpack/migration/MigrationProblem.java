@@ -46,7 +46,7 @@ public final class MigrationProblem implements Refinement {
     public MigrationProblem(ProblemRecord record) {
         fleet = new Fleet(record);
         countingBound = new MoveBound(fleet);
-        effort = new Effort(fleet.getItemCount());
+        effort = new Effort(fleet);
         model = Suppliers.memoize(() -> new HostModel(fleet));
     }
 
@@ -60,36 +60,37 @@ public final class MigrationProblem implements Refinement {
     public Reserve estimateReserve(RoundLimits limits) {
         return new Reserve(
                 fleet.getRecord().hasMaxMoves() ? LIMITED_RESERVED_ROUND_COUNT : RESERVED_ROUND_COUNT,
-                effort.computeRoundBudget(limits.minBudget()),
+                effort.computeRoundBudget(MigrationState.getDefaultInstance(), limits),
                 effort.countTasks(MigrationState.getDefaultInstance(), limits));
     }
 
     @Override
     public List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
-        return toHeuristics(
-                createSelector(state, 1).selectOpenings(Math.min(Effort.OPENING_COUNT, limits.slotCount())), limits);
+        MigrationState empty = MigrationState.getDefaultInstance();
+        int taskCount = Math.min(Effort.OPENING_COUNT, limits.slotCount());
+        return toHeuristics(createSelector(empty, state.incumbent(), 1).selectOpenings(taskCount), empty, limits);
     }
 
     @Override
     public RoundRequest planRound(SearchState state, RoundLimits limits) {
-        int taskCount = effort.countTasks(parseState(state), limits);
-        return new RoundRequest(
-                1, toHeuristics(createSelector(state, limits.round()).selectTasks(taskCount), limits), 0, 0);
-    }
-
-    private TaskSelector createSelector(SearchState state, int round) {
         MigrationState parsed = parseState(state);
-        return new TaskSelector(parsed, createBounds(parsed), state.incumbent().objective(), round);
+        List<MigrationTask> tasks = createSelector(parsed, state.incumbent(), limits.round())
+                .selectTasks(effort.countTasks(parsed, limits));
+        return new RoundRequest(1, toHeuristics(tasks, parsed, limits), 0, 0);
     }
 
-    private List<HeuristicTask> toHeuristics(List<MigrationTask> tasks, RoundLimits limits) {
+    private TaskSelector createSelector(MigrationState state, Solution incumbent, int round) {
+        return new TaskSelector(state, createBounds(state), incumbent.objective(), round);
+    }
+
+    private List<HeuristicTask> toHeuristics(List<MigrationTask> tasks, MigrationState state, RoundLimits limits) {
         return tasks.stream()
                 .map(task -> new HeuristicTask(
                         "migration_" + Ascii.toLowerCase(task.getMethod().name()),
                         task.toByteString(),
                         task.getMethod() == MigrationTask.Method.OPENING
                                 ? effort.computeOpeningBudget(limits.minBudget())
-                                : effort.computeRoundBudget(limits.minBudget())))
+                                : effort.computeRoundBudget(state, limits)))
                 .toList();
     }
 
@@ -132,7 +133,8 @@ public final class MigrationProblem implements Refinement {
         SearchState state = new SearchState(incumbent, 0, content);
         WorkBudget budget = new WorkBudget(
                 MIN_FALLBACK_BUDGET + Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount()));
-        ByteString task = createSelector(state, 1).selectFallback().toByteString();
+        ByteString task =
+                createSelector(parseState(state), incumbent, 1).selectFallback().toByteString();
         return mergeResults(state, List.of(runTask(state, task, 0, budget))).content();
     }
 

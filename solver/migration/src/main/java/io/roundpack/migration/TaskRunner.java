@@ -67,7 +67,7 @@ final class TaskRunner {
     private void runOpening(MigrationTask task, WorkBudget budget) {
         long tradeOffWork = (long) (TRADE_OFF_SHARE * budget.getRemaining());
         WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork);
-        if (new Effort(findings.fleet.getItemCount()).usesRelaxation()) {
+        if (new Effort(findings.fleet).usesRelaxation()) {
             closeGap(minHostCount, task.getPartIndex() == 0, slice);
         } else {
             annealing.repairPlacements(List.of(minHostCount), slice);

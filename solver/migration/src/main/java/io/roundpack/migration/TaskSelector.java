@@ -50,7 +50,7 @@ final class TaskSelector {
      */
     TaskSelector(MigrationState state, MoveBounds bounds, int minHostCount, int round) {
         fleet = bounds.fleet();
-        effort = new Effort(fleet.getItemCount());
+        effort = new Effort(fleet);
         plans = new PlanSet(state, fleet.getRecord());
         this.state = state;
         this.bounds = bounds;

@@ -36,10 +36,14 @@ public record RoundSchedule(
     /** Returns one record for each kind of task, by ascending kind. */
     public List<TaskKindRecord> summarizeTaskKinds(Map<String, Long> workByKind) {
         long length = request.getLength();
+        // A heuristic occupies one slot at most, even with a follow-up.
         List<TaskKindRecord> records = new ArrayList<>();
         tasks.stream()
                 .collect(Collectors.groupingBy(
-                        ScheduledTask::kind, TreeMap::new, Collectors.summarizingDouble(ScheduledTask::budget)))
+                        ScheduledTask::kind,
+                        TreeMap::new,
+                        Collectors.summarizingDouble(task ->
+                                task.inputIndexes().isEmpty() ? Math.min(length, task.budget()) : task.budget())))
                 .forEach((kind, budgets) -> records.add(TaskKindRecord.newBuilder()
                         .setKind(kind)
                         .setTaskCount((int) budgets.getCount())

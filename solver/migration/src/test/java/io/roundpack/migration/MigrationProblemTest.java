@@ -1,0 +1,170 @@
+package io.roundpack.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.roundpack.migration.bound.MoveBounds;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.fleet.MoveBound;
+import io.roundpack.migration.proto.HostState;
+import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.proto.MigrationState;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.model.Placement;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.HeuristicTask;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
+import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the rounds of the migration phase on the host count of a greedy placement. */
+class MigrationProblemTest {
+    private static final int DIMENSION_COUNT = 3;
+    private static final long CAPACITY = 1000;
+
+    /** One run of the phase. */
+    private static final class Phase {
+        final Fleet fleet;
+        final MigrationProblem problem;
+        final Solution incumbent;
+        ByteString content = ByteString.EMPTY;
+        int roundCount;
+
+        Phase(ProblemRecord record) {
+            fleet = new Fleet(record);
+            problem = new MigrationProblem(record);
+            incumbent = new PackingProblem(record).createInitialState().state().incumbent();
+        }
+
+        List<HeuristicTask> planRound(int slotCount) {
+            return problem.planRound(createState(), new RoundLimits(roundCount + 1, slotCount, 1, 1))
+                    .heuristics();
+        }
+
+        void runRound(List<HeuristicTask> tasks) {
+            roundCount++;
+            List<ByteString> results = new ArrayList<>();
+            for (HeuristicTask task : tasks) {
+                long seed = 100L * roundCount + results.size();
+                results.add(problem.runTask(createState(), task.input(), seed, new WorkBudget(task.budget())));
+            }
+            content = problem.mergeResults(createState(), results).content();
+        }
+
+        void runAllRounds(int slotCount) {
+            for (List<HeuristicTask> tasks = planRound(slotCount); !tasks.isEmpty(); tasks = planRound(slotCount)) {
+                runRound(tasks);
+            }
+        }
+
+        private SearchState createState() {
+            return new SearchState(incumbent, 0, content);
+        }
+
+        MigrationState parseState() throws InvalidProtocolBufferException {
+            return MigrationState.parseFrom(content);
+        }
+
+        int computeBound() throws InvalidProtocolBufferException {
+            return new MoveBounds(fleet, new MoveBound(fleet), parseState().getCertificatesList())
+                    .computeBound(incumbent.objective());
+        }
+    }
+
+    /** Every sixth VM avoids two others, and the first is pinned. */
+    private static ProblemRecord createFleet(int vmCount, int hostCount, int maxDemand) {
+        SeededRandom random = new SeededRandom(1);
+        List<Long> capacities = Collections.nCopies(DIMENSION_COUNT, CAPACITY);
+        ProblemRecord.Builder problem = ProblemRecord.newBuilder().addAllCapacities(capacities);
+        MigrationRecord.Builder migration = MigrationRecord.newBuilder()
+                .addAllHosts(Collections.nCopies(hostCount, HostState.ON))
+                .addAllLoadLimits(capacities)
+                .addPinnedItems(0)
+                .setMaxParallelMoves(2);
+        for (int vm = 0; vm < vmCount; vm++) {
+            List<Long> demands = IntStream.range(0, DIMENSION_COUNT)
+                    .mapToObj(dimension -> 1L + random.nextInt(maxDemand))
+                    .toList();
+            List<Integer> groups = vm % 6 == 5 ? List.of(vm / 18) : List.of();
+            problem.addCurrentHosts(vm % hostCount)
+                    .addItemsBuilder()
+                    .addAllDemands(demands)
+                    .addAllConflictGroups(groups);
+            migration
+                    .addVmsBuilder()
+                    .setItem(vm)
+                    .setUnit(vm)
+                    .setHost(vm % hostCount)
+                    .addAllDemands(demands)
+                    .addAllGroups(groups);
+        }
+        return problem.setMigration(migration.build().toByteString()).build();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 400})
+    void nightThatMeetsTheCountingBoundEndsAfterAShortOpening(int slotCount) throws Exception {
+        Phase phase = new Phase(createFleet(200, 10, 50));
+
+        phase.runAllRounds(slotCount);
+
+        assertThat(phase.roundCount).isEqualTo(1);
+        assertThat(phase.parseState().getPlans(0).getMovesCount()).isPositive().isEqualTo(phase.computeBound());
+        assertThat(phase.parseState().getCertificatesList()).isEmpty();
+        assertThat(phase.parseState().getWorkUnits()).isLessThan(WorkBudget.UNITS_PER_SECOND / 20);
+    }
+
+    /** The opening has next to no work here, so the later rounds must close the gap. */
+    @Test
+    void roundsCloseALargeGapFromBothSidesAndThenEnd() throws Exception {
+        Phase phase = new Phase(createFleet(150, 50, 450));
+        phase.runRound(phase.planRound(4).stream()
+                .map(task -> new HeuristicTask(task.kind(), task.input(), 1))
+                .toList());
+        int initialBound = phase.computeBound();
+        int initialMoveCount = phase.parseState().getPlans(0).getMovesCount();
+
+        phase.runAllRounds(4);
+
+        PlanRecord plan = phase.parseState().getPlans(0);
+        assertThat(phase.roundCount).isBetween(2, 5);
+        assertThat(phase.computeBound()).isGreaterThan(initialBound);
+        assertThat(plan.getMovesCount())
+                .isLessThan(initialMoveCount)
+                .isBetween(phase.computeBound(), phase.computeBound() + 5);
+        assertThat(phase.parseState().getPlansList()).hasSizeGreaterThan(2).allSatisfy(row -> {
+            assertThat(new Placement(Ints.toArray(row.getHostsList())).findViolation(phase.fleet.getInstance()))
+                    .isEmpty();
+            assertThat(row.getHosts(0)).as("the host of the pinned VM").isZero();
+        });
+    }
+
+    @Test
+    void proofThatLosesAPartRaisesNoBound() throws Exception {
+        Phase phase = new Phase(createFleet(150, 50, 450));
+        phase.runRound(
+                List.of(new HeuristicTask("opening", phase.planRound(4).get(0).input(), 1)));
+        int initialBound = phase.computeBound();
+        List<HeuristicTask> parts = phase.planRound(4).stream()
+                .filter(task -> task.kind().equals("migration_proof"))
+                .toList();
+
+        phase.runRound(parts.subList(1, parts.size()));
+        assertThat(phase.computeBound()).isEqualTo(initialBound);
+
+        phase.runRound(parts);
+        assertThat(phase.computeBound()).isGreaterThan(initialBound);
+    }
+}
