@@ -11,6 +11,17 @@ public interface SearchTask {
     /** Runs the input of one of {@link RoundRequest#heuristics()}. A heuristic cannot close a subtree or raise a bound. */
     void runHeuristic(ByteString heuristic, WorkBudget budget);
 
+    /**
+     * Follows a heuristic of round 1, so that an easy instance needs no second job. If the heuristic has proposed a bound
+     * tree that proves this task's best solution optimal, this searches all of it, and emits its definition as the
+     * root's certificate once it is closed. That closes the root.
+     *
+     * @return the nodes searched
+     */
+    default long closeRoot(WorkBudget budget, CertificateSink certificates) {
+        return 0;
+    }
+
     MainTreeResult searchMainTree(OpenSubtree subtree, WorkBudget budget, CertificateSink certificates);
 
     BoundTreeResult searchBoundTree(BoundTree tree, Subtree subtree, WorkBudget budget);

@@ -3,6 +3,7 @@ package io.roundpack.packing;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.packing.bound.CertificateTrees;
+import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.RootTypes;
@@ -20,6 +21,7 @@ import io.roundpack.search.SearchTask;
 import io.roundpack.search.Solution;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,25 @@ final class PackingTask implements SearchTask {
         long usedWork = budget.getUsed();
         strategy.runTask(PackingRecords.parseMessage(TaskInput.parser(), heuristic), context, budget);
         context.addWork(budget.getUsed() - usedWork);
+    }
+
+    /** The tree is searched anew from its certificate, so nothing that the heuristic did is trusted. */
+    @Override
+    public long closeRoot(WorkBudget budget, CertificateSink certificates) {
+        RootProof proposal = context.summary.getProposal();
+        BoundCertificate certificate = proposal.getCertificate();
+        if (certificate.getBound() < incumbent.getHostCount()
+                || proposal.hasRepair()
+                || proposal.getWork() > 2 * budget.getRemaining()) {
+            return 0;
+        }
+        BoundTreeResult result = CertificateTrees.createSearcher(context.root, certificate)
+                .search(CertificateTrees.getRootChildren(certificate), budget, context::addRootColumn);
+        if (result instanceof BoundTreeResult.Searched searched
+                && searched.open().isEmpty()) {
+            certificates.accept(List.of(), certificate.getBound(), certificate.toByteString());
+        }
+        return result.nodeCount();
     }
 
     @Override

@@ -66,6 +66,7 @@ public final class RoundMerger {
     private NodeCertificate rootCertificate;
     private Optional<Estimates> estimates = Optional.empty();
     private int minClosedBound = Integer.MAX_VALUE;
+    private boolean hasHeuristicClosedRoot;
     private int closedRootBound;
 
     /** A result whose covers have been checked against the task's inputs. */
@@ -169,8 +170,13 @@ public final class RoundMerger {
         RoundCovers roundCovers = new RoundCovers(schedule.inputs(), Arrays.asList(covers));
         CompletableFuture<List<TreeSubtrees>> closedBoundSubtrees = CompletableFuture.supplyAsync(
                 () -> roundCovers.encodeClosedBoundSubtrees(refutedTreeIds), ForkJoinPool.commonPool());
-        RoundState state =
-                concludeRound(roundCovers.updateFrontier(previous.proof().frontier()), summary);
+        Frontier frontier = roundCovers.updateFrontier(previous.proof().frontier());
+        if (hasHeuristicClosedRoot) {
+            // Before round 1, the root is the whole frontier.
+            frontier = frontier.applyEdits(
+                    List.of(new Frontier.Edit(frontier.findTree(OpenRange.MAIN_TREE_ID), List.of())));
+        }
+        RoundState state = concludeRound(frontier, summary);
         return new MergedRound(
                 state,
                 ledger.addAllClosedBoundSubtrees(closedBoundSubtrees.join()).build(),
@@ -286,8 +292,28 @@ public final class RoundMerger {
                     refutedTreeIds.add(treeId);
                 }
             }
+        } else {
+            recordHeuristicTask(task, result, record);
         }
         ledger.addTasks(record);
+    }
+
+    /** Of the tasks that have closed the root after their heuristic, the first one counts. */
+    private void recordHeuristicTask(RoundSchedule.ScheduledTask task, TaskResult result, TaskRecord.Builder record) {
+        record.setBoundNodeCount(result.getNodeCount());
+        if (result.hasRootCertificate()) {
+            offerRootCertificate(result.getRootCertificate());
+            if (!hasHeuristicClosedRoot) {
+                checkState(previous.round() == 0, "A heuristic of round %s closed the root.", previous.round() + 1);
+                hasHeuristicClosedRoot = true;
+                minClosedBound = result.getRootCertificate().getBound();
+                SubtreeListWriter writer = new SubtreeListWriter();
+                writer.addRange(NodeRange.ROOT);
+                record.setClosed(writer.buildList())
+                        .addClosedBounds(minClosedBound)
+                        .setReplayInput(task.input());
+            }
+        }
     }
 
     private void recordMainTask(RoundSchedule.ScheduledTask task, CheckedResult checked, TaskRecord.Builder record) {

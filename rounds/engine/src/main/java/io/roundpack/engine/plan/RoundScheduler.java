@@ -88,7 +88,9 @@ public final class RoundScheduler {
     /** Plans a round of the search, whose first heuristics continue with the refinement's {@code followUps}. */
     public RoundSchedule scheduleRound(List<HeuristicTask> followUps) {
         for (HeuristicTask heuristic : request.heuristics()) {
-            TaskInput.Builder input = createInput(heuristic.budget()).setHeuristic(heuristic.input());
+            TaskInput.Builder input = createInput(heuristic.budget())
+                    .setHeuristic(heuristic.input())
+                    .setMayCloseRoot(!refines && state.round() == 0 && request.mainTreeSlotCount() == 0);
             if (drafts.size() < followUps.size()) {
                 HeuristicTask followUp = followUps.get(drafts.size());
                 input.getFollowUpBuilder().setHeuristic(followUp.input()).setBudget(followUp.budget());

@@ -55,7 +55,7 @@ record MainTreeSearcher(SearchTask task, CertificateSink certificates, TaskResul
         return Optional.of(outcome);
     }
 
-    private void acceptCertificate(List<Step> nodePath, int bound, ByteString certificate) {
+    void acceptCertificate(List<Step> nodePath, int bound, ByteString certificate) {
         if (nodePath.isEmpty()) {
             result.setRootCertificate(TreeRecords.encodeCertificate(nodePath, bound, certificate));
         }

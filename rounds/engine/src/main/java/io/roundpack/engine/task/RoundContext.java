@@ -29,6 +29,9 @@ import java.util.Map;
  * @param trees the bound trees that the round searches, by id
  */
 public record RoundContext(SearchProblem problem, SearchState state, Map<Integer, BoundTree> trees) {
+    /** A task may exceed its budget by this fraction, to save a round. */
+    private static final int ROOT_PROOF_DIVISOR = 4;
+
     /** Runs the task of {@code inputBytes}, a {@link TaskInput}. */
     public TaskOutput runTask(ByteString inputBytes, CertificateSink certificates) throws IOException {
         TaskInput input = TaskInput.parseFrom(inputBytes);
@@ -47,6 +50,12 @@ public record RoundContext(SearchProblem problem, SearchState state, Map<Integer
                     .ifPresent(covers -> result.setCovers(TreeRecords.encodeCovers(inputs, covers)));
         } else {
             task.runHeuristic(input.getHeuristic(), budget);
+            if (input.getMayCloseRoot()) {
+                WorkBudget proofBudget = new WorkBudget(input.getBudget() / ROOT_PROOF_DIVISOR);
+                result.setNodeCount(task.closeRoot(
+                        proofBudget, new MainTreeSearcher(task, certificates, result)::acceptCertificate));
+                budget.charge(proofBudget.getUsed());
+            }
         }
         task.getImprovedSolution().ifPresent(solution -> {
             // The merge checks it too, but a failure there would stop the run instead of one task.

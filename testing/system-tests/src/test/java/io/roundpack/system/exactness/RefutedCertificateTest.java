@@ -28,11 +28,18 @@ import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.runtime.SolverHostTrees;
 import io.roundpack.runtime.VerifierChecks;
+import io.roundpack.search.BoundTree;
+import io.roundpack.search.BoundTreeResult;
+import io.roundpack.search.CertificateSink;
 import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.MainTreeResult;
+import io.roundpack.search.OpenSubtree;
 import io.roundpack.search.RoundConclusion;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchState;
+import io.roundpack.search.SearchTask;
+import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.AuditedRun;
@@ -169,6 +176,23 @@ class RefutedCertificateTest {
         public RoundRequest planRound(SearchState state, FrontierSummary frontier, RoundLimits limits) {
             round = limits.round();
             return super.planRound(state, frontier, limits);
+        }
+
+        /** A forwarding task does not close the root with the opening's own proposal. */
+        @Override
+        public SearchTask createTask(SearchState state, long seed) {
+            return new ForwardingTask(super.createTask(state, seed)) {
+                @Override
+                public MainTreeResult searchMainTree(
+                        OpenSubtree subtree, WorkBudget budget, CertificateSink certificates) {
+                    return task.searchMainTree(subtree, budget, certificates);
+                }
+
+                @Override
+                public BoundTreeResult searchBoundTree(BoundTree tree, Subtree subtree, WorkBudget budget) {
+                    return task.searchBoundTree(tree, subtree, budget);
+                }
+            };
         }
 
         @Override
