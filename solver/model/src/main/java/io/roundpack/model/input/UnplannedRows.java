@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class UnplannedRows {
     private static final Pattern STORAGE_NAME =
             Pattern.compile("(?!.*(iops|read|write)).*(disk|storage).*", Pattern.CASE_INSENSITIVE);
+
+    /** Rows with one name that differ in such a column are different VMs. */
+    private static final Pattern IDENTITY_HEADER = Pattern.compile(
+            "(vm|instance|server)?u{0,2}id|(project|tenant|account|owner|team|folder|namespace)(name|id)?");
 
     private final ColumnHeaders headers;
     private final ReadOptions options;
@@ -118,13 +123,22 @@ final class UnplannedRows {
         if (options.include().isEmpty() && options.exclude().isEmpty()) {
             return rows;
         }
-        List<Cell> namespaces =
-                headers.readOptionalColumn(allRows, ColumnHeaders.NAMESPACE).orElse(names);
+        List<List<Cell>> keyColumns = new ArrayList<>(List.of(names));
+        headers.readOptionalColumn(allRows, ColumnHeaders.NAMESPACE).ifPresent(keyColumns::add);
+        // In a time series, an id can be that of the sample.
+        if (Stream.concat(options.include().stream(), options.exclude().stream())
+                .noneMatch(filter -> VmNames.isTimeHeader(filter.replaceFirst("=.*", "")))) {
+            keyColumns.addAll(allRows.listUnusedColumns(header ->
+                    IDENTITY_HEADER.matcher(RuleColumns.normalizeText(header)).matches()));
+        }
         List<List<String>> identities = new ArrayList<>();
         Set<List<String>> includedIdentities = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {
-            identities.add(
-                    List.of(names.get(index).text(), namespaces.get(index).text(), hostKeys.get(index)));
+            List<String> identity = new ArrayList<>(List.of(hostKeys.get(index)));
+            for (List<Cell> cells : keyColumns) {
+                identity.add(cells.get(index).text());
+            }
+            identities.add(identity);
             int row = names.get(index).row();
             if (!roles.isExcluded(row) && roles.isRunning(row)) {
                 includedIdentities.add(identities.get(index));

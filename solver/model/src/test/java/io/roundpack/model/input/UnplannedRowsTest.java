@@ -141,6 +141,23 @@ class UnplannedRowsTest {
     }
 
     @Test
+    void excludedRowWithAnotherIdOrOwnerIsNoSample() {
+        String rows = "name,cpu,current_host,tier,ID/web,2,h1,a,1/web,3,h1,b,2";
+        InputOptions byTier = createOptions("cpu=10", reading -> reading.setExclude(List.of("tier=b")));
+
+        assertThatThrownBy(() -> readRows(rows, byTier)).hasMessageContainingAll("duplicate name", "namespace=ID");
+        assertThat(readRows(rows.replace("ID", "namespace"), byTier).getVms())
+                .extracting(Vm::pinned)
+                .containsExactly(false, true);
+        assertThatThrownBy(() -> readRows("name,cpu,current_host,team/web,2,h1,us/web,3,h1,other", EXCLUDE_OTHERS))
+                .hasMessageContaining("duplicate name");
+        assertThat(listVmNames(readRows(
+                        rows.replace("tier", "hour"),
+                        createOptions("cpu=10", reading -> reading.setExclude(List.of("hour=b"))))))
+                .containsExactly("web");
+    }
+
+    @Test
     void agentsReduceEveryHostAndStopWithTheirs() {
         InputOptions options = createOptions("cpu=10", reading -> reading.setAgents(List.of("job=log*")));
         String rows =
