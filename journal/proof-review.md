@@ -50,3 +50,73 @@ Not read: `DualSimplex` and the interior-point solver, which only propose duals;
   dimensions, capacities up to 2^63) and with the verifier on each pool certificate. On 43,088 instances with 12,856 pool
   certificates, brute force contradicted none. The verifier refused 5 for the bound 1, which came from the test's target
   of 0 hosts. A run cannot have that target.
+
+# Second review: the bound on moves, rounded demands and the reductions of 0.3.0
+
+This too is the review of a model that had written none of the code. No person has reviewed it. It covers the changes from
+0.2.0 (a50717f) to "Check the storage of stopped VMs during the moves" (ff4d78b).
+
+**Result:** no false certificate and no false proof rule. Six faults were found around the proofs, where the input is reduced or
+a claim is worded. Three of them gave an unsafe plan with exit status 0. The checkers had passed each, because they start from
+the reduced instance or shared its rule.
+
+## What the second review read
+
+| Subject | Code |
+|---|---|
+| Moves | docs/move-bound.md and its schema; `MoveCertificateCheck`, `MoveBoundCheck`, `HostProofs`, `CountProof`, `CountNode`, `CountRows` (de612f6); `ExactPricing`, `BranchAndPrice`, `Certificates`, `CountKnapsacks` (2656d7a, 4fbba36); `FleetMoveBound` |
+| Rounding | `ExactDemands`, `ArithmeticBound`, `AuditedRun`, `ProofChecker`, `BoundCheck`, `ResultWriter`, `RunSummary` (5446ded) |
+| Reductions | `UnplannedRows`, `ClusterBuilder`, `HostCapacities`, `HostInventory`, `ItemMerger`, `UnplannedAction` (e23bb22), with `MigrationReplay` and `UnplannedAudit` |
+| Packing | The diffs of `pool`, `pricing` and `tree`: a05a119, a86b4cb, 850afb9, 2d8d388, c1b65c8 |
+
+Not read: the floating-point column generation and simplex code, on which no proof depends, and the recognition of columns and rows.
+
+## Faults of the second review
+
+The first five were reproduced with `solve`. The last follows from the code, and has a unit test.
+
+| Fault | Counterexample | Fix |
+|---|---|---|
+| Unsafe: an excluded VM with the name and host of an included one was dropped as its sample | Two VMs `web` on h1, with other `ID` and `project`, and `--exclude project=theirs`. The plan powered h1 off | Id and owner columns tell them apart, unless a filter is on a time column |
+| Unsafe: a stopped VM's storage was compared with the final placement only | h1 has 100 of disk, a stopped VM of 50 and a running one of 40. A swap brings another 40 first, and the action was `stay` | The peak of the replay counts, in the plan and in both checkers (d53be97, ff4d78b) |
+| Unsafe: an excluded row that became `immovable` lost its affinity group | Excluded rows of 12 on a host of 10, one in a group with an included VM. The plan moved that VM away | The cluster is refused (d53be97) |
+| A bound lacked its size caveat if the only larger host was closed for its excluded rows | Hosts of 40 and 10, and excluded rows of 12 on the first. One move was "proven minimal", although none is needed | That host keeps its capacities, so the caveat appears (d53be97) |
+| Rounding refused an item that fits exactly | Three VMs of 3.33... (27 decimals) in one group, on a host of 10 | Such an item is rounded down to one full host (d53be97) |
+| `status` and `list` showed the incumbent's hosts, and so `optimal`, under `--max-moves` before any plan existed | A closed run without a migration phase | The hosts are absent until a plan is selected (4129fb2) |
+
+Rounding down keeps both directions. The item equals the capacity, so it shares a host only with exact demands of 0. A bound needs
+only d > r - 1 for an exact demand d and its integer r, which a lower r still meets.
+
+## Limits that remain
+
+- A namesake is still dropped if no column that is recognized as an id or an owner tells it apart.
+- The groups of an `immovable` row on a host in maintenance are not read. The row has the action `relocate` and a warning.
+- A stopped VM that must move and has no `to_host` gives a warning, with exit status 0.
+- A host that excluded rows fill beside the largest agents, but not beside its own, is closed without the size caveat.
+- `status` and `list` show no size caveat, and a run that 0.2.0 submitted has no record of its limit on moves there.
+
+## Suspicions of the second review that did not hold
+
+| Suspicion | Why not |
+|---|---|
+| A claim's shortcut uses a new host's value that is never proved | That claim is listed whenever it is not trivial, even if no new host is used |
+| An item that is fixed to two hosts, or to an excluded one | The node has no placement |
+| A pinned item with group members on other hosts | k(i, h) counts them where they run, and p(i, h) is 0 there |
+| Equal items with different prices meet a symmetry rule | A count tree has none, and each item is its own type |
+| Raising a threshold in the middle of a tree, with prices clamped at T + 1 | A pattern above the new threshold was above the old one, so no step removed it |
+| Joining the parts of a leaf with the least prices | A value holds for lower prices |
+| The capacity is rounded down, and agents have decimals | The lowered demands are integers that add up to at most the exact capacity. Agents are subtracted before rounding |
+| Clamping lowered demands at 0 merges types | The verifier derives the types from the lowered instance, so a certificate is then proved for it or rejected |
+| An earlier `passed` for the lower, arithmetic bound is reused for the ledger's | It is reused only for an equal bound |
+| A fleet spends one cluster's gap in another | `FleetMoveBound` minimizes over every such way, and takes 0 beyond the last row |
+| Pool filters are stored times 64 | The factor is common to prices and penalties, and the verifier checks the stored values |
+| A planned split is stale, or the pool root's prices are inexact | Both children of a split stay open, and completeness is decided in integers for any prices |
+
+## Brute force of the second review
+
+163 random inputs of 8 to 10 VMs went through `solve`, with groups, pins, new and stopped VMs, overloaded hosts, spare hosts, and
+hosts that are off or in maintenance. 41 had rounded demands. A separate enumeration of all placements, in exact fractions, gave
+the fewest moves for each host count. One input had no placement and was refused. The other 162 passed `verify --full` and
+`check_run.py`, and no bound on hosts or moves, in any row of `trade_offs`, exceeded the optimum. In 36 a certificate exceeded the counting
+bound. The delivered plan's bound equalled the fewest moved VMs in all 121 inputs without rounding, and in 33 of the others. Fleets
+and unequal hosts were read, but were not among these inputs.
