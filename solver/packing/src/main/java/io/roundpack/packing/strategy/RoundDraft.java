@@ -12,6 +12,7 @@ import java.util.Locale;
 /** The work of a round while the kinds of task add to it. */
 public final class RoundDraft {
     private final long budget;
+    private final long maxTaskBudget;
     private final List<HeuristicTask> heuristics = new ArrayList<>();
     private int heuristicSlotCount;
     private int mainTreeSlotCount;
@@ -19,8 +20,10 @@ public final class RoundDraft {
     private double minMainTaskShare;
     private boolean hasOneNode;
 
-    RoundDraft(long budget) {
+    /** No task that fills a slot gets more than {@code maxTaskBudget}. */
+    RoundDraft(long budget, long maxTaskBudget) {
         this.budget = budget;
+        this.maxTaskBudget = Math.min(budget, maxTaskBudget);
     }
 
     /** Returns the work units per slot. */
@@ -28,9 +31,20 @@ public final class RoundDraft {
         return budget;
     }
 
-    /** Fills {@code slotCount} slots with one task each. The tasks differ in their seeds. */
+    /** Returns the work units of a task of {@link #addTasks}. */
+    public long getMaxTaskBudget() {
+        return maxTaskBudget;
+    }
+
+    /** Gives {@code slotCount} slots one task each. The tasks differ in their seeds. */
     public void addTasks(TaskInput.Builder input, int slotCount) {
-        addDividedTasks(input, slotCount, budget);
+        addTasks(input.build(), slotCount, maxTaskBudget);
+        heuristicSlotCount += slotCount;
+    }
+
+    /** For a kind that gains from long tasks: divides its slots only if the round is longer than a task may be. */
+    public void addLongTasks(TaskInput.Builder input, int slotCount, long minTaskBudget) {
+        addDividedTasks(input, slotCount, maxTaskBudget < budget ? minTaskBudget : budget);
     }
 
     /**
@@ -40,8 +54,8 @@ public final class RoundDraft {
     public void addDividedTasks(TaskInput.Builder input, int slotCount, long minTaskBudget) {
         TaskInput built = input.build();
         for (long remaining = budget; remaining > 0; ) {
-            long taskBudget = Longs.max(1, minTaskBudget, remaining / 2);
-            taskBudget = remaining - taskBudget < Math.max(minTaskBudget, budget / 10) ? remaining : taskBudget;
+            long taskBudget = Longs.max(1, minTaskBudget, Math.min(maxTaskBudget, remaining / 2));
+            taskBudget = remaining - taskBudget < Math.max(minTaskBudget, maxTaskBudget / 10) ? remaining : taskBudget;
             addTasks(built, slotCount, taskBudget);
             remaining -= taskBudget;
         }

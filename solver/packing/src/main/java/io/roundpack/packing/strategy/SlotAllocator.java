@@ -22,6 +22,9 @@ public final class SlotAllocator {
     /** A stalled search keeps this many slots. */
     private static final int MIN_SLOT_COUNT = 8;
 
+    /** A lost task on a slow machine and its retry then end within the round. */
+    private static final int TASKS_PER_FULL_ROUND = 4;
+
     private SlotAllocator() {}
 
     /** Plans a round for the kinds that {@code rules} give a positive weight, in their order. Empty if there is none. */
@@ -31,7 +34,7 @@ public final class SlotAllocator {
                 .filter(rule -> rule.condition().test(context))
                 .forEach(rule -> weights.putIfAbsent(rule.kind(), rule.weight().applyAsDouble(context)));
         weights.values().removeIf(weight -> weight <= 0);
-        RoundDraft round = new RoundDraft(selectBudget(context, List.copyOf(weights.keySet())));
+        RoundDraft round = createRound(context, List.copyOf(weights.keySet()));
         int slotCount = selectSlotCount(context);
         // The kinds that are not within reach share this many slots.
         int speculativeSlotCount = countSpeculativeSlots(context);
@@ -104,6 +107,26 @@ public final class SlotAllocator {
         double width =
                 parameters.getOpeningSlotCount() * StrictMath.pow(parameters.getWideningFactor(), limits.round() - 1);
         return (int) Math.max(1, Math.min(limits.slotCount(), width));
+    }
+
+    /**
+     * While the search progresses, results matter more than idle slots, so a task may last the whole round. After it has
+     * stalled, a round that still fills the cluster is several tasks long, so that a slow or lost one does not delay it.
+     */
+    private static RoundDraft createRound(PlanningContext context, List<TaskKind> kinds) {
+        long budget = selectBudget(context, kinds);
+        if (countSpeculativeSlots(context) == context.limits().slotCount()) {
+            return new RoundDraft(budget, budget);
+        }
+        long taskBudget = Math.max(
+                context.scaleBudget(context.parameters().getMaxBudget()),
+                context.limits().minBudget());
+        if (kinds.stream().anyMatch(kind -> kind.isWithinReach(context))) {
+            return new RoundDraft(budget, taskBudget);
+        }
+        return context.parameters().getUseAllWorkers()
+                ? new RoundDraft(Math.max(budget, TASKS_PER_FULL_ROUND * taskBudget), taskBudget)
+                : new RoundDraft(budget, budget);
     }
 
     /** The engine adapts the round length. Heuristics limit it, because their results wait for the round's end. */

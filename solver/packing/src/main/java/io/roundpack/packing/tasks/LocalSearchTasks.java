@@ -27,7 +27,7 @@ final class LocalSearchTasks implements TaskKind {
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        round.addTasks(TaskInput.newBuilder().setLocalSearch(NoInput.getDefaultInstance()), slotCount);
+        round.addLongTasks(TaskInput.newBuilder().setLocalSearch(NoInput.getDefaultInstance()), slotCount, 0);
     }
 
     @Override

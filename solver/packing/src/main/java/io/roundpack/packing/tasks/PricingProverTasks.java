@@ -82,11 +82,11 @@ final class PricingProverTasks implements TaskKind {
         int lowerBound = context.getClaimedBound();
         double workPerSlot = Math.min(
                 context.parameters().getMaxTreeSeconds() * WorkBudget.UNITS_PER_SECOND,
-                round.getBudget() * StrictMath.pow(TREE_GROWTH, history.getRoundCount()) / 2);
+                round.getMaxTaskBudget() * StrictMath.pow(TREE_GROWTH, history.getRoundCount()) / 2);
         // Prices that still move have trees hundreds of times larger than the final ones, and refuted ones too.
         double excess = context.getLpEstimate() - lowerBound;
         if (context.getLpDrift() > MAX_LP_DRIFT_SHARE * excess) {
-            workPerSlot = Math.min(workPerSlot, round.getBudget() / 2.0);
+            workPerSlot = Math.min(workPerSlot, round.getMaxTaskBudget() / 2.0);
         }
         boolean needsCheapBound =
                 history.getFailedRoundCount() == 0 && context.getLpEstimate() > (1 + MAX_INITIAL_GAP) * lowerBound + 1;
@@ -95,7 +95,7 @@ final class PricingProverTasks implements TaskKind {
                 .setMaxBound(context.getHostCount())
                 .setMaxWork(
                         needsCheapBound
-                                ? round.getBudget() / 4.0
+                                ? round.getMaxTaskBudget() / 4.0
                                 : context.limits().slotCount() * workPerSlot);
     }
 

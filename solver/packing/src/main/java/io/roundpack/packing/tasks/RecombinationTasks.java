@@ -30,6 +30,9 @@ final class RecombinationTasks implements TaskKind {
     /** Each costs about 30 kB of hints at 1,000 VMs. */
     private static final int MAX_ISLAND_COUNT = 8;
 
+    /** Enough for a few children. */
+    private static final long MIN_DIVIDED_WORK_PER_TYPE = 500_000;
+
     @Override
     public String getName() {
         return "recombination";
@@ -38,7 +41,10 @@ final class RecombinationTasks implements TaskKind {
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         for (int slot = 0; slot < slotCount; slot++) {
-            round.addTasks(TaskInput.newBuilder().setRecombination(slot % MAX_ISLAND_COUNT), 1);
+            round.addLongTasks(
+                    TaskInput.newBuilder().setRecombination(slot % MAX_ISLAND_COUNT),
+                    1,
+                    MIN_DIVIDED_WORK_PER_TYPE * context.root().getTypeCount());
         }
     }
 

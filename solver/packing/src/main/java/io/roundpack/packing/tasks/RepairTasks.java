@@ -57,8 +57,8 @@ final class RepairTasks implements TaskKind {
         double work = start > 0 ? Math.max(1, progress.getWork()) / start : proof.getWork();
         double partShare = Math.min(
                 1.0001 * (1 - start) / Math.max(1, slotCount - resumedCount),
-                PLANNED_BUDGET_SHARE * round.getBudget() / work);
-        partShare = Math.max(partShare, MIN_PART_BUDGET_SHARE * round.getBudget() / work);
+                PLANNED_BUDGET_SHARE * round.getMaxTaskBudget() / work);
+        partShare = Math.max(partShare, MIN_PART_BUDGET_SHARE * round.getMaxTaskBudget() / work);
         for (int part = resumedCount; part < slotCount && start < 1; part++, start += partShare) {
             round.addTasks(
                     TaskInput.newBuilder()

@@ -118,6 +118,19 @@ class StrategyTest {
     }
 
     @Test
+    void aStalledRoundOnAllWorkersConsistsOfShortTasks() throws IOException {
+        strategy = new Strategy(ROOT, SolverParameters.newBuilder().setUseAllWorkers(true).build(), Escalation.RULES);
+
+        RoundRequest request = planStalledRound(20_000, 198, "");
+
+        assertThat(request.heuristics()).allMatch(task -> task.budget() <= request.budget() / 4);
+        assertThat(request.heuristics())
+                .filteredOn(task -> task.budget() <= request.budget() / 16)
+                .as("the tasks that fill the end of the round")
+                .hasSizeGreaterThan(2 * 400);
+    }
+
+    @Test
     void aRootTreeGetsTheSlotsThatStalledHeuristicsLose() throws IOException {
         RoundRequest request =
                 planStalledRound(20_000, 197, "proof {certificate {bound: 198} work: 1e13 open_round_count: 9}");
