@@ -119,7 +119,8 @@ class StrategyTest {
 
     @Test
     void aStalledRoundOnAllWorkersConsistsOfShortTasks() throws IOException {
-        strategy = new Strategy(ROOT, SolverParameters.newBuilder().setUseAllWorkers(true).build(), Escalation.RULES);
+        strategy = new Strategy(
+                ROOT, SolverParameters.newBuilder().setUseAllWorkers(true).build(), Escalation.RULES);
 
         RoundRequest request = planStalledRound(20_000, 198, "");
 
