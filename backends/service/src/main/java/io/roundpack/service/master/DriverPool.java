@@ -64,6 +64,16 @@ final class DriverPool {
         queue.takeExpiredDrivers(context.ticker().read()).forEach(HostedDriver::startWithoutSearch);
     }
 
+    /** Starts a queued run that lacks round 0 without an admission, because the caller is about to cancel it. */
+    synchronized void requestInitialRound(String runId) {
+        findDriver(runId)
+                .filter(driver -> queue.isQueued(driver) && driver.getCommitCount() == 0)
+                .ifPresent(driver -> {
+                    queue.removeDriver(driver);
+                    driver.startDriver();
+                });
+    }
+
     /** Stops all drivers for good, and leaves their runs open. */
     synchronized void stopDrivers() {
         stopped = true;

@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
 final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.NonBlockingService {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunService.class);
     private static final long DEFAULT_WATCH_TIMEOUT_MILLIS = 500;
+    /** How long a cancellation waits for round 0. */
+    private static final long CANCEL_TIMEOUT_MILLIS = 2000;
+
     /** Lets the commits and the stop of a short run share one response. */
     private static final long WATCH_LINGER_MILLIS = 100;
     /** The limit on the bytes of pending submissions also bounds their number, and so their wait. */
@@ -109,7 +112,8 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         // Round 0 gives even a run that is cancelled at once a result.
         respond(
                 response,
-                watchRound(runId, 0, DEFAULT_WATCH_TIMEOUT_MILLIS, 0)
+                writeAsLeader(() -> supervisor.getDrivers().requestInitialRound(runId))
+                        .thenCompose(unused -> watchRound(runId, 0, CANCEL_TIMEOUT_MILLIS, 0))
                         .thenCompose(unused -> callAsLeader(writeThreads, () -> {
                             supervisor.cancelRun(runId);
                             return queries.getStatus(runId);

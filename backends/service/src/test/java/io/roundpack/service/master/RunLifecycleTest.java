@@ -70,6 +70,22 @@ class RunLifecycleTest extends MasterFixture {
     }
 
     @Test
+    void aQueuedRunThatIsCancelledGetsRound0() throws IOException {
+        restartMaster(new RunPolicy(Optional.empty(), 4096, List.of()));
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        taskListener = release::join;
+        submitRun("first", 1);
+        waitForStatus("first", status -> status.getCommitCount() == 1);
+        submitRun("queued", 1);
+
+        RunStatus status = client.cancelRun("queued");
+        release.complete(true);
+
+        assertThat(status.getStop().getReason()).isEqualTo(StopReason.CANCELLED);
+        assertThat(status.hasLastManifest()).isTrue();
+    }
+
+    @Test
     void anErrorInADriverFailsItsRun() throws IOException {
         loadListener = definition -> {
             throw new NoClassDefFoundError("planted");
