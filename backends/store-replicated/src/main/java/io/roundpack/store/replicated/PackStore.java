@@ -133,10 +133,15 @@ final class PackStore {
     /** Like {@link #holdsPack}, and detects a file that a storage failure has lost or a power loss has torn. */
     boolean holdsPackAfterFailure(long runNumber, PackId id) {
         return table.findLocation(runNumber, id)
-                .filter(location -> location.file().equals(lastSegmentAtStart)
-                        ? isIntact(id, location)
-                        : location.file().toFile().length() > location.offset())
+                .filter(location ->
+                        location.file().equals(lastSegmentAtStart) ? isIntact(id, location) : isWithinFile(location))
                 .isPresent();
+    }
+
+    /** The length of a pack of format 1 is unknown, and its file was renamed into place when it was complete. */
+    private boolean isWithinFile(PackLocation location) {
+        long minFileBytes = location.file().startsWith(segmentDirectory) ? location.offset() + location.maxLength() : 1;
+        return location.file().toFile().length() >= minFileBytes;
     }
 
     /** Reads a whole pack and checks every byte of it. */

@@ -44,24 +44,40 @@ final class SegmentFile {
 
     /** Appends {@code entries} with one fsync, and returns their locations. */
     static List<StoredEntry> appendEntries(Path file, List<NewEntry> entries) throws IOException {
-        List<StoredEntry> storedEntries = new ArrayList<>();
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.APPEND)) {
-            long offset = channel.size();
-            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), WRITE_BUFFER_BYTES);
-            for (NewEntry entry : entries) {
-                output.write(encodeHeader(entry));
-                entry.content().writeTo(output);
-                PackLocation location = new PackLocation(
-                        file, offset + HEADER_BYTES, entry.content().size());
-                storedEntries.add(new StoredEntry(entry.runNumber(), entry.id(), location));
-                offset = location.offset() + location.maxLength();
+            long initialBytes = channel.size();
+            try {
+                return writeEntries(file, channel, entries);
+            } catch (IOException e) {
+                // A restart would read these entries from the page cache, and count them as durable.
+                try {
+                    channel.truncate(initialBytes);
+                } catch (IOException truncationError) {
+                    e.addSuppressed(truncationError);
+                }
+                throw e;
             }
-            output.flush();
-            channel.force(/* metaData= */ false);
         } catch (IOException e) {
             // The JDK's message for ENOSPC or EIO names no file.
             throw new IOException("Cannot write " + file + ": " + e, e);
         }
+    }
+
+    private static List<StoredEntry> writeEntries(Path file, FileChannel channel, List<NewEntry> entries)
+            throws IOException {
+        List<StoredEntry> storedEntries = new ArrayList<>();
+        long offset = channel.size();
+        OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), WRITE_BUFFER_BYTES);
+        for (NewEntry entry : entries) {
+            output.write(encodeHeader(entry));
+            entry.content().writeTo(output);
+            PackLocation location = new PackLocation(
+                    file, offset + HEADER_BYTES, entry.content().size());
+            storedEntries.add(new StoredEntry(entry.runNumber(), entry.id(), location));
+            offset = location.offset() + location.maxLength();
+        }
+        output.flush();
+        channel.force(/* metaData= */ false);
         return storedEntries;
     }
 

@@ -73,6 +73,16 @@ class PackStoreTest {
     }
 
     @Test
+    void truncatedPackIsDetectedAfterASecondRestart() throws IOException {
+        truncateFile(segment);
+        new PackStore(directory).writePacks(List.of(createPack(4)));
+
+        store = new PackStore(directory);
+
+        assertThat(listIntactRuns()).containsExactly(1L, 2L);
+    }
+
+    @Test
     void compactionDeletesTheContentOfRemovedPacksOnly() throws IOException {
         store.removePacks(2, id -> true);
 
