@@ -110,8 +110,7 @@ public final class StoreMaster implements Callable<Integer> {
 
         NightCalls night = new NightCalls(replica.getCatalog(), load.definitionBytes);
         ExecutorService callers = Executors.newFixedThreadPool(load.callerCount);
-        List<RunInfo> openRuns =
-                night.catalog().listRuns().stream().filter(RunInfo::isOpen).toList();
+        List<RunInfo> openRuns = night.catalog().listOpenRuns();
         if (openRuns.isEmpty()) {
             measureThroughput(replica, night, callers);
         } else {

@@ -17,10 +17,12 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
+import io.roundpack.service.proto.ListRunsRequest;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.ReadBlobsRequest;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunList;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunRequest;
 import io.roundpack.service.proto.RunStatus;
@@ -48,6 +50,7 @@ public final class ClusterClient implements AutoCloseable {
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 5000;
 
     private static final int MAX_JOB_SUBMISSIONS = 4;
+    private static final int LIST_PAGE_SIZE = 256;
 
     private final LeaderConnection connection;
     private final Duration timeout;
@@ -114,8 +117,16 @@ public final class ClusterClient implements AutoCloseable {
         callLeader(stub -> stub.deleteRun(createRequest(runId)));
     }
 
+    /** Returns the runs, oldest first. One that is created or deleted during the call may be absent. */
     public List<RunStatus> listRuns() throws IOException {
-        return callLeader(stub -> stub.listRuns(Empty.getDefaultInstance())).getRunsList();
+        List<RunStatus> runs = new ArrayList<>();
+        ListRunsRequest.Builder request = ListRunsRequest.newBuilder().setPageSize(LIST_PAGE_SIZE);
+        do {
+            RunList page = callLeader(stub -> stub.listRuns(request.build()));
+            runs.addAll(page.getRunsList());
+            request.setPageToken(page.getNextPageToken());
+        } while (request.getPageToken() != 0);
+        return runs;
     }
 
     public RunStatus getRunStatus(String runId) throws IOException {

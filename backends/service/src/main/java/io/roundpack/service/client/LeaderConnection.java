@@ -52,7 +52,7 @@ final class LeaderConnection implements AutoCloseable {
     interface Call<T> extends Function<RunServiceFutureStub, ListenableFuture<T>> {}
 
     LeaderConnection(List<HostAndPort> masters, Credentials credentials) {
-        monitor = LeaderMonitor.acquire(masters, credentials);
+        monitor = LeaderMonitor.acquireMonitor(masters, credentials);
     }
 
     /** Repeats {@code call} until it succeeds, fails for good or reaches {@code deadline}. See {@link #awaitResponse}. */
@@ -115,7 +115,7 @@ final class LeaderConnection implements AutoCloseable {
     public void close() {
         if (!closed.getAndSet(true)) {
             pendingCalls.forEach(call -> call.cancel(false));
-            monitor.release();
+            monitor.releaseMonitor();
         }
     }
 

@@ -75,8 +75,8 @@ final class LeaderMonitor {
         masters = key.masters();
     }
 
-    /** Returns the monitor of the cluster, which the caller must {@link #release} once. */
-    static LeaderMonitor acquire(List<HostAndPort> masters, Credentials credentials) {
+    /** Returns the monitor of the cluster, which the caller must release once with {@link #releaseMonitor}. */
+    static LeaderMonitor acquireMonitor(List<HostAndPort> masters, Credentials credentials) {
         synchronized (MONITORS) {
             LeaderMonitor monitor = MONITORS.computeIfAbsent(
                     new Key(List.copyOf(masters), credentials.getToken(), credentials.getTlsIdentity()),
@@ -88,7 +88,7 @@ final class LeaderMonitor {
         }
     }
 
-    void release() {
+    void releaseMonitor() {
         synchronized (MONITORS) {
             if (--userCount > 0) {
                 return;

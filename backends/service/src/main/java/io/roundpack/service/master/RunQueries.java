@@ -7,6 +7,7 @@ import io.roundpack.engine.RunStop;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.service.proto.BlobList;
+import io.roundpack.service.proto.ListRunsRequest;
 import io.roundpack.service.proto.ReadBlobsRequest;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunList;
@@ -18,6 +19,7 @@ import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.Commit;
 import io.roundpack.store.RunReader;
+import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
 import io.roundpack.store.replicated.RunCatalog;
 import io.roundpack.store.replicated.RunInfo;
@@ -58,10 +60,16 @@ final class RunQueries {
         return describeRun(supervisor.getRun(runId), catalog.openStore(runId));
     }
 
-    RunList listRuns() throws IOException {
-        RunList.Builder list = RunList.newBuilder();
-        for (RunInfo run : catalog.listRuns()) {
-            list.addRuns(describeRun(run, catalog.openStore(run.runId())));
+    RunList listRuns(ListRunsRequest request) throws IOException {
+        RunCatalog.RunPage page = catalog.listRuns(
+                request.getPageToken(), request.getPageSize() > 0 ? request.getPageSize() : Integer.MAX_VALUE);
+        RunList.Builder list = RunList.newBuilder().setNextPageToken(page.nextPageToken());
+        for (RunInfo run : page.runs()) {
+            try {
+                list.addRuns(describeRun(run, catalog.openStore(run.runId())));
+            } catch (WriteRejectedException e) {
+                // The run has been deleted since. Under retention, a repeated call would meet the next such run.
+            }
         }
         return list.build();
     }

@@ -13,6 +13,7 @@ import io.roundpack.service.proto.BlobList;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
+import io.roundpack.service.proto.ListRunsRequest;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.ReadBlobsRequest;
 import io.roundpack.service.proto.ResumeRunRequest;
@@ -82,12 +83,12 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void getMasterStatus(Empty request, StreamObserver<MasterStatus> response) {
-        respond(response, CompletableFuture.supplyAsync(statusReporter::getMasterStatus, statusThreads));
+        sendResponse(response, CompletableFuture.supplyAsync(statusReporter::getMasterStatus, statusThreads));
     }
 
     @Override
     public void getLeaderStatus(Empty request, StreamObserver<LeaderStatus> response) {
-        respond(response, callAsLeader(statusThreads, statusReporter::getLeaderStatus));
+        sendResponse(response, callAsLeader(statusThreads, statusReporter::getLeaderStatus));
     }
 
     @Override
@@ -98,19 +99,19 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 ? CompletableFuture.failedFuture(new IOException("The leader is busy with other submissions."))
                 : writeAsLeader(
                         () -> supervisor.submitRun(request, Duration.ofNanos(System.nanoTime() - receivedNanos)));
-        respond(response, result.whenComplete((value, failure) -> pendingBytes.addAndGet(-byteCount)));
+        sendResponse(response, result.whenComplete((value, failure) -> pendingBytes.addAndGet(-byteCount)));
     }
 
     @Override
     public void resumeRun(ResumeRunRequest request, StreamObserver<Empty> response) {
-        respond(response, writeAsLeader(() -> supervisor.resumeRun(request)));
+        sendResponse(response, writeAsLeader(() -> supervisor.resumeRun(request)));
     }
 
     @Override
     public void cancelRun(RunRequest request, StreamObserver<RunStatus> response) {
         String runId = request.getRunId();
         // Round 0 gives even a run that is cancelled at once a result.
-        respond(
+        sendResponse(
                 response,
                 writeAsLeader(() -> supervisor.getDrivers().requestInitialRound(runId))
                         .thenCompose(unused -> watchRound(runId, 0, CANCEL_TIMEOUT_MILLIS, 0))
@@ -122,28 +123,28 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void deleteRun(RunRequest request, StreamObserver<Empty> response) {
-        respond(response, writeAsLeader(() -> supervisor.deleteRun(request.getRunId())));
+        sendResponse(response, writeAsLeader(() -> supervisor.deleteRun(request.getRunId())));
     }
 
     @Override
-    public void listRuns(Empty request, StreamObserver<RunList> response) {
-        respond(response, callAsLeader(readThreads, queries::listRuns));
+    public void listRuns(ListRunsRequest request, StreamObserver<RunList> response) {
+        sendResponse(response, callAsLeader(readThreads, () -> queries.listRuns(request)));
     }
 
     @Override
     public void getRunStatus(RunRequest request, StreamObserver<RunStatus> response) {
-        respond(response, callAsLeader(readThreads, () -> queries.getStatus(request.getRunId())));
+        sendResponse(response, callAsLeader(readThreads, () -> queries.getStatus(request.getRunId())));
     }
 
     @Override
     public void getRunDefinition(RunRequest request, StreamObserver<RunDefinition> response) {
-        respond(response, callAsLeader(readThreads, () -> queries.getDefinition(request.getRunId())));
+        sendResponse(response, callAsLeader(readThreads, () -> queries.getDefinition(request.getRunId())));
     }
 
     @Override
     public void watchRun(WatchRunRequest request, StreamObserver<RunUpdate> response) {
         long timeoutMillis = Math.max(request.getTimeoutMillis(), DEFAULT_WATCH_TIMEOUT_MILLIS);
-        respond(
+        sendResponse(
                 response,
                 watchRound(request.getRunId(), request.getFirstRound(), timeoutMillis, WATCH_LINGER_MILLIS)
                         .thenCompose(unused -> callAsLeader(readThreads, () -> queries.readUpdate(request))));
@@ -151,13 +152,13 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void readBlobs(ReadBlobsRequest request, StreamObserver<BlobList> response) {
-        respond(response, callAsLeader(readThreads, () -> queries.readBlobs(request)));
+        sendResponse(response, callAsLeader(readThreads, () -> queries.readBlobs(request)));
     }
 
     @Override
     public void runJob(JobRequest request, StreamObserver<JobResponse> response) {
         Context call = Context.current();
-        respond(
+        sendResponse(
                 response,
                 callAsLeader(readThreads, () -> clientJobs.startJob(request, call))
                         .thenCompose(job -> job));
@@ -188,7 +189,7 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         return result;
     }
 
-    private static <T> void respond(StreamObserver<T> response, CompletableFuture<T> result) {
+    private static <T> void sendResponse(StreamObserver<T> response, CompletableFuture<T> result) {
         // With a handler, gRPC discards the response to a cancelled call and does not throw.
         ((ServerCallStreamObserver<T>) response).setOnCancelHandler(() -> {});
         var unused = result.whenComplete((value, failure) -> {

@@ -18,7 +18,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RunLifecycleTest extends MasterFixture {
@@ -137,6 +139,32 @@ class RunLifecycleTest extends MasterFixture {
         restartMaster(createPolicy(Duration.ofMillis(1)));
         await().atMost(TIMEOUT).until(() -> client.listRuns().size() == 1);
         waitForMoreRounds("open");
+    }
+
+    @Test
+    void aListingOfSeveralPagesSurvivesConcurrentDeletions() throws Exception {
+        List<String> runIds =
+                IntStream.range(0, 320).mapToObj(index -> "run-" + index).toList();
+        for (String runId : runIds) {
+            submitRun(runId, 0);
+        }
+        await().atMost(TIMEOUT).until(() -> client.listRuns().stream().allMatch(RunStatus::hasStop));
+        assertThat(client.listRuns()).extracting(RunStatus::getRunId).isEqualTo(runIds);
+
+        FutureTask<Boolean> deletions = new FutureTask<>(() -> {
+            for (String runId : runIds.subList(0, 40)) {
+                client.deleteRun(runId);
+            }
+            return true;
+        });
+        new Thread(deletions).start();
+        do {
+            assertThat(client.listRuns())
+                    .extracting(RunStatus::getRunId)
+                    .doesNotHaveDuplicates()
+                    .endsWith(runIds.subList(40, runIds.size()).toArray(String[]::new));
+        } while (!deletions.isDone());
+        assertThat(deletions.get()).isTrue();
     }
 
     @Test

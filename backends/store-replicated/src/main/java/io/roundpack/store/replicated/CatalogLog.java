@@ -111,7 +111,8 @@ final class CatalogLog {
         boolean confirmed = Waiting.awaitResult(firstReply.copy().completeOnTimeout(false, HEDGE_MILLIS, MILLISECONDS));
         if (!confirmed) {
             firstPeerIndex = 1 - firstPeerIndex;
-            confirmed = Waiting.awaitResult(Waiting.anyTrue(List.of(firstReply, confirmTerm(firstPeerIndex, term))));
+            confirmed =
+                    Waiting.awaitResult(Waiting.combineResults(List.of(firstReply, confirmTerm(firstPeerIndex, term))));
         }
         return Collections.nCopies(reads.size(), confirmed);
     }

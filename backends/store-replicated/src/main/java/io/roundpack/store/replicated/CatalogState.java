@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.roundpack.store.BlobId;
@@ -115,6 +116,18 @@ final class CatalogState {
     /** Returns every run in order of creation, reservations included. */
     synchronized List<Run> listRuns() {
         return List.copyOf(runsByNumber.values());
+    }
+
+    /** Returns the first runs with a number above {@code previousRunNumber}, without reservations. */
+    synchronized List<RunHeader> listHeaders(long previousRunNumber, int maxCount) {
+        // An iterator, because a stream would first count the entries of the view.
+        return FluentIterable.from(runsByNumber
+                        .tailMap(previousRunNumber, /* inclusive= */ false)
+                        .values())
+                .transform(Run::header)
+                .filter(RunHeader::hasSubmission)
+                .limit(maxCount)
+                .toList();
     }
 
     synchronized List<RunHeader> listOpenRuns() {

@@ -112,7 +112,7 @@ final class PackReplicator {
             List<CompletableFuture<Boolean>> results = uploads.stream()
                     .map(queue -> queue.submitRequest(pack, pack.getByteCount()))
                     .toList();
-            if (leader.awaitResult(Waiting.anyTrue(results))) {
+            if (leader.awaitResult(Waiting.combineResults(results))) {
                 return;
             }
             Waiting.sleepBeforeRetry(failureCount);

@@ -43,6 +43,9 @@ public final class RunCatalog {
     private final PackReplicator replicator;
     private final ClusterClock clock;
 
+    /** @param nextPageToken zero after the last page */
+    public record RunPage(List<RunInfo> runs, long nextPageToken) {}
+
     RunCatalog(CatalogLog log, PackStore store, PackReplicator replicator, PackFetcher fetcher, ClusterClock clock) {
         this.log = log;
         this.store = store;
@@ -100,11 +103,16 @@ public final class RunCatalog {
                 .findAny();
     }
 
-    /** Returns all runs, oldest first. Its time grows with the number of stored runs. */
-    public List<RunInfo> listRuns() throws IOException {
-        return describeRuns(log.readCurrentState().listRuns().stream()
-                .map(CatalogState.Run::header)
-                .filter(RunHeader::hasSubmission));
+    /**
+     * Returns up to {@code maxCount} runs, oldest first.
+     *
+     * @param pageToken zero, or the token of the previous page. It stays valid across deletions and failovers
+     */
+    public RunPage listRuns(long pageToken, int maxCount) throws IOException {
+        List<RunHeader> runs = log.readCurrentState().listHeaders(pageToken, maxCount);
+        return new RunPage(
+                describeRuns(runs.stream()),
+                runs.size() < maxCount ? 0 : runs.get(maxCount - 1).getRunNumber());
     }
 
     /** Returns the open runs, oldest first. */

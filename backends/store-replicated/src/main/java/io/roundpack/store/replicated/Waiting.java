@@ -57,7 +57,7 @@ final class Waiting {
     }
 
     /** Completes with true once one of {@code results} is true, and with false once each is false or has failed. */
-    static CompletableFuture<Boolean> anyTrue(List<CompletableFuture<Boolean>> results) {
+    static CompletableFuture<Boolean> combineResults(List<CompletableFuture<Boolean>> results) {
         CompletableFuture<Boolean> anyResult = new CompletableFuture<>();
         AtomicInteger remainingCount = new AtomicInteger(results.size());
         for (CompletableFuture<Boolean> result : results) {

@@ -29,7 +29,7 @@ class ReleasedDataTest extends ReplicaFixture {
         cluster.startAll(StartMode.JOIN);
         int leader = cluster.waitForRecovery();
         RunCatalog catalog = cluster.getCatalog(leader);
-        assertThat(catalog.listRuns())
+        assertThat(catalog.listRuns(0, Integer.MAX_VALUE).runs())
                 .extracting(RunInfo::runId, RunInfo::isOpen, RunInfo::commitCount)
                 .containsExactly(
                         tuple(PROVEN_RUN_ID, false, 4), tuple(STOPPED_RUN_ID, false, 3), tuple(OPEN_RUN_ID, true, 1));
@@ -58,7 +58,7 @@ class ReleasedDataTest extends ReplicaFixture {
 
     private static List<Blob> readAllBlobs(RunCatalog catalog) throws IOException {
         List<Blob> blobs = new ArrayList<>();
-        for (RunInfo run : catalog.listRuns()) {
+        for (RunInfo run : catalog.listRuns(0, Integer.MAX_VALUE).runs()) {
             RunStore store = catalog.openStore(run.runId());
             blobs.addAll(store.readBlobs(run.attachmentIds()));
             for (Commit commit : store.listCommits(0)) {

@@ -238,7 +238,7 @@ final class ReplicaCluster implements AutoCloseable {
 
     private boolean answersReads(int index) {
         try {
-            getCatalog(index).listRuns();
+            getCatalog(index).listOpenRuns();
             return true;
         } catch (IOException e) {
             return false;

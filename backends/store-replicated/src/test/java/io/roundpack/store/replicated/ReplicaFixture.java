@@ -129,7 +129,7 @@ abstract class ReplicaFixture {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (stopwatch.elapsed().compareTo(ELECTION_WINDOW) < 0) {
             for (int index : indexes) {
-                assertThatThrownBy(cluster.getCatalog(index)::listRuns).isInstanceOf(NotLeaderException.class);
+                assertThatThrownBy(cluster.getCatalog(index)::listOpenRuns).isInstanceOf(NotLeaderException.class);
             }
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
         }

@@ -63,7 +63,9 @@ class ReplicatedRunStoreTest extends RunStoreContract {
 
         RunInfo second = catalog.createRun(runId, metadata, attachments, TIME_LIMIT.multipliedBy(2));
 
-        assertThat(catalog.listRuns()).extracting(RunInfo::runId).containsOnlyOnce(runId);
+        assertThat(catalog.listRuns(0, Integer.MAX_VALUE).runs())
+                .extracting(RunInfo::runId)
+                .containsOnlyOnce(runId);
         assertThat(second.remainingTime()).isLessThanOrEqualTo(first.remainingTime());
         assertThat(second.metadata()).isEqualTo(metadata);
         assertThat(reopenStore().readBlobs(second.attachmentIds())).isEqualTo(attachments);
@@ -126,7 +128,7 @@ class ReplicatedRunStoreTest extends RunStoreContract {
     void followerAnswersNoCatalogCall() {
         RunCatalog follower = cluster.getCatalog((cluster.waitForLeader() + 1) % 3);
 
-        assertThatThrownBy(follower::listRuns).isInstanceOf(NotLeaderException.class);
+        assertThatThrownBy(follower::listOpenRuns).isInstanceOf(NotLeaderException.class);
         assertThatThrownBy(() -> follower.createRun(runId, ByteString.EMPTY, List.of(), TIME_LIMIT))
                 .isInstanceOf(NotLeaderException.class);
     }
