@@ -55,3 +55,28 @@ At three times the capacity (29,000 nights in 20 s from seven client processes),
 clients broke. With 4,000 runs runnable at once on 8 cores, their network threads starved, calls timed out, and each run then computed a
 round 0 of its own. Two of the seven had written under half of their results after 100 s. A result costs a client 80 ms, ten times the
 leader's cost. `CpuPermit` lets two runs per core do that work at a time.
+
+## A model's review
+
+A model that wrote none of the service read all of it. It reproduced the first and the third fault, and found the others by reading. All but the fourth have a test.
+
+| Fault | Remedy |
+|---|---|
+| A run's memory counted only after it was loaded, and 64 loaded at once. In the simulation 66 runs were in memory where 3 fit. A run that had passed its trial was not checked at all | A driver reserves its memory after it has read the spec and before it decodes the problem. If that fails, it is queued again with its size |
+| An `Error` other than a full heap or stack was discarded by the executor. The run stayed open and admitted, past its deadline | It fails the run |
+| `cancel` waited for a round 0 that a queued run never got, so the run had no result | The cancellation starts the run without an admission, and waits up to 2 s |
+| Any second failure after the deadline closed a run as `failed`, even that of a commit that had begun before it | As in 0.2.0, only a load that began after the deadline does |
+| `list` was one message, which fails near 90,000 runs. One deletion during the call failed it too, which retention makes certain for a long list | Pages of 256 runs by run number, which skip deleted runs. A client of 0.2.0 still gets one message |
+
+Found sound, by reading:
+
+- Locks are taken in the order run, driver, pool. The pool calls only the driver's methods that take no lock.
+- Each path out of a step starts another, queues the driver or closes the run. A driver for a run that has closed meanwhile ends at its epoch.
+- A watch is registered before its run is read, and every commit, close and loss of leadership signals it.
+- Submissions are bounded in bytes. The queues of the other calls are bounded only by the clients' calls, and an expired call is still executed.
+
+Left as it is:
+
+- Trials run one at a time and know no deadline, so dozens of runs that each need one can end late. With a heap of 16 GiB that takes specs above 4 MiB.
+- Runs that expire in the queue load without a reservation, up to 128 at once.
+- While runs of level 0 wait for the limit on their number, no run of a higher level is admitted, although memory may be free.

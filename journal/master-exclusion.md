@@ -118,3 +118,10 @@ So each exclusion trades "the returning master can stand in" for "the other two 
 
 The price is that a master which restarts during another's pause waits for it. A master that is cut off, or whose whole machine is
 paused, is still excluded: after about 9 s now, with the second probe. The window remains for it until it is readmitted.
+
+## A model's review
+
+A model that did not write the provisional exclusion checked its argument, by reading, for an election at each entry of an exclusion and of a
+readmission, with either disk old. It found no history that loses a commit. In each one the final {A, B} follows a provisional entry that both hold,
+and so does the readmission. A log that is set aside for its obsolete members holds no commit that the newer log lacks. The argument relies on Ratis
+treating a change of priorities as a change of configuration, and on its refusing a change while the last one is uncommitted.

@@ -126,3 +126,25 @@ The new leader had never led. Most of the time is the election timeout, whose wo
 
 A master of 0.2.0 would skip an entry with a batch without an error, and diverge. Raft requests therefore moved to another field of their
 envelope, so it fails them. New followers still serve an old leader, and the documented rolling upgrade from 0.2.0 passed with real processes.
+
+## A model's review
+
+A model that wrote none of the store read all of it, and found no way to lose a confirmed commit within the failure model. It closed two gaps:
+
+- The entries of a failed write stayed in their segment, and only the last segment is synced at a start. A restart could read them from the
+  page cache, prefer them to the originals of a compaction, and delete those. A failed write is now truncated. That was checked once under `ulimit -f`, and has no test.
+- After a second restart the torn segment is no longer the last, and recovery accepted any pack whose first byte existed. It now checks the
+  length. A hole inside such a pack is still left to the scrub; this master never acknowledged it.
+
+Found sound, by reading:
+
+- A segment's directory entry is synced before its first write, and a copy before its original is deleted. A deletion that a power loss undoes only brings back garbage.
+- A read's probes leave after it began, and are compared with the oldest term of their batch. Any later leader needed the vote of this master or of the one that answers, also during an exclusion.
+- The floor of the run numbers never passes a creation that can still be applied, and a late one is rejected. A log of format 1 replays to the same runs.
+- A repeated creation, commit, close or deletion changes nothing, and a repeated claim only takes a later epoch.
+
+The fault tests had become weaker in one point: they counted segment headers where they had counted complete pack files, so a torn pack or
+a second copy counted too. They now check every byte, and that the packs are distinct. The other replaced assertions are as strict as before, except that
+an error can name only the segment of a damaged pack.
+
+Left as it is: a master that catches up fetches 64 packs at once whatever their size, which matters only for many definitions near the limit.
