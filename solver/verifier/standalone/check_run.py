@@ -138,7 +138,7 @@ def replay_moves(instance, result, moves, final_hosts):
     for expected_step, (step, step_moves) in enumerate(groupby(moves, key=lambda move: int(move[3])), start=1):
         check_condition(step == expected_step, f"migrations.csv: step is {step}, expected {expected_step}")
         targets, moving_vms_by_host = {}, defaultdict(list)
-        for name, source, target, _ in step_moves:
+        for name, source, target, *_ in step_moves:
             is_on_source = host_by_name.get(name) == source != target and name not in targets
             check_condition(is_on_source, f"step {step}: VM {name!r} cannot move from {source!r} to {target!r}")
             check_condition(not vms[name].get("pinned"), f"step {step}: VM {name!r} is pinned")
@@ -165,6 +165,14 @@ def replay_moves(instance, result, moves, final_hosts):
     for name, host in host_by_name.items():
         check_condition(host == final_hosts[name], f"migrations.csv does not take VM {name!r} to {final_hosts[name]!r}")
     return headroom_move_count, peak_loads
+
+
+def check_sizes(instance, moves):
+    """Checks that each row of migrations.csv ends with its VM's demands."""
+    demands_by_name = {vm["name"]: vm["demands"] for vm in instance["vms"]}
+    for name, _, _, _, *sizes in moves:
+        demands = [Fraction(size) * resource["scale"] for size, resource in zip(sizes, instance["resources"])]
+        check_condition(demands == demands_by_name[name], f"migrations.csv: the sizes of VM {name!r} are wrong")
 
 
 def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
@@ -301,6 +309,8 @@ def check_plan(directory, instance, result, rows):
         "temporary_hosts": Counter(actions.values())["temporary"],
     })
     check_condition(bound <= moved_count, f"result.json: migrations_lower_bound ({bound}) exceeds the moved VMs")
+    if "absorbed_failures" in result:
+        check_sizes(instance, moves)
     print(f"The {len(moves)} moves can be made in order, and {headroom_move_count} of them use headroom.")
     if bound > 0:
         print(f"Not checked: the lower bound of {bound} moves. `roundpack verify --full` proves it.")
@@ -400,7 +410,7 @@ def check_fleet(directory):
             expected |= {entry["name"]: [[host, "unchanged"] for host in entry["hosts"]] for entry in skipped_clusters}
         actual = {name: [] for name in expected}
         for row in read_rows(directory / file_name) if expected or (directory / file_name).exists() else []:
-            actual.setdefault(row[-1], []).append(row[:-1])
+            actual.setdefault(row[-1], []).append([cell for cell in row[:-1] if cell or file_name != "migrations.csv"])
         check_condition(actual == expected, f"{file_name} differs from the clusters' own files")
     cluster_by_host = {}
     for _, host, name in read_rows(directory / "placement.csv"):

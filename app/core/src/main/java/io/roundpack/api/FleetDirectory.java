@@ -2,24 +2,35 @@ package io.roundpack.api;
 
 import com.google.common.io.MoreFiles;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Plan;
 import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
+import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
+import io.roundpack.planning.PlanRisks;
+import io.roundpack.report.ReportHtml;
+import io.roundpack.report.SiteReport;
 import io.roundpack.store.AtomicFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
  * before that. So a directory without an index can be set up again, and one with an index can be resumed.
  */
 final class FleetDirectory implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FleetDirectory.class);
+
     private final Path path;
     private final FleetIndex index;
     /** Whether the directory did not exist before this command. */
@@ -84,16 +95,45 @@ final class FleetDirectory implements Closeable {
         }
     }
 
-    /** While result.json exists, all files describe the same results. There are none unless every run has one. */
-    void writeTotals() throws IOException {
+    /**
+     * While result.json exists, all files describe the same results. There are none unless every run has one.
+     *
+     * @param fleet empty if a run has failed in this command, which leaves no report and no next hosts
+     */
+    void writeTotals(Optional<FleetResult> fleet) throws IOException {
         boolean isComplete =
                 listRunDirectories().stream().allMatch(run -> Files.exists(run.resolve(ResultFiles.RESULT_FILE_NAME)));
         Map<String, byte[]> contents = isComplete ? FleetFiles.deriveFiles(path, index) : Map.of();
         if (Files.deleteIfExists(path.resolve(FleetFiles.RESULT_FILE_NAME))) {
             AtomicFiles.syncPath(path);
         }
+        Files.deleteIfExists(path.resolve(NextHostsCsv.FILE_NAME));
+        Files.deleteIfExists(path.resolve(ReportHtml.FILE_NAME));
+        if (fleet.isPresent()) {
+            List<Plan> plans = fleet.get().listPlans();
+            if (plans.get(0).getWorkload().hasCurrentHosts()) {
+                AtomicFiles.writeFile(path.resolve(NextHostsCsv.FILE_NAME), NextHostsCsv.formatHosts(plans));
+            }
+            writeReport(fleet.get());
+        }
         for (Map.Entry<String, byte[]> file : contents.entrySet()) {
             AtomicFiles.writeFile(path.resolve(file.getKey()), file.getValue());
+        }
+    }
+
+    /** Nothing depends on the report, so its failure leaves a result without one. */
+    private void writeReport(FleetResult fleet) {
+        try {
+            List<String> risks = new ArrayList<>();
+            PlanRisks.describeOutcome(fleet.getOutcome()).ifPresent(risks::add);
+            fleet.explainExceededLimit().ifPresent(risks::add);
+            fleet.listRefusedClusters().forEach(cluster -> risks.add(PlanRisks.describeRefusal(cluster)));
+            AtomicFiles.writeFile(
+                    path.resolve(ReportHtml.FILE_NAME),
+                    SiteReport.formatReport(
+                            index, fleet.clusterResults(), fleet.getOutcome().formatName(), risks));
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            LOGGER.error("The fleet has no {}", ReportHtml.FILE_NAME, e);
         }
     }
 

@@ -1,13 +1,19 @@
 package io.roundpack.api;
 
+import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
+import io.roundpack.model.SiteLimits;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.output.RunResult;
+import io.roundpack.planning.MoveText;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
-/** The result of each cluster of a fleet, in the order of their first rows. */
-public record FleetResult(List<RunResult> clusterResults) {
+/** The result of each cluster of a fleet, in the order of their first rows, and the limits on their totals. */
+public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
     public FleetResult {
         clusterResults = List.copyOf(clusterResults);
     }
@@ -36,11 +42,54 @@ public record FleetResult(List<RunResult> clusterResults) {
 
     /** Returns whether the plans of all clusters may be executed, and otherwise why not. */
     public Outcome getOutcome() {
+        List<Outcome> outcomes = new ArrayList<>(List.of(limits.judgeMoves(countMoves())));
+        judgeHosts().ifPresent(outcomes::add);
+        clusterResults.forEach(result -> outcomes.add(result.getOutcome()));
         return Outcome.combineClusters(
-                clusterResults.stream().map(RunResult::getOutcome).toList(),
-                getGap(),
-                getMaxGap(),
+                outcomes, getGap(), getMaxGap(), !listRefusedClusters().isEmpty());
+    }
+
+    /** Returns whether the site's limit on hosts suffices, if it has one. */
+    public Optional<RunResult.Answer> getAnswer() {
+        return judgeHosts().map(outcome -> switch (outcome) {
+            case EXECUTABLE -> RunResult.Answer.YES;
+            case MAX_HOSTS_INSUFFICIENT -> RunResult.Answer.NO;
+            default -> RunResult.Answer.UNKNOWN;
+        });
+    }
+
+    private Optional<Outcome> judgeHosts() {
+        return limits.judgeHosts(
+                getHostCount() + countSpareHosts(),
+                getLowerBound() + countSpareHosts(),
                 !listRefusedClusters().isEmpty());
+    }
+
+    int countSpareHosts() {
+        return listPlans().stream()
+                .mapToInt(plan -> plan.getWorkload().getSpareHostCount())
+                .sum();
+    }
+
+    public List<Plan> listPlans() {
+        return clusterResults.stream().map(RunResult::plan).toList();
+    }
+
+    public int countMoves() {
+        return listPlans().stream()
+                .mapToInt(plan -> plan.listMigrations().size())
+                .sum();
+    }
+
+    /** Returns an error message if the clusters together have more moves than the site allows. */
+    public Optional<String> explainExceededLimit() {
+        return MoveText.explainExceededLimit(
+                countMoves(),
+                limits.maxMoves(),
+                clusterResults.stream()
+                        .flatMap(result -> result.moves().stream())
+                        .mapToInt(MoveSummary::unavoidableMoveCount)
+                        .sum());
     }
 
     public int getGap() {

@@ -7,10 +7,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -26,12 +30,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** One {@link Run} for each cluster of an input, solved side by side under one deadline. See docs/fleets.md. */
 public final class FleetRun implements Closeable {
-    // All runs write their results at the same time, and the totals follow. See journal/clusters.md.
+    // All runs write their results at the same time, and the totals follow. Under limits on the totals, a
+    // run may write its result twice. See journal/clusters.md.
     private static final Duration RESERVE = Duration.ofMillis(300);
     private static final Duration RESERVE_PER_CLUSTER = Duration.ofMillis(30);
     private static final int MAX_RESERVE_DIVISOR = 4;
@@ -50,6 +56,10 @@ public final class FleetRun implements Closeable {
         T runTask(int cluster) throws IOException, InterruptedException;
     }
 
+    private interface PlanDelivery {
+        RunResult deliverPlan(int cluster, RunResult result, int hostCount) throws IOException;
+    }
+
     private FleetRun(FleetDirectory directory) {
         this.directory = directory;
         localWorkers = new LocalWorkers(directory.getPath());
@@ -58,7 +68,7 @@ public final class FleetRun implements Closeable {
     /** Each run may wait for an unreachable cluster, so they all do at once. */
     private void setUpRuns(SolveOptions options, long startNanos, RunFactory factory) throws IOException {
         List<Path> runDirectories = directory.listRunDirectories();
-        SolveOptions runOptions = deriveRunOptions(options, runDirectories.size());
+        SolveOptions runOptions = deriveRunOptions(options, directory.getIndex());
         runForEachCluster(directory, cluster -> {
             Run run = factory.createRun(
                     cluster,
@@ -74,19 +84,16 @@ public final class FleetRun implements Closeable {
      * Creates a run for each workload under {@code outputDirectory}.
      *
      * @param workloads all the clusters of one input, from {@code WorkloadReader.readFleet}
-     * @throws BadInputException if the directory already holds a run, or an option applies only to one cluster
+     * @throws BadInputException if the directory already holds a run
      */
     public static FleetRun create(List<Workload> workloads, Path outputDirectory, SolveOptions options)
             throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         int clusterCount = workloads.get(0).getSource().clusterCount();
         checkArgument(clusterCount > 1, "The input's cluster count (%s) must be at least 2. Use Run.", clusterCount);
-        if (options.maxHosts.isPresent() || options.moveLimits.maxMoves().isPresent()) {
-            throw new BadInputException((options.maxHosts.isPresent() ? "--max-hosts" : "--max-moves")
-                    + " applies to one cluster, but the input has " + clusterCount
-                    + ". Select one with --include cluster=NAME.");
-        }
-        FleetRun fleet = new FleetRun(FleetDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads)));
+        SiteLimits limits = new SiteLimits(options.maxHosts, options.moveLimits.maxMoves());
+        FleetRun fleet =
+                new FleetRun(FleetDirectory.createFleet(outputDirectory, FleetIndex.fromWorkloads(workloads, limits)));
         try {
             fleet.setUpRuns(
                     options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE)),
@@ -128,20 +135,32 @@ public final class FleetRun implements Closeable {
             throws IOException {
         try (FleetDirectory directory = FleetDirectory.openFleet(outputDirectory)) {
             List<Path> runDirectories = directory.listRunDirectories();
-            return collectResults(directory, index -> {
-                Path runDirectory = runDirectories.get(index);
-                String runId = OutputDirectory.readRunFile(runDirectory)
-                        .getDefinition()
-                        .getRunId();
-                return Run.fetch(cluster, runId, runDirectory, options);
-            });
+            return collectResults(
+                    directory,
+                    index -> {
+                        Path runDirectory = runDirectories.get(index);
+                        String runId = OutputDirectory.readRunFile(runDirectory)
+                                .getDefinition()
+                                .getRunId();
+                        return Run.fetch(cluster, runId, runDirectory, options);
+                    },
+                    (index, result, hostCount) -> {
+                        Path path = runDirectories.get(index);
+                        try (OutputDirectory runDirectory =
+                                OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+                            return ResultFiles.deliverPlan(runDirectory, result, hostCount);
+                        }
+                    });
         }
     }
 
-    private static SolveOptions deriveRunOptions(SolveOptions options, int clusterCount) {
+    private static SolveOptions deriveRunOptions(SolveOptions options, FleetIndex index) {
+        int clusterCount = index.clusterNames().size();
         SolveOptions runOptions = options.copyOptions();
+        runOptions.sharesLimits = !index.limits().equals(SiteLimits.NONE);
         options.deadline.ifPresent(deadline -> {
-            Duration reserve = RESERVE.plus(RESERVE_PER_CLUSTER.multipliedBy(clusterCount));
+            Duration reserve = RESERVE.plus(RESERVE_PER_CLUSTER.multipliedBy(clusterCount))
+                    .multipliedBy(runOptions.sharesLimits ? 2 : 1);
             Duration maxReserve = deadline.dividedBy(MAX_RESERVE_DIVISOR);
             runOptions.setDeadline(deadline.minus(reserve.compareTo(maxReserve) < 0 ? reserve : maxReserve));
         });
@@ -175,7 +194,11 @@ public final class FleetRun implements Closeable {
         List<ProgressListener> clusterListeners =
                 directory.getIndex().clusterNames().stream().map(listeners).toList();
         try {
-            return collectResults(directory, cluster -> orderedRuns.get(cluster).solve(clusterListeners.get(cluster)));
+            return collectResults(
+                    directory,
+                    cluster -> orderedRuns.get(cluster).solve(clusterListeners.get(cluster)),
+                    (cluster, result, hostCount) ->
+                            ResultFiles.deliverPlan(orderedRuns.get(cluster).getDirectory(), result, hostCount));
         } catch (InterruptedIOException e) {
             if (Thread.interrupted()) {
                 throw new InterruptedException(e.getMessage());
@@ -185,11 +208,41 @@ public final class FleetRun implements Closeable {
     }
 
     /** Writes the totals after a failure too, because the other runs may have new results. */
-    private static FleetResult collectResults(FleetDirectory directory, ClusterTask<RunResult> task)
-            throws IOException {
-        try (Closeable unused = directory::writeTotals) {
-            return new FleetResult(runForEachCluster(directory, task));
+    private static FleetResult collectResults(
+            FleetDirectory directory, ClusterTask<RunResult> task, PlanDelivery delivery) throws IOException {
+        AtomicReference<Optional<FleetResult>> written = new AtomicReference<>(Optional.empty());
+        try (Closeable unused = () -> directory.writeTotals(requireNonNull(written.get()))) {
+            FleetResult fleet = applyLimits(
+                    directory,
+                    new FleetResult(
+                            runForEachCluster(directory, task),
+                            directory.getIndex().limits()),
+                    delivery);
+            written.set(Optional.of(fleet));
+            return fleet;
         }
+    }
+
+    /** Each run has delivered the plan that suits it alone. This replaces those that do not suit the limits on the totals. */
+    private static FleetResult applyLimits(FleetDirectory directory, FleetResult fleet, PlanDelivery delivery)
+            throws IOException {
+        List<RunResult> results = fleet.clusterResults();
+        if (fleet.limits().equals(SiteLimits.NONE) || results.get(0).moves().isEmpty()) {
+            return fleet;
+        }
+        List<Integer> hostCounts = SitePlans.selectHostCounts(
+                runForEachCluster(
+                        directory,
+                        cluster -> ResultFiles.readPlans(
+                                directory.listRunDirectories().get(cluster))),
+                fleet.limits().maxHosts().orElse(Integer.MAX_VALUE) - fleet.countSpareHosts());
+        return new FleetResult(
+                runForEachCluster(
+                        directory,
+                        cluster -> results.get(cluster).getHostCount() == hostCounts.get(cluster)
+                                ? results.get(cluster)
+                                : delivery.deliverPlan(cluster, results.get(cluster), hostCounts.get(cluster))),
+                fleet.limits());
     }
 
     /** Runs {@code task} for all clusters at once. Throws the first failure, but only after all tasks have ended. */

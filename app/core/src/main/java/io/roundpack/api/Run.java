@@ -98,6 +98,10 @@ public final class Run implements Closeable {
         return launcher.getDefinition().getRunId();
     }
 
+    OutputDirectory getDirectory() {
+        return directory;
+    }
+
     /** Makes a local backend use {@code workers}, which the caller closes. */
     void shareWorkers(LocalWorkers workers) {
         launcher.shareWorkers(workers);

@@ -44,13 +44,16 @@ final class RunFiles {
 
     static RunDefinition createDefinition(
             String runId, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
-        ByteString problem = MigrationRecords.createProblemRecord(workload, options.moveLimits).toBuilder()
-                .setHeuristicsDisabled(options.heuristicsDisabled)
-                .setParameters(createParameters(options))
-                .build()
-                .toByteString();
+        ByteString problem =
+                MigrationRecords.createProblemRecord(
+                                workload, options.moveLimits, options.maxHosts, options.sharesLimits)
+                        .toBuilder()
+                        .setHeuristicsDisabled(options.heuristicsDisabled)
+                        .setParameters(createParameters(options))
+                        .build()
+                        .toByteString();
         PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));
-        if (options.maxHosts.isPresent()) {
+        if (options.maxHosts.isPresent() && !options.sharesLimits) {
             planning = planning.withObjectiveTarget(
                     OptionalInt.of(options.maxHosts.getAsInt() - workload.getSpareHostCount()));
         }

@@ -43,9 +43,7 @@ record RunSetup(
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         long deadlineMillis = toUnixMillis(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE), options);
         JavaCommand.checkVectorModule();
-        if (options.moveLimits.maxMoves().isPresent() && !workload.hasCurrentHosts()) {
-            throw new BadInputException("max-moves requires current hosts, but the input has no current_host column.");
-        }
+        options.moveLimits.checkWorkload(workload);
         OutputDirectory.checkAvailable(outputDirectory);
         Backend backend = options.backend.orElseGet(Backend::createDefault);
         NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options, deadlineMillis);

@@ -3,6 +3,7 @@ package io.roundpack.api;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MoveLimits;
+import io.roundpack.migration.MovePolicy;
 import io.roundpack.model.BadInputException;
 import io.roundpack.packing.ParameterParser;
 import io.roundpack.records.packing.SolverParameters;
@@ -26,6 +27,9 @@ public final class SolveOptions implements Cloneable {
     Optional<Backend> backend = Optional.empty();
     OptionalInt workerCount = OptionalInt.empty();
     MoveLimits moveLimits = MoveLimits.DEFAULT;
+    /** Whether {@link #maxHosts} and the limit on moves apply to the totals of several runs. */
+    boolean sharesLimits;
+
     long seed;
     boolean usesAllWorkers;
     boolean heuristicsDisabled;
@@ -106,14 +110,21 @@ public final class SolveOptions implements Cloneable {
     /** Asks for the fewest hosts that {@code moveCount} moves reach. The workload must have current hosts. */
     @CanIgnoreReturnValue
     public SolveOptions setMaxMoves(int moveCount) {
-        this.moveLimits = new MoveLimits(OptionalInt.of(moveCount), moveLimits.maxParallelMoves());
+        this.moveLimits = new MoveLimits(OptionalInt.of(moveCount), moveLimits.maxParallelMoves(), moveLimits.policy());
         return this;
     }
 
     /** Sets the greatest number of moves to or from one host in one step. */
     @CanIgnoreReturnValue
     public SolveOptions setMaxParallelMoves(int moveCount) {
-        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveCount);
+        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveCount, moveLimits.policy());
+        return this;
+    }
+
+    /** Sets what hosts and moved memory are worth in moves. The workload must have current hosts. */
+    @CanIgnoreReturnValue
+    public SolveOptions setMovePolicy(MovePolicy policy) {
+        this.moveLimits = new MoveLimits(moveLimits.maxMoves(), moveLimits.maxParallelMoves(), policy);
         return this;
     }
 

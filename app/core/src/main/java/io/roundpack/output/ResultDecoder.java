@@ -41,14 +41,14 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                         PlanCsv.parsePlacement(
                                 Files.readAllBytes(directory.resolve(PlanCsv.PLACEMENT_FILE_NAME)), workload),
                         Optional.empty())
-                : decodePlan(record.getPlans());
+                : decodePlan(record.getPlans(), OptionalInt.of(record.getHostCount()));
         return createResult(delivered, record);
     }
 
     /** Returns the plan with the counting bound on moves. */
-    DeliveredPlan decodePlan(ByteString plans) throws IOException {
+    DeliveredPlan decodePlan(ByteString plans, OptionalInt hostCount) throws IOException {
         DeliveredPlan delivered = DeliveredPlan.fromContent(
-                workload, ProblemRecord.parseFrom(definition.getSpec().getProblem()), plans);
+                workload, ProblemRecord.parseFrom(definition.getSpec().getProblem()), plans, hostCount);
         return PlanCheck.restateBounds(delivered, ByteString.EMPTY);
     }
 

@@ -10,12 +10,14 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.migration.DeliveredPlan;
+import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
+import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.proto.ResultRecord;
-import io.roundpack.planning.InputSummary;
+import io.roundpack.planning.PlanRisks;
 import io.roundpack.planning.RunReports;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.packing.ProblemRecord;
@@ -33,7 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,7 @@ public final class ResultFiles {
             PlanCsv.PLACEMENT_FILE_NAME,
             PlanCsv.MIGRATIONS_FILE_NAME,
             PlanCsv.HOSTS_FILE_NAME,
+            NextHostsCsv.FILE_NAME,
             PlanCsv.UNPLANNED_FILE_NAME);
 
     private final OutputDirectory directory;
@@ -100,19 +103,46 @@ public final class ResultFiles {
                     plans,
                     remainingTime.toNanos() / FALLBACK_NANOS_PER_WORK_UNIT);
         }
+        return checkPlan(workload, plans, OptionalInt.empty());
+    }
 
+    private CheckedPlan checkPlan(Workload workload, ByteString plans, OptionalInt hostCount) throws IOException {
+        List<RoundReport> rounds = directory.getRoundLog().getReports();
         try {
             AuditedOutput.checkInstance(workload, directory.getRoundLog().getAuditedRun());
-            DeliveredPlan delivered = createDecoder(workload, rounds).decodePlan(plans);
+            DeliveredPlan delivered = createDecoder(workload, rounds).decodePlan(plans, hostCount);
             PlanCheck.checkFiles(delivered);
             PlanCheck.checkTradeOffs(delivered, plans);
             return new CheckedPlan(delivered, plans);
         } catch (VerificationException | BadInputException e) {
             throw new IOException(
-                    "The verifier rejects the plan of round " + round.round() + " (" + e.getMessage()
+                    "The verifier rejects the plan of round " + (rounds.size() - 1) + " (" + e.getMessage()
                             + "), so it was not written.",
                     e);
         }
+    }
+
+    /** Returns the plans of the result in {@code directory}. */
+    public static SitePlans.Cluster readPlans(Path directory) throws IOException {
+        return new SitePlans.Cluster(
+                ProblemRecord.parseFrom(OutputDirectory.readRunFile(directory)
+                        .getDefinition()
+                        .getSpec()
+                        .getProblem()),
+                StoredResult.readRecord(directory).orElseThrow().getPlans());
+    }
+
+    /** Replaces {@code result}, which is on disk, by one that delivers its stored plan on {@code hostCount} hosts. */
+    public static RunResult deliverPlan(OutputDirectory directory, RunResult result, int hostCount) throws IOException {
+        ResultFiles files = new ResultFiles(directory, directory.getRunFile().getDefinition());
+        return files.writeResult(
+                files.checkPlan(
+                        result.plan().getWorkload(),
+                        readPlans(directory.getPath()).content(),
+                        OptionalInt.of(hostCount)),
+                result.stop(),
+                result.bound(),
+                result.wallTime());
     }
 
     /** Writes the result of the last round, and returns it. */
@@ -203,6 +233,10 @@ public final class ResultFiles {
         if (plan.getWorkload().hasCurrentHosts()) {
             AtomicFiles.writeFile(path.resolve(PlanCsv.MIGRATIONS_FILE_NAME), PlanCsv.formatMigrations(plan));
             AtomicFiles.writeFile(path.resolve(PlanCsv.HOSTS_FILE_NAME), PlanCsv.formatHosts(plan));
+            // A fleet has one file for all its clusters.
+            if (plan.getWorkload().getSource().clusterCount() == 1) {
+                AtomicFiles.writeFile(path.resolve(NextHostsCsv.FILE_NAME), NextHostsCsv.formatHosts(List.of(plan)));
+            }
         }
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
             AtomicFiles.writeFile(path.resolve(PlanCsv.UNPLANNED_FILE_NAME), PlanCsv.formatUnplannedVms(plan));
@@ -227,10 +261,7 @@ public final class ResultFiles {
                             result.plan(),
                             result.moves(),
                             result.bound(),
-                            Stream.concat(
-                                            InputSummary.listWarnings(result.plan()).stream(),
-                                            result.listCaveats().stream())
-                                    .toList(),
+                            PlanRisks.listRisks(result),
                             directory.getRoundLog().getReports(),
                             rootCertificate)));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {

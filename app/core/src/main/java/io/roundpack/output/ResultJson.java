@@ -4,14 +4,18 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.HostAction;
+import io.roundpack.model.HostFailures;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
+import io.roundpack.model.input.MemoryResource;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.RunReader;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -70,6 +74,10 @@ final class ResultJson {
     private static void putMoves(Plan plan, MoveSummary moves, Map<String, Object> fields) {
         fields.put("migrations", plan.listMigrations().size());
         fields.put("moved_vms", plan.countMovedVms());
+        MemoryResource.findResource(plan.getWorkload()).ifPresent(memory -> {
+            fields.put("memory_moved", memory.sumMovedQuantity(plan));
+            fields.put("memory_unit", memory.resource().unit());
+        });
         fields.put("migrations_lower_bound", moves.lowerBound());
         fields.put("migration_steps", plan.countSteps());
         fields.put("headroom_moves", moves.headroomMoveCount());
@@ -78,7 +86,20 @@ final class ResultJson {
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
             fields.put("vms_to_relocate", plan.listVmsToRelocate().size());
         }
+        HostFailures failures = plan.getHostFailures();
+        fields.put("absorbed_failures", failures.absorbedCount());
+        fields.put("undecided_failures", failures.undecidedHosts().size());
+        fields.put("hosts_with_pins", failures.pinnedHostCount());
+        fields.put("missing_spare_hosts", failures.countMissingSpares());
         moves.limits().maxMoves().ifPresent(moveCount -> fields.put("max_moves", moveCount));
+        MovePolicy policy = moves.limits().policy();
+        policy.powerOffPrice().ifPresent(price -> fields.put("power_off_price", price));
+        if (policy.fewestMoves()) {
+            fields.put("fewest_moves", true);
+        }
+        if (policy.costPerGibibyte() > 0) {
+            fields.put("move_cost_per_gib", BigDecimal.valueOf(policy.costPerGibibyte()));
+        }
         fields.put("max_parallel_moves", moves.limits().maxParallelMoves());
         fields.put(
                 "trade_offs",

@@ -3,9 +3,12 @@ package io.roundpack.planning;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Plan;
 import io.roundpack.model.files.PlanCsv;
+import io.roundpack.model.input.MemoryResource;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** What a command says about the moves of a plan. */
 public final class MoveText {
@@ -16,7 +19,8 @@ public final class MoveText {
         int moveCount = plan.listMigrations().size();
         List<String> lines = new ArrayList<>();
         lines.add("Migrations: " + moveCount + " in " + PlanCsv.MIGRATIONS_FILE_NAME + " (VMs: " + plan.countMovedVms()
-                + ", steps: " + plan.countSteps() + "). "
+                + ", steps: " + plan.countSteps()
+                + describeMemory(List.of(plan)).map(text -> ", memory: " + text).orElse("") + "). "
                 + (moveCount == moves.lowerBound()
                         ? "That is proven minimal for this host count."
                         : "The lower bound for this host count is " + moves.lowerBound() + "."));
@@ -37,15 +41,26 @@ public final class MoveText {
         return lines;
     }
 
+    /** Returns the memory that the moves of {@code plans} copy, if that is one of their resources. */
+    public static Optional<String> describeMemory(List<Plan> plans) {
+        return MemoryResource.findResource(plans.get(0).getWorkload())
+                .map(memory -> memory.formatQuantity(
+                        plans.stream().map(memory::sumMovedQuantity).reduce(BigDecimal.ZERO, BigDecimal::add)));
+    }
+
     /** Returns an error message if {@code plan} has more moves than the run allows. */
     public static Optional<String> explainExceededLimit(Plan plan, MoveSummary moves) {
-        int moveCount = plan.listMigrations().size();
-        int maxMoves = moves.limits().maxMoves().orElse(Integer.MAX_VALUE);
+        return explainExceededLimit(
+                plan.listMigrations().size(), moves.limits().maxMoves(), moves.unavoidableMoveCount());
+    }
+
+    public static Optional<String> explainExceededLimit(int moveCount, OptionalInt limit, int unavoidableMoveCount) {
+        int maxMoves = limit.orElse(Integer.MAX_VALUE);
         if (moveCount <= maxMoves) {
             return Optional.empty();
         }
-        return Optional.of((moves.unavoidableMoveCount() > maxMoves ? "No plan exists" : "No plan was found")
+        return Optional.of((unavoidableMoveCount > maxMoves ? "No plan exists" : "No plan was found")
                 + " within --max-moves (" + maxMoves + "). The overloads and rules need at least "
-                + moves.unavoidableMoveCount() + " moves, and the plan that was written has " + moveCount + ".");
+                + unavoidableMoveCount + " moves, and the plan that was written has " + moveCount + ".");
     }
 }

@@ -1,8 +1,12 @@
 package io.roundpack.report;
 
+import com.google.common.collect.Streams;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
+import io.roundpack.model.input.MemoryResource;
+import io.roundpack.planning.MoveText;
+import io.roundpack.planning.PlanRisks;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +18,19 @@ record PlacementChanges(
         HostList newHosts,
         HostList poweredOnHosts,
         HostList temporaryHosts,
+        HostList maintenanceHosts,
+        int hostCount,
+        int requiredSpareCount,
         int migrationCount,
         int movedVmCount,
         int stepCount,
         MoveSummary moves,
-        List<Plan.Migration> migrations) {
+        String movedMemory,
+        List<MoveRow> migrations,
+        String failures,
+        String failureHosts) {
+    record MoveRow(Plan.Migration move, String memory) {}
+
     record HostList(int count, String names) {
         HostList(List<String> hosts) {
             this(hosts.size(), String.join(", ", hosts));
@@ -37,10 +49,28 @@ record PlacementChanges(
                 new HostList(plan.listNewHosts()),
                 new HostList(plan.listHosts(HostAction.Kind.POWER_ON)),
                 new HostList(plan.listHosts(HostAction.Kind.TEMPORARY)),
+                new HostList(plan.listHosts(HostAction.Kind.MAINTENANCE)),
+                plan.getHostCount(),
+                plan.getWorkload().getSpareHostCount(),
                 migrations.size(),
                 plan.countMovedVms(),
                 plan.countSteps(),
                 moves.get(),
-                migrations);
+                MoveText.describeMemory(List.of(plan)).orElse(""),
+                listMoveRows(plan),
+                PlanRisks.describeFailures(List.of(plan)),
+                PlanRisks.describeFailureHosts(plan));
+    }
+
+    private static List<MoveRow> listMoveRows(Plan plan) {
+        Optional<MemoryResource> memory = MemoryResource.findResource(plan.getWorkload());
+        return Streams.zip(
+                        plan.listMigrations().stream(),
+                        plan.listMovingVms().stream(),
+                        (move, vm) -> new MoveRow(
+                                move,
+                                memory.map(value -> value.formatQuantity(value.sumQuantity(List.of(vm))))
+                                        .orElse("")))
+                .toList();
     }
 }

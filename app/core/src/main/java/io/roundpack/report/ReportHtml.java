@@ -1,17 +1,12 @@
 package io.roundpack.report;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.html.HtmlEscapers;
-import com.google.common.io.Resources;
-import com.samskivert.mustache.Mustache;
 import io.roundpack.model.Plan;
 import io.roundpack.planning.ClaimText;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The format of report.html: one page without scripts or external resources. The template escapes every value. */
+/** The format of report.html: one page without scripts or external resources. */
 public final class ReportHtml {
     public static final String FILE_NAME = "report.html";
 
@@ -22,6 +17,7 @@ public final class ReportHtml {
             int vmCount,
             int lowerBound,
             int gap,
+            boolean hasRisks,
             boolean branched,
             boolean provenByVolume,
             boolean provenByPool,
@@ -43,14 +39,7 @@ public final class ReportHtml {
     private ReportHtml() {}
 
     public static byte[] formatReport(RunReport report) throws IOException {
-        String template = Resources.toString(Resources.getResource(ReportHtml.class, "report.mustache"), UTF_8);
-        return Mustache.compiler()
-                .zeroIsFalse(true)
-                .strictSections(true)
-                .withEscaper(HtmlEscapers.htmlEscaper()::escape)
-                .compile(template)
-                .execute(createPage(report))
-                .getBytes(UTF_8);
+        return Templates.renderPage("report", createPage(report));
     }
 
     private static Page createPage(RunReport report) {
@@ -64,6 +53,7 @@ public final class ReportHtml {
                 plan.getWorkload().getVms().size(),
                 lowerBound,
                 plan.getHostCount() - lowerBound,
+                report.moves().isPresent() || !report.caveats().isEmpty(),
                 lowerBound > report.rootBound().hostCount(),
                 report.rootBound().argument() == RunReport.Argument.VOLUME,
                 report.rootBound().argument() == RunReport.Argument.POOL,

@@ -214,7 +214,6 @@ class ReportBrowserTest {
                         "1 of the 1 required. h1",
                         markup + " h1 h4",
                         "moves at least 2",
-                        "headroom for a time: 1",
                         "3 1 1 0 --max-moves 1");
         assertThat(findElement("#hosts tbody tr").getText()).isEqualTo("h1 60.0 1 0.0\n0");
     }

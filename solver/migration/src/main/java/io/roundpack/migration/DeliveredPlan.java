@@ -58,13 +58,22 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
 
     /** Selects the plan to deliver from {@code content}, and names its VMs and hosts. */
     public static DeliveredPlan fromContent(Workload workload, ProblemRecord stored, ByteString content) {
+        return fromContent(workload, stored, content, OptionalInt.empty());
+    }
+
+    /** A run that shares its limits delivers the plan on {@code hostCount} hosts, which {@link SitePlans} has selected. */
+    public static DeliveredPlan fromContent(
+            Workload workload, ProblemRecord stored, ByteString content, OptionalInt hostCount) {
         ProblemRecord problem = completeRecord(workload, stored);
         MigrationRecord record = PackingRecords.parseMessage(MigrationRecord.parser(), problem.getMigration());
         PlanSet plans = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), content), record);
+        PlanRecord selected = hostCount.isPresent() && record.getGoal().getSharesLimits()
+                ? plans.findPlan(hostCount.getAsInt()).orElseGet(plans::selectPlan)
+                : plans.selectPlan();
         return new DeliveredPlan(
-                createPlan(workload, plans.selectPlan()),
+                createPlan(workload, selected),
                 workload.hasCurrentHosts()
-                        ? Optional.of(summarizeMoves(record, plans, new MoveBound(new Fleet(problem))))
+                        ? Optional.of(summarizeMoves(record, plans, selected, new MoveBound(new Fleet(problem))))
                         : Optional.empty());
     }
 
@@ -104,12 +113,10 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         return migrations;
     }
 
-    private static MoveSummary summarizeMoves(MigrationRecord record, PlanSet plans, MoveBound bound) {
-        PlanRecord selected = plans.selectPlan();
+    private static MoveSummary summarizeMoves(
+            MigrationRecord record, PlanSet plans, PlanRecord selected, MoveBound bound) {
         return new MoveSummary(
-                new MoveLimits(
-                        record.hasMaxMoves() ? OptionalInt.of(record.getMaxMoves()) : OptionalInt.empty(),
-                        record.getMaxParallelMoves()),
+                MigrationRecords.getLimits(record),
                 bound.computeBound(selected.getHostCount()),
                 bound.computeBound(Integer.MAX_VALUE),
                 selected.getHeadroomMoveCount(),

@@ -14,6 +14,7 @@ import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The best plans and bounds that one task knows: those of its round's state, and its own. */
 final class Findings {
@@ -58,7 +59,7 @@ final class Findings {
 
     /** Returns the cost of the best plan on at most {@code hostCount} hosts, or the greatest int. */
     int computeCost(int hostCount) {
-        return plans.findPlan(hostCount).map(PlanSet::computeCost).orElse(Integer.MAX_VALUE);
+        return plans.findPlan(hostCount).map(PlanGoal::computeMoveCost).orElse(Integer.MAX_VALUE);
     }
 
     boolean isOptimal(int hostCount) {
@@ -79,7 +80,11 @@ final class Findings {
     void offerPlacement(int[] hostByItem, WorkBudget totalBudget) {
         int hostCount = (int) Arrays.stream(hostByItem).distinct().count();
         int movedCount = fleet.countMovedVms(hostByItem);
-        if (movedCount >= computeCost(hostCount)) {
+        double memory = fleet.sumMovedMemory(hostByItem);
+        BooleanSupplier canImprove = () -> plans.findPlan(hostCount)
+                .map(plan -> plans.goal().canImprove(plan, movedCount, memory))
+                .orElse(true);
+        if (!canImprove.getAsBoolean()) {
             return;
         }
         WorkBudget budget = totalBudget.createSlice(ORDERING_WORK_PER_ITEM * hostByItem.length);
@@ -88,7 +93,7 @@ final class Findings {
         HeadroomBalancer.balanceHosts(fleet, balanced, random, budget.createSlice(budget.getRemaining() / 4));
         orderMoves(balanced, budget);
         // Balancing may close a cycle of moves, which costs a further one.
-        if (movedCount < computeCost(hostCount) && !budget.isExhausted()) {
+        if (canImprove.getAsBoolean() && !budget.isExhausted()) {
             orderMoves(placement, budget);
         }
     }

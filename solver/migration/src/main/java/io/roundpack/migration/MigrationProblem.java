@@ -80,7 +80,7 @@ public final class MigrationProblem implements Refinement {
     }
 
     private TaskSelector createSelector(MigrationState state, Solution incumbent, int round) {
-        return new TaskSelector(state, createBounds(state), incumbent.objective(), round);
+        return new TaskSelector(state, createBounds(state), selectMinHostCount(incumbent), round);
     }
 
     private List<HeuristicTask> toHeuristics(List<MigrationTask> tasks, MigrationState state, RoundLimits limits) {
@@ -101,7 +101,7 @@ public final class MigrationProblem implements Refinement {
                         parsed,
                         createFindings(parsed, state.incumbent(), seed),
                         model,
-                        state.incumbent().objective())
+                        selectMinHostCount(state.incumbent()))
                 .runTask(PackingRecords.parseMessage(MigrationTask.parser(), input), budget)
                 .toByteString();
     }
@@ -115,7 +115,7 @@ public final class MigrationProblem implements Refinement {
                         results.stream()
                                 .map(bytes -> PackingRecords.parseMessage(MigrationResult.parser(), bytes))
                                 .toList())
-                .mergeResults(state.incumbent().objective());
+                .mergeResults(selectMinHostCount(state.incumbent()));
         return new Solution(new PlanSet(merged, fleet.getRecord()).selectPlan().getMovesCount(), merged.toByteString());
     }
 
@@ -136,6 +136,10 @@ public final class MigrationProblem implements Refinement {
         ByteString task =
                 createSelector(parseState(state), incumbent, 1).selectFallback().toByteString();
         return mergeResults(state, List.of(runTask(state, task, 0, budget))).content();
+    }
+
+    private int selectMinHostCount(Solution incumbent) {
+        return TradeOffTable.selectMinHostCount(fleet.getRecord().getGoal(), incumbent.objective());
     }
 
     private Findings createFindings(MigrationState state, Solution incumbent, long seed) {

@@ -1,6 +1,7 @@
 package io.roundpack.migration;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.VmRecord;
@@ -9,11 +10,14 @@ import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Resource;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
+import io.roundpack.model.input.MemoryResource;
 import io.roundpack.records.packing.ProblemRecord;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /** Removes the names from a workload. */
 public final class MigrationRecords {
@@ -21,15 +25,77 @@ public final class MigrationRecords {
 
     /** Returns the definition of both phases. A workload without current hosts has no migration phase. */
     public static ProblemRecord createProblemRecord(Workload workload, MoveLimits limits) {
+        return createProblemRecord(workload, limits, OptionalInt.empty(), /* sharesLimits= */ false);
+    }
+
+    /**
+     * As {@link #createProblemRecord(Workload, MoveLimits)}.
+     *
+     * @param maxHosts the limit on the hosts, spare ones included
+     * @param sharesLimits whether that limit and the one on moves apply to the totals of several clusters
+     */
+    public static ProblemRecord createProblemRecord(
+            Workload workload, MoveLimits limits, OptionalInt maxHosts, boolean sharesLimits) {
         ProblemRecord.Builder record = PackingRecords.toRecord(workload.getInstance()).toBuilder();
         if (workload.hasCurrentHosts()) {
             record.addAllCurrentHosts(Ints.asList(workload.computeCurrentItemHosts()))
-                    .setMigration(createMigrationRecord(workload, limits).toByteString());
+                    .setMigration(createMigrationRecord(workload, limits)
+                            .setGoal(createGoal(workload, limits.policy(), maxHosts, sharesLimits))
+                            .build()
+                            .toByteString());
         }
         return record.build();
     }
 
-    private static MigrationRecord createMigrationRecord(Workload workload, MoveLimits limits) {
+    /** Returns the options that {@code record} was created with. */
+    static MoveLimits getLimits(MigrationRecord record) {
+        GoalRecord goal = record.getGoal();
+        return new MoveLimits(
+                record.hasMaxMoves() ? OptionalInt.of(record.getMaxMoves()) : OptionalInt.empty(),
+                record.getMaxParallelMoves(),
+                new MovePolicy(
+                        goal.hasHostPrice() && !goal.getFewestMoves()
+                                ? OptionalInt.of(goal.getHostPrice())
+                                : OptionalInt.empty(),
+                        goal.getFewestMoves(),
+                        goal.getCostPerGibibyte()));
+    }
+
+    private static GoalRecord createGoal(
+            Workload workload, MovePolicy policy, OptionalInt maxHosts, boolean sharesLimits) {
+        GoalRecord.Builder goal = GoalRecord.newBuilder()
+                .setCostPerGibibyte(policy.costPerGibibyte())
+                .setFewestMoves(policy.fewestMoves())
+                .setSharesLimits(sharesLimits);
+        MemoryResource.findResource(workload)
+                .ifPresent(memory -> goal.setMemoryDimension(memory.dimension())
+                        .setMemoryCost(policy.costPerGibibyte()
+                                * memory.gibibytesPerUnit()
+                                        .orElse(BigDecimal.ZERO)
+                                        .doubleValue()
+                                / memory.resource().scale().doubleValue()));
+        long hostCount = workload.getHosts().stream().filter(Host::acceptsVms).count();
+        if (policy.fewestMoves() || policy.powerOffPrice().isPresent()) {
+            goal.setHostPrice(policy.powerOffPrice().orElse(0));
+            if (!policy.fewestMoves() || maxHosts.isEmpty()) {
+                // A price keeps hosts on, but powers none on.
+                hostCount = workload.getHosts().stream()
+                        .filter(host -> host.state() == Host.State.ON)
+                        .count();
+            } else if (workload.getInventory().isEmpty() && !sharesLimits) {
+                // Without an inventory, only the limit says how many hosts exist.
+                hostCount = maxHosts.getAsInt();
+            }
+            hostCount = Math.min(hostCount, maxHosts.orElse(Integer.MAX_VALUE));
+        }
+        return goal.setHostLimit(Ints.constrainToRange(
+                        (int) hostCount - workload.getSpareHostCount(),
+                        0,
+                        workload.getInstance().getItemCount()))
+                .build();
+    }
+
+    private static MigrationRecord.Builder createMigrationRecord(Workload workload, MoveLimits limits) {
         MigrationRecord.Builder record = MigrationRecord.newBuilder().setMaxParallelMoves(limits.maxParallelMoves());
         limits.maxMoves().ifPresent(record::setMaxMoves);
         Map<String, Integer> hostIndexes = new HashMap<>();
@@ -71,7 +137,7 @@ public final class MigrationRecords {
                         .forEach(vmRecord::addGroups);
             }
         }
-        return record.build();
+        return record;
     }
 
     private static List<Long> listLoadLimits(List<Resource> resources) {

@@ -1,17 +1,23 @@
 package io.roundpack.migration;
 
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Workload;
+import io.roundpack.model.input.MemoryResource;
 import java.util.OptionalInt;
 
 /**
- * The limits on the moves of a plan.
+ * The limits on the moves of a plan, and what they are worth.
  *
  * @param maxMoves the greatest number of rows in migrations.csv
  * @param maxParallelMoves the greatest number of moves to or from one host in one step
  */
-public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves) {
+public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy policy) {
     public static final int DEFAULT_MAX_PARALLEL_MOVES = 2;
     public static final MoveLimits DEFAULT = new MoveLimits(OptionalInt.empty(), DEFAULT_MAX_PARALLEL_MOVES);
+
+    public MoveLimits(OptionalInt maxMoves, int maxParallelMoves) {
+        this(maxMoves, maxParallelMoves, MovePolicy.DEFAULT);
+    }
 
     public MoveLimits {
         if (maxMoves.orElse(0) < 0) {
@@ -19,6 +25,26 @@ public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves) {
         }
         if (maxParallelMoves < 1) {
             throw new BadInputException("max-parallel-moves (" + maxParallelMoves + ") must be positive.");
+        }
+    }
+
+    /** Throws a {@link BadInputException} if {@code workload} lacks what an option refers to. */
+    public void checkWorkload(Workload workload) {
+        if (!workload.hasCurrentHosts() && (maxMoves.isPresent() || !policy.equals(MovePolicy.DEFAULT))) {
+            String option = maxMoves.isPresent()
+                    ? "max-moves"
+                    : policy.fewestMoves()
+                            ? "fewest-moves"
+                            : policy.powerOffPrice().isPresent() ? "power-off-price" : "move-cost-per-gib";
+            throw new BadInputException(option + " requires current hosts, but the input has no current_host column.");
+        }
+        if (policy.costPerGibibyte() > 0
+                && MemoryResource.findResource(workload)
+                        .flatMap(MemoryResource::gibibytesPerUnit)
+                        .isEmpty()) {
+            throw new BadInputException(
+                    "move-cost-per-gib requires a resource named memory, mem or ram that has a unit,"
+                            + " as in --host memory=512GiB --unit memory=MiB.");
         }
     }
 }

@@ -38,7 +38,7 @@ final class ResultMerger {
         this.results = results;
     }
 
-    /** @param minHostCount the hosts of the incumbent */
+    /** @param minHostCount that of the {@link TradeOffTable} */
     MigrationState mergeResults(int minHostCount) {
         joinImprovements();
         for (MigrationResult result : results) {
@@ -53,10 +53,11 @@ final class ResultMerger {
                         .mapToInt(PlanRecord::getHostCount)
                         .toArray());
         PlanRecord selected = plans.selectPlan();
-        recordGap(PlanSet.computeCost(selected) - bounds.computeBound(selected.getHostCount()));
-        mergeRelaxations(selected.getHostCount());
+        int hostCount = Math.max(minHostCount, selected.getHostCount());
+        recordGap(PlanGoal.computeMoveCost(selected) - bounds.computeBound(hostCount));
+        mergeRelaxations(hostCount);
         return next.clearDrafts()
-                .addAllDrafts(selectDrafts(selected))
+                .addAllDrafts(selectDrafts(selected, hostCount))
                 .clearPlans()
                 .addAllPlans(plans.plans())
                 .clearCertificates()
@@ -101,11 +102,11 @@ final class ResultMerger {
         }
     }
 
-    private List<DraftRecord> selectDrafts(PlanRecord selected) {
+    private List<DraftRecord> selectDrafts(PlanRecord selected, int hostCount) {
         return results.stream()
                 .map(MigrationResult::getDraft)
-                .filter(draft -> draft.getHostCount() == selected.getHostCount()
-                        && draft.getMovedCount() < PlanSet.computeCost(selected))
+                .filter(draft ->
+                        draft.getHostCount() == hostCount && draft.getMovedCount() < PlanGoal.computeMoveCost(selected))
                 .sorted(Comparator.comparingInt(DraftRecord::getUnplacedCount)
                         .thenComparingInt(DraftRecord::getMovedCount))
                 .limit(MAX_DRAFT_COUNT)

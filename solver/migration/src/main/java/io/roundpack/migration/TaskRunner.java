@@ -1,5 +1,6 @@
 package io.roundpack.migration;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.columns.ColumnGeneration;
 import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
@@ -7,6 +8,7 @@ import io.roundpack.migration.columns.RelaxationRecords;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
+import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
@@ -18,6 +20,8 @@ final class TaskRunner {
     private static final double REPAIR_SHARE = 0.04;
 
     private static final double TRADE_OFF_SHARE = 0.05;
+    private static final double DECISIVE_TRADE_OFF_SHARE = 0.3;
+    private static final double MEMORY_SHARE = 0.25;
     private static final double COLUMN_SHARE = 0.3;
 
     /** A proof that leaves less of its work has widened its margins. */
@@ -30,7 +34,7 @@ final class TaskRunner {
     private final int minHostCount;
     private final MigrationResult.Builder result = MigrationResult.newBuilder();
 
-    /** @param minHostCount the hosts of the incumbent */
+    /** @param minHostCount that of the {@link TradeOffTable} */
     TaskRunner(MigrationState state, Findings findings, Supplier<HostModel> model, int minHostCount) {
         this.state = state;
         this.findings = findings;
@@ -53,6 +57,7 @@ final class TaskRunner {
             }
             case DIVE, DRAFT, NEIGHBORHOOD -> searchColumns(task, budget);
             case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);
+            case MEMORY -> new MemorySearch(findings).reduceMemory(task.getHostCounts(0), budget);
             case PROOF -> provePart(task, budget);
             case BRANCHING -> new ColumnSearch(findings, loadRelaxation(task.getHostCounts(0))).raiseBound(budget);
             case UNRECOGNIZED -> throw new IllegalArgumentException("The method of task (" + task + ") is unknown.");
@@ -65,17 +70,39 @@ final class TaskRunner {
     }
 
     private void runOpening(MigrationTask task, WorkBudget budget) {
-        long tradeOffWork = (long) (TRADE_OFF_SHARE * budget.getRemaining());
-        WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork);
+        TradeOffTable table = new TradeOffTable(findings.getBounds(), minHostCount);
+        boolean hasMemoryCost = findings.fleet.getRecord().getGoal().getMemoryCost() > 0;
+        double work = (double) budget.getRemaining();
+        long tradeOffWork = (long) ((table.isDecisive() ? DECISIVE_TRADE_OFF_SHARE : TRADE_OFF_SHARE) * work);
+        long memoryWork = (long) (MEMORY_SHARE * work);
+        WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork - (hasMemoryCost ? memoryWork : 0));
         if (new Effort(findings.fleet).usesRelaxation()) {
             closeGap(minHostCount, task.getPartIndex() == 0, slice);
         } else {
             annealing.repairPlacements(List.of(minHostCount), slice);
         }
-        List<Integer> hostCounts = task.getHostCountsList().stream()
-                .map(step -> Math.min(findings.fleet.getItemCount(), minHostCount + step))
-                .toList();
-        annealing.repairPlacements(hostCounts, budget.createSlice(tradeOffWork));
+        int[] hostCounts =
+                table.listHostCounts(task.getHostCountsList().stream().mapToInt(Integer::intValue));
+        annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
+        // As a tie-breaker, memory gets only what the moves have left.
+        reduceMemory(table, budget.createSlice(memoryWork));
+    }
+
+    /** Attends to the plan to deliver, or to all that a site may select. */
+    private void reduceMemory(TradeOffTable table, WorkBudget budget) {
+        PlanSet plans = findings.getPlans();
+        if (findings.hasPlan(minHostCount)) {
+            List<PlanRecord> candidates =
+                    table.isDecisive() && findings.fleet.getRecord().getGoal().getSharesLimits()
+                            ? plans.plans()
+                            : List.of(plans.selectPlan());
+            for (int index = 0; index < candidates.size(); index++) {
+                new MemorySearch(findings)
+                        .reduceMemory(
+                                Math.max(minHostCount, candidates.get(index).getHostCount()),
+                                budget.createSlice(budget.getRemaining() / (candidates.size() - index)));
+            }
+        }
     }
 
     private void closeGap(int hostCount, boolean prefersProof, WorkBudget budget) {

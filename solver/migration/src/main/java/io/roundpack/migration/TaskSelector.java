@@ -1,12 +1,15 @@
 package io.roundpack.migration;
 
+import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.proto.GoalRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.MigrationTask.Method;
 import io.roundpack.migration.proto.PlanRecord;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,14 +17,16 @@ import java.util.stream.IntStream;
 
 /** Chooses the tasks of one round of the migration phase. */
 final class TaskSelector {
-    /** The trade-off table goes up to this many hosts above the minimum. */
-    private static final int TRADE_OFF_RANGE = 8;
     /** A smaller part of the fleet leaves an item too few others to exchange with. */
     private static final int MIN_ITEMS_PER_PART = 800;
     /** The last round that narrows down the host count for a limit on moves. */
     private static final int LAST_LIMIT_ROUND = 6;
     /** The last round that improves the trade-off table. */
     private static final int LAST_TRADE_OFF_ROUND = 3;
+    /** The last round that attends to every open row of a decisive table, and the rows that a round takes at least. */
+    private static final int LAST_ROW_ROUND = 3;
+
+    private static final int MIN_ROW_TASK_COUNT = 8;
     /** A proof is due while the estimate is this share of the gap above the bound. */
     private static final double MIN_UNPROVEN_SHARE = 0.15;
     /** Branching gains a move or two. */
@@ -41,11 +46,12 @@ final class TaskSelector {
     private final MigrationState state;
     private final PlanSet plans;
     private final MoveBounds bounds;
+    private final TradeOffTable table;
     private final int minHostCount;
     private final int round;
 
     /**
-     * @param minHostCount the hosts of the incumbent
+     * @param minHostCount that of the {@link TradeOffTable}
      * @param round from 1
      */
     TaskSelector(MigrationState state, MoveBounds bounds, int minHostCount, int round) {
@@ -56,11 +62,12 @@ final class TaskSelector {
         this.bounds = bounds;
         this.minHostCount = minHostCount;
         this.round = round;
+        table = new TradeOffTable(bounds, minHostCount);
     }
 
     /** Returns {@code taskCount} openings. They divide the trade-off table, and the first one attends to the bound. */
     List<MigrationTask> selectOpenings(int taskCount) {
-        int[] steps = listTradeOffSteps();
+        int[] steps = table.listSteps();
         return IntStream.range(0, taskCount)
                 .mapToObj(task -> createTask(Method.OPENING, selectEvery(steps, task, taskCount)).toBuilder()
                         .setPartIndex(task)
@@ -68,23 +75,18 @@ final class TaskSelector {
                 .toList();
     }
 
-    /** Returns a repair on the incumbent's host count, and on more if the moves are limited. */
+    /** Returns a repair on the incumbent's host count, and on more if such a plan may be delivered. */
     MigrationTask selectFallback() {
         IntStream steps = IntStream.concat(
                 IntStream.of(0),
-                fleet.getRecord().hasMaxMoves() ? IntStream.of(listTradeOffSteps()) : IntStream.empty());
-        return createTask(
-                Method.REPAIR, steps.map(step -> addHosts(minHostCount, step)).toArray());
+                fleet.getRecord().hasMaxMoves() || table.isDecisive()
+                        ? IntStream.of(table.listSteps())
+                        : IntStream.empty());
+        return createTask(Method.REPAIR, table.listHostCounts(steps));
     }
 
     private int addHosts(int hostCount, int step) {
         return Math.min(fleet.getItemCount(), hostCount + step);
-    }
-
-    /** Returns 1, 2, 4 and so on, as far as further hosts are of interest. */
-    private int[] listTradeOffSteps() {
-        int range = fleet.getRecord().hasMaxMoves() ? computeMaxUsefulHostCount() - minHostCount : TRADE_OFF_RANGE;
-        return IntStream.iterate(1, step -> step < 2 * range, step -> 2 * step).toArray();
     }
 
     /** Returns about {@code taskCount} tasks, or none if further work is unlikely to pay. */
@@ -92,14 +94,36 @@ final class TaskSelector {
         if (plans.plans().isEmpty()) {
             return effort.usesRelaxation() ? selectOpenings(Effort.OPENING_COUNT) : selectFirstAnnealings(taskCount);
         }
+        List<MigrationTask> rowTasks = selectRowTasks(taskCount);
+        List<MigrationTask> tasks =
+                new ArrayList<>(selectPlanTasks(Math.max(MIN_SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
+        tasks.addAll(rowTasks);
+        return tasks;
+    }
+
+    /** Spreads the tasks over the open rows of a decisive table. Successive rounds take other rows. */
+    private List<MigrationTask> selectRowTasks(int taskCount) {
+        int[] hostCounts = round > LAST_ROW_ROUND ? new int[0] : table.listOpenHostCounts(plans);
+        int stride = Math.max(
+                1, IntMath.divide(hostCounts.length, Math.max(taskCount, MIN_ROW_TASK_COUNT), RoundingMode.CEILING));
+        return IntStream.of(selectEvery(hostCounts, round % stride, stride))
+                .mapToObj(
+                        hostCount -> createTask(effort.usesRelaxation() ? Method.TRADE_OFF : Method.REPAIR, hostCount))
+                .toList();
+    }
+
+    /** Returns the tasks for the plan that is to be delivered. */
+    private List<MigrationTask> selectPlanTasks(int taskCount) {
         PlanRecord selected = plans.selectPlan();
-        if (round <= LAST_LIMIT_ROUND && (!plans.isWithinLimit(selected) || selected.getHostCount() > minHostCount)) {
+        if (round <= LAST_LIMIT_ROUND
+                && fleet.getRecord().hasMaxMoves()
+                && (!plans.isWithinLimit(selected) || selected.getHostCount() > minHostCount)) {
             List<MigrationTask> tasks = selectLimitTasks(selected, taskCount);
             if (!tasks.isEmpty()) {
                 return tasks;
             }
         }
-        int hostCount = selected.getHostCount();
+        int hostCount = Math.max(minHostCount, selected.getHostCount());
         int bound = bounds.computeBound(hostCount);
         if (round == 2
                 && !Effort.needsRounds(
@@ -109,13 +133,25 @@ final class TaskSelector {
         if (!hasLargeGap(hostCount) || !Effort.isClosing(state, round) || effort.computeRemainingWork(state) <= 0) {
             return List.of();
         }
-        return effort.usesRelaxation()
-                ? selectColumnTasks(hostCount, taskCount)
-                : selectAnnealings(hostCount, taskCount);
+        int memoryTaskCount = countMemoryTasks(taskCount);
+        List<MigrationTask> tasks = effort.usesRelaxation()
+                ? selectColumnTasks(hostCount, taskCount - memoryTaskCount)
+                : selectAnnealings(hostCount, taskCount - memoryTaskCount);
+        tasks.addAll(Collections.nCopies(memoryTaskCount, createTask(Method.MEMORY, hostCount)));
+        return tasks;
+    }
+
+    /** Without a cost, memory only breaks ties, which pays once the moves have stopped falling. */
+    private int countMemoryTasks(int taskCount) {
+        GoalRecord goal = fleet.getRecord().getGoal();
+        if (goal.getMemoryCost() > 0) {
+            return taskCount / 2;
+        }
+        return goal.hasMemoryDimension() && effort.usesRelaxation() && round > LAST_TRADE_OFF_ROUND - 1 ? 1 : 0;
     }
 
     private int computeCost(int hostCount) {
-        return PlanSet.computeCost(plans.findPlan(hostCount).orElseThrow());
+        return PlanGoal.computeMoveCost(plans.findPlan(hostCount).orElseThrow());
     }
 
     private boolean hasLargeGap(int hostCount) {
@@ -133,7 +169,7 @@ final class TaskSelector {
             tasks.add(createTask(Method.BRANCHING, hostCount));
         }
         if (round <= LAST_TRADE_OFF_ROUND) {
-            for (int step = 1; step <= TRADE_OFF_RANGE; step *= 2) {
+            for (int step = 1; step <= TradeOffTable.DEFAULT_RANGE; step *= 2) {
                 int relaxedHostCount = addHosts(hostCount, step);
                 if (hasLargeGap(relaxedHostCount)) {
                     tasks.add(createTask(Method.TRADE_OFF, relaxedHostCount));
@@ -160,9 +196,7 @@ final class TaskSelector {
 
     /** Tries further hosts with a quarter of the tasks. As many start from the incumbent. */
     private List<MigrationTask> selectFirstAnnealings(int taskCount) {
-        int[] hostCounts = IntStream.of(listTradeOffSteps())
-                .map(step -> addHosts(minHostCount, step))
-                .toArray();
+        int[] hostCounts = table.listHostCounts(IntStream.of(table.listSteps()));
         List<MigrationTask> tasks = createImprovements(minHostCount, Math.max(1, taskCount / 4));
         int tradeOffTaskCount = Math.min(hostCounts.length, Math.max(1, taskCount / 4));
         for (int task = 0; task < tradeOffTaskCount; task++) {
@@ -177,7 +211,7 @@ final class TaskSelector {
         }
         List<MigrationTask> tasks = createImprovements(hostCount, (taskCount + 1) / 2);
         // Where repairs fail, the trade-off table gets its rows by giving the best plan further hosts.
-        for (int step = TRADE_OFF_RANGE; step > 1 && tasks.size() < taskCount - 1; step /= 2) {
+        for (int step = TradeOffTable.DEFAULT_RANGE; step > 1 && tasks.size() < taskCount - 1; step /= 2) {
             int relaxedHostCount = addHosts(hostCount, step);
             if (plans.findPlan(relaxedHostCount).orElseThrow().getHostCount() == hostCount) {
                 tasks.add(createTask(round % 2 == 0 ? Method.REPAIR : Method.IMPROVEMENT, relaxedHostCount));
@@ -188,9 +222,9 @@ final class TaskSelector {
 
     /** Divides the host counts between the most that have exceeded the limit on moves and the fewest that have met it. */
     private List<MigrationTask> selectLimitTasks(PlanRecord selected, int taskCount) {
-        int high = plans.isWithinLimit(selected) ? selected.getHostCount() - 1 : computeMaxUsefulHostCount();
+        int high = plans.isWithinLimit(selected) ? selected.getHostCount() - 1 : table.computeMaxUsefulHostCount();
         int low = plans.findPlan(high).orElseThrow().getHostCount();
-        while (low <= high && bounds.computeBound(low) > plans.maxMoves()) {
+        while (low <= high && bounds.computeBound(low) > plans.goal().getMaxMoves()) {
             low++;
         }
         List<MigrationTask> tasks = new ArrayList<>();
@@ -203,18 +237,6 @@ final class TaskSelector {
             tasks.add(createTask(task % 2 == 0 ? firstMethod : secondMethod, hostCount));
         }
         return tasks;
-    }
-
-    /** Returns a host count with which each item that must move, or is new, can have a host to itself. */
-    private int computeMaxUsefulHostCount() {
-        long usedHostCount =
-                fleet.getVms().stream().mapToInt(vm -> vm.host).distinct().count();
-        long newItemCount = IntStream.range(0, fleet.getItemCount())
-                .filter(item -> fleet.getMoveCost(item) == 0)
-                .count();
-        long hostCount =
-                usedHostCount + newItemCount + 2L * bounds.countingBound().computeBound(Integer.MAX_VALUE);
-        return (int) Math.max(minHostCount, Math.min(fleet.getItemCount(), hostCount));
     }
 
     /** The tasks divide the fleet among themselves. Otherwise each of them tries the whole. */

@@ -1,7 +1,10 @@
 package io.roundpack.model;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,8 @@ public final class Plan {
     private final List<String> hostByVm;
     private final List<String> hostNames;
     private final Placement placement;
+
+    private final Supplier<HostFailures> hostFailures = Suppliers.memoize(() -> RestartSearch.analyzeFailures(this));
 
     /** Null if the moves are not ordered. */
     private final @Nullable List<Migration> orderedMigrations;
@@ -148,6 +154,16 @@ public final class Plan {
         return hostByVm.get(vmIndex);
     }
 
+    /** Returns an index of {@link #getHostNames}. */
+    int getHostIndexOfItem(int item) {
+        return placement.getHostOfItem(item);
+    }
+
+    /** Returns which failures of one host the final placement absorbs. */
+    public HostFailures getHostFailures() {
+        return hostFailures.get();
+    }
+
     /** Returns this plan with moves in execution order. It does not check them. */
     public Plan withMigrations(List<Migration> migrations) {
         return new Plan(this, migrations);
@@ -161,6 +177,14 @@ public final class Plan {
     /** Returns the VMs that move. One that waits on another host for room has two moves. */
     public int countMovedVms() {
         return (int) listMigrations().stream().map(Migration::vmName).distinct().count();
+    }
+
+    /** Returns the VM of each of {@link #listMigrations}. */
+    public List<Vm> listMovingVms() {
+        Map<String, Vm> vmsByName = Maps.uniqueIndex(workload.getVms(), Vm::name);
+        return listMigrations().stream()
+                .map(move -> requireNonNull(vmsByName.get(move.vmName())))
+                .toList();
     }
 
     public int countSteps() {

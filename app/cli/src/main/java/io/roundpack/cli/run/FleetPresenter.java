@@ -10,13 +10,14 @@ import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.files.FleetFiles;
-import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.PlanCsv;
+import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.RunResult;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.InputSummary;
+import io.roundpack.planning.MoveText;
+import io.roundpack.planning.PlanRisks;
 import io.roundpack.planning.PlanSummary;
-import io.roundpack.report.ReportHtml;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,6 +56,14 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         presenter.printLine("");
         formatTable(results, hasCurrentHosts).forEach(presenter::printLine);
         presenter.printLine("");
+        fleet.getAnswer()
+                .ifPresent(answer -> presenter.printLine("Answer:       "
+                        + RunPresenter.explainAnswer(
+                                answer, fleet.limits().maxHosts().orElseThrow(), fleet.listPlans())));
+        if (hasCurrentHosts) {
+            MoveText.describeMemory(fleet.listPlans()).ifPresent(text -> presenter.printLine("Memory moved: " + text));
+            presenter.printLine(PlanRisks.describeFailures(fleet.listPlans()));
+        }
         presenter.printLine("Proof check:  "
                 + ClaimText.describeProofCheck(
                         results.stream().map(RunResult::bound).toList()));
@@ -62,10 +71,10 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         if (hasCurrentHosts) {
             presenter.printLine("Plan:         " + directory.resolve(PlanCsv.MIGRATIONS_FILE_NAME) + ", "
                     + directory.resolve(PlanCsv.HOSTS_FILE_NAME));
+            presenter.printLine("Next hosts:   " + directory.resolve(NextHostsCsv.FILE_NAME));
         }
         presenter.printLine("Result:       " + directory.resolve(FleetFiles.RESULT_FILE_NAME));
-        presenter.printLine("Reports:      "
-                + directory.resolve(FleetIndex.RUNS_DIRECTORY_NAME).resolve("*").resolve(ReportHtml.FILE_NAME));
+        presenter.printReportPath(directory);
         StopReason reason = results.stream()
                 .map(result -> result.stop().reason())
                 .filter(candidate -> !StopText.isFinal(candidate))
@@ -79,13 +88,13 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
             presenter.reportProblems(result, directory, "Cluster " + quoteCluster(result.plan()) + ": ");
         }
         reportRefusals(fleet.listRefusedClusters());
+        fleet.explainExceededLimit().ifPresent(Console::printError);
         presenter.reportExcessGap(fleet.getGap(), fleet.getMaxGap(), directory);
         return presenter.reportOutcome(fleet.getOutcome());
     }
 
     static void reportRefusals(List<SkippedCluster> refusedClusters) {
-        refusedClusters.forEach(cluster ->
-                Console.printError("Cluster " + quoteText(cluster.name()) + " gets no plan: " + cluster.error()));
+        refusedClusters.forEach(cluster -> Console.printError(PlanRisks.describeRefusal(cluster)));
     }
 
     private static List<String> formatTable(List<RunResult> results, boolean hasCurrentHosts) {

@@ -8,7 +8,9 @@ import io.roundpack.cli.Signals;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Plan;
 import io.roundpack.model.files.PlanCsv;
+import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
@@ -99,7 +101,9 @@ final class RunPresenter {
                 .ifPresent(text -> printLine("Estimate:     " + text));
         TreeForecast.fromRound(result.lastRound())
                 .ifPresent(forecast -> printLine("Open tree:    " + forecast.formatSentences()));
-        result.getAnswer().ifPresent(answer -> printLine("Answer:       " + explainAnswer(answer, result)));
+        result.getAnswer()
+                .ifPresent(answer -> printLine("Answer:       "
+                        + explainAnswer(answer, result.maxHosts().orElseThrow(), List.of(result.plan()))));
         printLine("Proof check:  " + ClaimText.describeProofCheck(List.of(result.bound())));
         printLine("Stopped:      " + explanation);
         printLine(String.format(
@@ -110,17 +114,24 @@ final class RunPresenter {
                 Json.toSeconds(result.lastRound().totalWorkerTime())));
         printLine("Placement:    " + directory.resolve(PlanCsv.PLACEMENT_FILE_NAME));
         printLine("Result:       " + directory.resolve(ResultFiles.RESULT_FILE_NAME));
-        if (Files.exists(directory.resolve(ReportHtml.FILE_NAME))) {
-            printLine("Report:       " + directory.resolve(ReportHtml.FILE_NAME));
-        } else {
-            Console.printWarning("The result has no report. See " + OutputDirectory.getLogFile(directory) + ".");
+        if (Files.exists(directory.resolve(NextHostsCsv.FILE_NAME))) {
+            printLine("Next hosts:   " + directory.resolve(NextHostsCsv.FILE_NAME));
         }
+        printReportPath(directory);
         printLine((StopText.isFinal(result.stop().reason()) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(result.stop().reason(), /* deadlinePassed= */ false, directory));
         PlanSummary.describePlan(result.plan(), result.moves()).forEach(this::printLine);
         reportProblems(result, directory, "");
         reportExcessGap(result.getGap(), result.maxGap(), directory);
         return reportOutcome(result.getOutcome());
+    }
+
+    void printReportPath(Path directory) {
+        if (Files.exists(directory.resolve(ReportHtml.FILE_NAME))) {
+            printLine("Report:       " + directory.resolve(ReportHtml.FILE_NAME));
+        } else {
+            Console.printWarning("The result has no report. See " + OutputDirectory.getLogFile(directory) + ".");
+        }
     }
 
     /** Prints the warnings and errors of {@code result} after {@code prefix}. */
@@ -167,9 +178,11 @@ final class RunPresenter {
         return outcome.getExitStatus();
     }
 
-    private static String explainAnswer(RunResult.Answer answer, RunResult result) {
-        int maxHosts = result.maxHosts().orElseThrow();
-        String size = result.plan().getWorkload().describeHostSizes().isPresent() ? " of the smallest size" : "";
+    static String explainAnswer(RunResult.Answer answer, int maxHosts, List<Plan> plans) {
+        String size = plans.stream()
+                        .anyMatch(plan -> plan.getWorkload().describeHostSizes().isPresent())
+                ? " of the smallest size"
+                : "";
         return switch (answer) {
             case YES -> "Yes, " + maxHosts + " hosts suffice.";
             case NO -> "No, it is proven that " + maxHosts + " hosts" + size + " do not suffice.";

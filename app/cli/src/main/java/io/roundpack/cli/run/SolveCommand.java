@@ -6,7 +6,6 @@ import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.cli.input.InputOptionsMixin;
-import io.roundpack.migration.MoveLimits;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
@@ -67,17 +66,8 @@ public final class SolveCommand implements Callable<Integer> {
                             + " 3 proven no, 4 unknown.")
     private @Nullable Integer maxHosts;
 
-    @Option(
-            names = "--max-moves",
-            paramLabel = "N",
-            description = "Find the fewest hosts that N rows of migrations.csv reach. Exit status 1 if no plan does.")
-    private @Nullable Integer maxMoves;
-
-    @Option(
-            names = "--max-parallel-moves",
-            paramLabel = "N",
-            description = "The most moves to or from one host in one step. Default: ${DEFAULT-VALUE}.")
-    private int maxParallelMoves = MoveLimits.DEFAULT_MAX_PARALLEL_MOVES;
+    @Mixin
+    private MoveOptions moveOptions;
 
     @Option(names = "--seed", paramLabel = "S", description = "Equal input, options and seed give equal rounds.")
     private long seed;
@@ -108,13 +98,10 @@ public final class SolveCommand implements Callable<Integer> {
                 .setClusterRequired(detach)
                 .setSeed(seed)
                 .setUseAllWorkers(usesAllWorkers)
-                .setMaxParallelMoves(maxParallelMoves)
                 .setHeuristicsDisabled(planning.heuristicsDisabled)
                 .setSolverParameters(planning.solverParameters)
                 .setPlanningOverride(planning::applyTo);
-        if (maxMoves != null) {
-            options.setMaxMoves(maxMoves);
-        }
+        moveOptions.applyTo(options);
         if (maxHosts != null) {
             options.setMaxHosts(maxHosts);
         }

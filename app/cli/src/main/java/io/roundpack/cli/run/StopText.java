@@ -20,7 +20,9 @@ final class StopText {
             case MAX_ROUNDS -> "The round limit was reached.";
             case MAX_WORKER_SECONDS -> "The limit on worker-seconds was reached.";
             case TARGET_DECIDED -> "It is known whether --max-hosts hosts suffice.";
-            case MAX_MOVES -> "A placement on fewer hosts is known, but no plan for it was found within --max-moves.";
+            case MAX_MOVES ->
+                "A placement on fewer hosts is known, but no plan for it was found within --max-moves,"
+                        + " or it has more moves than --power-off-price or --fewest-moves accept.";
             case ROUNDED_DEMANDS -> "The search has ended, but its bound is proven only for the rounded demands.";
             case CANCELLED ->
                 (stop.isRemoteCancellation() ? stop.cause() : "The run was cancelled.")

@@ -16,11 +16,24 @@ import java.util.stream.IntStream;
 public final class Fleet {
     public static final int NO_HOST = -1;
 
+    /**
+     * What the annealing pays for a move.
+     *
+     * @param move what it pays for each VM while it searches
+     * @param memory what it pays for one scaled unit of memory while it searches
+     * @param memoryCost in moves, what that unit counts when it compares feasible states
+     */
+    public record Weights(double move, double memory, double memoryCost) {
+        private static final Weights MOVES_ONLY = new Weights(1, 0, 0);
+    }
+
     private final Instance instance;
     private final MigrationRecord record;
     private final List<RunningVm> vms;
     private final int[] origins;
     private final int[] moveCosts;
+    private final double[] memories;
+    private final Weights weights;
     private final BitSet pinnedItems = new BitSet();
     private final int[][] conflictGroups;
     /** One bit for each conflict group, modulo 64. */
@@ -40,6 +53,9 @@ public final class Fleet {
         });
         moveCosts = new int[itemCount];
         vms.forEach(vm -> moveCosts[vm.item] += vm.host == origins[vm.item] ? 1 : 0);
+        memories = new double[itemCount];
+        vms.forEach(vm -> memories[vm.item] += vm.host == origins[vm.item] ? getMemory(vm) : 0);
+        weights = Weights.MOVES_ONLY;
         record.getPinnedItemsList().forEach(pinnedItems::set);
         conflictGroups = new int[itemCount][];
         Arrays.setAll(conflictGroups, instance::copyConflictGroups);
@@ -49,6 +65,23 @@ public final class Fleet {
                 groupMasks[item] |= 1L << group;
             }
         }
+    }
+
+    private Fleet(Fleet fleet, Weights weights) {
+        instance = fleet.instance;
+        record = fleet.record;
+        vms = fleet.vms;
+        origins = fleet.origins;
+        moveCosts = fleet.moveCosts;
+        memories = fleet.memories;
+        pinnedItems.or(fleet.pinnedItems);
+        conflictGroups = fleet.conflictGroups;
+        groupMasks = fleet.groupMasks;
+        this.weights = weights;
+    }
+
+    public Fleet withWeights(Weights newWeights) {
+        return new Fleet(this, newWeights);
     }
 
     public Instance getInstance() {
@@ -105,6 +138,22 @@ public final class Fleet {
         return moveCosts[item];
     }
 
+    /** Returns what the annealing pays while {@code item} is outside its origin. */
+    public double computeSearchCost(int item) {
+        return weights.move * moveCosts[item] + weights.memory * memories[item];
+    }
+
+    /** Returns what the memory that moves with {@code item} counts in a feasible state, in moves. */
+    public double computeMemoryCost(int item) {
+        return weights.memoryCost * memories[item];
+    }
+
+    private double getMemory(RunningVm vm) {
+        return record.getGoal().hasMemoryDimension()
+                ? (double) vm.demands[record.getGoal().getMemoryDimension()]
+                : 0;
+    }
+
     /** Returns whether {@code item} must be on its origin. */
     public boolean isPinned(int item) {
         return pinnedItems.get(item);
@@ -131,6 +180,15 @@ public final class Fleet {
             }
         }
         return false;
+    }
+
+    /** Returns the scaled memory of the VMs that move. */
+    public double sumMovedMemory(int[] hostByItem) {
+        double memory = 0;
+        for (RunningVm vm : vms) {
+            memory += hostByItem[vm.item] == vm.host ? 0 : getMemory(vm);
+        }
+        return memory;
     }
 
     public int countMovedVms(int[] hostByItem) {

@@ -71,7 +71,7 @@ final class Annealer {
     private final @Nullable SubsetExchange subsetExchange;
     private final int[] activeEntries;
     private int @Nullable [] bestBins;
-    private int bestMoveCount = Integer.MAX_VALUE;
+    private double bestCost = Double.POSITIVE_INFINITY;
     private long unchargedWork;
 
     /** Every entry of {@code block} must be assigned, without conflicts. */
@@ -99,7 +99,7 @@ final class Annealer {
         long sweepWork = Math.max(budget.getRemaining() / MIN_SWEEP_COUNT, MIN_SWEEP_WORK_FACTOR * adaptationWork);
         float rateFactor = Math.min(MAX_RATE_FACTOR, Math.max(1, (float) sweepWork * MIN_SWEEP_COUNT / totalWork));
         recordState();
-        while (bestMoveCount > sufficientMoveCount && !budget.isExhausted()) {
+        while (bestCost > sufficientMoveCount && !budget.isExhausted()) {
             float progress = (float) budget.getUsed() / totalWork;
             if (!runSweep(schedule.temperature().computeValue(progress), budget.createSlice(sweepWork))) {
                 break;
@@ -312,8 +312,8 @@ final class Annealer {
     }
 
     private void recordState() {
-        if (penalties.isFeasible() && block.getMoveCount() <= bestMoveCount) {
-            bestMoveCount = block.getMoveCount();
+        if (penalties.isFeasible() && block.computeCost() <= bestCost) {
+            bestCost = block.computeCost();
             bestBins = block.copyBins();
             unchargedWork += block.entryCount / 4;
         }

@@ -1,7 +1,5 @@
 package io.roundpack.migration.search;
 
-import com.google.common.primitives.Floats;
-import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.Indexes;
 import io.roundpack.model.Instance;
@@ -23,7 +21,7 @@ final class Block {
     final int dimensionCount;
     /** By entry, the bin on which it needs no move, or {@link #NONE}. */
     final int[] origins;
-    /** By entry, what the search pays while it is outside its origin: its move cost, unless {@link SizeBias} scales it. */
+    /** By entry, what the search pays while it is outside its origin: its base cost, unless {@link SizeBias} scales it. */
     final float[] searchCosts;
     /** Fractions of a host, indexed by {@code entry * dimensionCount + dimension}. */
     final float[] demands;
@@ -34,6 +32,8 @@ final class Block {
     private final int[] hosts;
     private final int[] items;
     private final int[] moveCosts;
+    private final float[] baseCosts;
+    private final double[] memoryCosts;
     private final int[] bins;
     /** By bin. The first member is its vacancy. */
     private final int[][] members;
@@ -43,6 +43,7 @@ final class Block {
     private final double[] exactExcesses;
     private final double[] scales;
     private int moveCount;
+    private double memoryCost;
     private long conflictWork;
 
     /** Assigns each of {@code blockItems} as {@code hostByItem} does. One whose host is not a bin stays unassigned. */
@@ -64,7 +65,15 @@ final class Block {
                 .toArray();
         moveCosts = new int[entryCount];
         Arrays.setAll(moveCosts, entry -> origins[entry] == NONE ? 0 : fleet.getMoveCost(items[entry]));
-        searchCosts = Floats.toArray(Ints.asList(moveCosts));
+        baseCosts = new float[entryCount];
+        memoryCosts = new double[entryCount];
+        for (int entry = 0; entry < entryCount; entry++) {
+            if (origins[entry] != NONE) {
+                baseCosts[entry] = (float) fleet.computeSearchCost(items[entry]);
+                memoryCosts[entry] = fleet.computeMemoryCost(items[entry]);
+            }
+        }
+        searchCosts = baseCosts.clone();
         originalEntries = Indexes.groupIndexes(origins, binCount);
         scales = new double[dimensionCount];
         Arrays.setAll(scales, dimension -> 1.0 / instance.getCapacity(dimension));
@@ -148,9 +157,9 @@ final class Block {
         return items[entry] >= 0 && bins[entry] != origins[entry];
     }
 
-    /** Returns the moves that {@code entry} needs outside its origin. */
-    int getMoveCost(int entry) {
-        return moveCosts[entry];
+    /** Returns the {@link Fleet#computeSearchCost} of {@code entry}, or 0 if its origin is no bin. */
+    float getBaseCost(int entry) {
+        return baseCosts[entry];
     }
 
     /** Returns the change in search cost if {@code entry} moves to {@code otherBin}, which must not be its bin. */
@@ -171,6 +180,11 @@ final class Block {
     /** Returns the sum of the move costs of the assigned entries that are outside their origins. */
     int getMoveCount() {
         return moveCount;
+    }
+
+    /** Returns {@link #getMoveCount} plus what the memory of those entries costs. */
+    double computeCost() {
+        return moveCount == 0 ? 0 : moveCount + memoryCost;
     }
 
     /** Returns the load minus the capacity, as a fraction of a host. */
@@ -248,6 +262,7 @@ final class Block {
             exactExcesses[bin * dimensionCount + dimension] += sign * exactDemands[entry * dimensionCount + dimension];
         }
         moveCount += origins[entry] == bin ? 0 : sign * moveCosts[entry];
+        memoryCost += origins[entry] == bin ? 0 : sign * memoryCosts[entry];
     }
 
     /** Writes the hosts of the block's items, given the bin of each entry, into {@code hostByItem}. */

@@ -56,7 +56,7 @@ public final class PlacementRepair {
             if (fleet.getOrigin(item) != Fleet.NO_HOST) {
                 costs[fleet.getOrigin(item)] += fleet.isPinned(item)
                         ? Double.POSITIVE_INFINITY
-                        : fleet.getMoveCost(item) + sizeWeight * sizes.length * sizes[item] / totalSize;
+                        : fleet.computeSearchCost(item) + sizeWeight * sizes.length * sizes[item] / totalSize;
             }
         }
         return fleet.selectHosts(costs.length, hostCount, host -> costs[host]);

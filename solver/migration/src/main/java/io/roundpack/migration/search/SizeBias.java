@@ -41,7 +41,7 @@ final class SizeBias {
         }
         exponent = newExponent;
         for (int entry = 0; entry < block.entryCount; entry++) {
-            block.searchCosts[entry] = block.getMoveCost(entry) * (float) StrictMath.exp(exponent * logRatios[entry]);
+            block.searchCosts[entry] = block.getBaseCost(entry) * (float) StrictMath.exp(exponent * logRatios[entry]);
         }
         return (long) WORK_PER_ENTRY * block.entryCount;
     }

@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,11 @@ public final class FleetFiles {
             "spare_hosts",
             "migrations",
             "moved_vms",
+            "memory_moved",
+            "absorbed_failures",
+            "undecided_failures",
+            "hosts_with_pins",
+            "missing_spare_hosts",
             "migrations_lower_bound",
             "headroom_moves",
             "temporary_hosts",
@@ -84,12 +90,16 @@ public final class FleetFiles {
                 continue;
             }
             List<List<String>> table = PlanCsv.parseTable(Files.readAllBytes(file));
-            header = new ArrayList<>(table.get(0));
+            header = table.get(0).size() > header.size() ? new ArrayList<>(table.get(0)) : header;
             for (List<String> row : table.subList(1, table.size())) {
                 List<String> extendedRow = new ArrayList<>(row);
                 extendedRow.add(index.clusterNames().get(cluster));
                 rows.add(extendedRow);
             }
+        }
+        // The moves of a cluster whose result release 0.2.0 wrote have no sizes.
+        for (List<String> row : rows) {
+            row.addAll(row.size() - 1, Collections.nCopies(header.size() + 1 - row.size(), ""));
         }
         if (fileName.equals(PlanCsv.HOSTS_FILE_NAME)) {
             for (SkippedCluster cluster : index.skippedClusters()) {
@@ -129,6 +139,9 @@ public final class FleetFiles {
                         : "feasible");
         SUMMED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::add, total));
         MAXIMIZED_FIELDS.forEach(name -> combineField(results, name, BigDecimal::max, total));
+        if (total.containsKey("memory_moved")) {
+            total.put("memory_unit", results.get(0).getText("memory_unit"));
+        }
         SourceJson.putUnlessDefault(
                 total,
                 "vms_to_relocate",
@@ -174,11 +187,27 @@ public final class FleetFiles {
                     .filter(result -> result.getNumber("gap").signum() > 0 && result.hasField("max_gap"))
                     .mapToInt(result -> result.getNumber("max_gap").intValueExact())
                     .min();
+            JsonFields sums = new JsonFields(total);
+            List<Outcome> outcomes = new ArrayList<>();
+            results.forEach(result -> outcomes.add(Outcome.parseName(result.getText("outcome"))));
+            outcomes.add(index.limits().judgeMoves(sums.findCount("migrations")));
+            index.putLimits(total);
+            index.limits()
+                    .judgeHosts(
+                            sums.findCount("hosts") + sums.findCount("spare_hosts"),
+                            sums.findCount("lower_bound") + sums.findCount("spare_hosts"),
+                            !index.listRefusedClusters().isEmpty())
+                    .ifPresent(answer -> {
+                        outcomes.add(answer);
+                        total.put(
+                                "max_hosts_answer",
+                                answer == Outcome.EXECUTABLE
+                                        ? "yes"
+                                        : answer == Outcome.MAX_HOSTS_UNKNOWN ? "unknown" : "no");
+                    });
             Outcome outcome = Outcome.combineClusters(
-                    results.stream()
-                            .map(result -> Outcome.parseName(result.getText("outcome")))
-                            .toList(),
-                    new JsonFields(total).getNumber("gap").intValueExact(),
+                    outcomes,
+                    sums.findCount("gap"),
                     maxGap,
                     !index.listRefusedClusters().isEmpty());
             total.put("outcome", outcome.formatName());

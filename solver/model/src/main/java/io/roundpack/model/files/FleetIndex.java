@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.SiteLimits;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.Workload;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -23,7 +25,7 @@ import java.util.stream.IntStream;
  *
  * @param clusterNames the clusters that have a run
  */
-public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skippedClusters) {
+public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skippedClusters, SiteLimits limits) {
     public static final String FILE_NAME = "clusters.json";
     public static final String RUNS_DIRECTORY_NAME = "clusters";
 
@@ -41,12 +43,13 @@ public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skipped
     }
 
     /** Creates the index of all workloads of one input. */
-    public static FleetIndex fromWorkloads(List<Workload> workloads) {
+    public static FleetIndex fromWorkloads(List<Workload> workloads, SiteLimits limits) {
         return new FleetIndex(
                 workloads.stream()
                         .map(workload -> requireNonNull(workload.getSource().cluster()))
                         .toList(),
-                workloads.get(0).getSource().skippedClusters());
+                workloads.get(0).getSource().skippedClusters(),
+                limits);
     }
 
     public List<SkippedCluster> listRefusedClusters() {
@@ -74,7 +77,8 @@ public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skipped
                     fields.getObjects("clusters").stream()
                             .map(entry -> entry.getText("name"))
                             .toList(),
-                    SourceJson.parseSkippedClusters(fields));
+                    SourceJson.parseSkippedClusters(fields),
+                    new SiteLimits(findLimit(fields, "max_hosts"), findLimit(fields, "max_moves")));
             if (index.clusterNames.isEmpty()) {
                 throw new BadInputException("clusters is empty.");
             }
@@ -82,6 +86,15 @@ public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skipped
         } catch (IOException | RuntimeException e) {
             throw new IOException(file + " is damaged: " + e.getMessage(), e);
         }
+    }
+
+    private static OptionalInt findLimit(JsonFields fields, String name) {
+        return fields.hasField(name) ? OptionalInt.of(fields.findCount(name)) : OptionalInt.empty();
+    }
+
+    void putLimits(Map<String, Object> fields) {
+        limits.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));
+        limits.maxMoves().ifPresent(moveCount -> fields.put("max_moves", moveCount));
     }
 
     public byte[] formatIndex() throws IOException {
@@ -94,6 +107,7 @@ public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skipped
                                 ImmutableMap.of("name", clusterNames.get(index), "directory", getRunPath(index)))
                         .toList());
         SourceJson.putSkippedClusters(fields, skippedClusters);
+        putLimits(fields);
         return JSON.std.with(JSON.Feature.PRETTY_PRINT_OUTPUT).asBytes(fields);
     }
 
@@ -105,7 +119,7 @@ public record FleetIndex(List<String> clusterNames, List<SkippedCluster> skipped
     }
 
     /** The number makes the path unique, and no character of the user's name can leave the directory. */
-    String getRunPath(int index) {
+    public String getRunPath(int index) {
         String name = PORTABLE_CHARACTERS.negate().collapseFrom(clusterNames.get(index), '_');
         return RUNS_DIRECTORY_NAME + "/" + (index + 1) + "-" + Ascii.truncate(name, MAX_DIRECTORY_NAME_LENGTH, "");
     }

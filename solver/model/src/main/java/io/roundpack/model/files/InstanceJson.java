@@ -164,7 +164,7 @@ public final class InstanceJson {
                 fields.isTrue("pinned"));
     }
 
-    private static Map<String, Object> formatHost(Host host) {
+    static Map<String, Object> formatHost(Host host) {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", host.name());
         fields.put("state", Ascii.toLowerCase(host.state().name()));
@@ -172,7 +172,7 @@ public final class InstanceJson {
         return fields;
     }
 
-    private static Host parseHost(JsonFields fields) {
+    static Host parseHost(JsonFields fields) {
         return new Host(
                 fields.getText("name"),
                 Host.State.valueOf(Ascii.toUpperCase(fields.getText("state"))),

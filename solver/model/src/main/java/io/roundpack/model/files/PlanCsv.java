@@ -5,15 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
+import io.roundpack.model.Resource;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,16 +57,35 @@ public final class PlanCsv {
                         .toList());
     }
 
-    /** A plan without an order has no step column. */
+    /** Lists every move with its VM's demands. */
     public static byte[] formatMigrations(Plan plan) {
+        return formatMigrations(plan, plan.isOrdered() ? plan.getWorkload().getResources() : List.of());
+    }
+
+    /**
+     * A plan without an order has no step column.
+     *
+     * @param resources those of the plan, or none for the file of a release before 0.3.0
+     */
+    public static byte[] formatMigrations(Plan plan, List<Resource> resources) {
         int columnCount = MIGRATIONS_HEADER.size() - (plan.isOrdered() ? 0 : 1);
-        return formatTable(
-                MIGRATIONS_HEADER.subList(0, columnCount),
-                plan.listMigrations().stream()
-                        .map(move -> List.of(
-                                        move.vmName(), move.fromHost(), move.toHost(), Integer.toString(move.step()))
-                                .subList(0, columnCount))
-                        .toList());
+        List<String> header = new ArrayList<>(MIGRATIONS_HEADER.subList(0, columnCount));
+        resources.forEach(resource ->
+                header.add(resource.name() + (resource.unit().isEmpty() ? "" : " (" + resource.unit() + ")")));
+        List<Vm> vms = plan.listMovingVms();
+        List<List<String>> rows = new ArrayList<>();
+        for (Plan.Migration move : plan.listMigrations()) {
+            List<String> row = new ArrayList<>(
+                    List.of(move.vmName(), move.fromHost(), move.toHost(), Integer.toString(move.step()))
+                            .subList(0, columnCount));
+            List<Long> demands = vms.get(rows.size()).demands();
+            for (int dimension = 0; dimension < resources.size(); dimension++) {
+                row.add(Resource.formatNumber(
+                        resources.get(dimension).toQuantity(BigInteger.valueOf(demands.get(dimension)))));
+            }
+            rows.add(row);
+        }
+        return formatTable(header, rows);
     }
 
     /**
@@ -73,17 +96,18 @@ public final class PlanCsv {
     public static List<Plan.Migration> parseMigrations(byte[] content) {
         try {
             List<List<String>> rows = parseTable(content);
-            if (rows.isEmpty() || !rows.get(0).equals(MIGRATIONS_HEADER)) {
+            if (rows.isEmpty() || Collections.indexOfSubList(rows.get(0), MIGRATIONS_HEADER) != 0) {
                 throw BadInputException.forRow(
-                        1, "the header must be " + quoteText(String.join(",", MIGRATIONS_HEADER)) + ".");
+                        1, "the header must start with " + quoteText(String.join(",", MIGRATIONS_HEADER)) + ".");
             }
             List<Plan.Migration> migrations = new ArrayList<>();
             for (List<String> row : rows.subList(1, rows.size())) {
-                Integer step = row.size() == MIGRATIONS_HEADER.size() ? Ints.tryParse(row.get(3)) : null;
+                Integer step = row.size() == rows.get(0).size() ? Ints.tryParse(row.get(3)) : null;
                 if (step == null || row.contains("")) {
                     throw BadInputException.forRow(
                             migrations.size() + 2,
-                            quoteText(String.join(",", row)) + " must be a name, two hosts and a step.");
+                            quoteText(String.join(",", row))
+                                    + " must be a name, two hosts, a step and the header's sizes.");
                 }
                 migrations.add(new Plan.Migration(row.get(0), row.get(1), row.get(2), step));
             }
@@ -130,16 +154,17 @@ public final class PlanCsv {
     }
 
     private static List<String> unescapeFields(CSVRecord record) {
-        return record.stream()
-                .map(field -> ESCAPE.matcher(field).replaceAll(""))
-                .toList();
+        return record.stream().map(PlanCsv::unescapeField).toList();
     }
 
-    static byte[] formatTable(List<String> header, List<List<String>> rows) {
+    public static String unescapeField(String field) {
+        return ESCAPE.matcher(field).replaceAll("");
+    }
+
+    public static byte[] formatTable(List<String> header, List<List<String>> rows) {
         StringBuilder text = new StringBuilder();
         try (CSVPrinter printer = new CSVPrinter(text, FORMAT)) {
-            printer.printRecord(header);
-            for (List<String> row : rows) {
+            for (List<String> row : Iterables.concat(List.of(header), rows)) {
                 for (String field : row) {
                     printer.print(FORMULA_START.matcher(field).replaceAll("'"));
                 }

@@ -42,6 +42,10 @@ final class SourceJson {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", cluster.name());
         fields.put("hosts", cluster.hosts());
+        putUnlessDefault(
+                fields,
+                "inventory",
+                cluster.inventory().stream().map(InstanceJson::formatHost).toList());
         putUnlessDefault(fields, "error", cluster.error());
         return fields;
     }
@@ -49,7 +53,12 @@ final class SourceJson {
     static List<SkippedCluster> parseSkippedClusters(JsonFields fields) {
         return fields.findObjects("skipped_clusters").stream()
                 .map(cluster -> new SkippedCluster(
-                        cluster.getText("name"), cluster.findTexts("hosts"), cluster.findText("error")))
+                        cluster.getText("name"),
+                        cluster.findTexts("hosts"),
+                        cluster.findObjects("inventory").stream()
+                                .map(InstanceJson::parseHost)
+                                .toList(),
+                        cluster.findText("error")))
                 .toList();
     }
 

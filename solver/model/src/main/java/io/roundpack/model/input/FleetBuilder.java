@@ -38,11 +38,12 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
         for (Optional<String> cluster : names) {
             List<Vm> vms = vmsByCluster.getOrDefault(cluster, List.of());
             List<Host> hosts = clusters.listHosts(cluster);
+            List<Host> listedHosts = hasInventory ? hosts : List.of();
             Set<String> hostNames = new LinkedHashSet<>();
             hosts.forEach(host -> hostNames.add(host.name()));
             vms.stream().map(Vm::currentHost).filter(Objects::nonNull).forEach(hostNames::add);
             if (vms.stream().allMatch(vm -> roles.isExcluded(vm.row()))) {
-                skippedClusters.add(new SkippedCluster(cluster.orElse(""), List.copyOf(hostNames), null));
+                skippedClusters.add(new SkippedCluster(cluster.orElse(""), List.copyOf(hostNames), listedHosts, null));
                 continue;
             }
             try {
@@ -56,12 +57,10 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
                         .filter(vm -> hostNames.contains(vm.host()))
                         .toList();
                 workloads.put(
-                        cluster,
-                        new ClusterBuilder(columns, vms, hasInventory ? hosts : List.of(), hostVms)
-                                .buildWorkload(source, roles));
+                        cluster, new ClusterBuilder(columns, vms, listedHosts, hostVms).buildWorkload(source, roles));
             } catch (BadInputException e) {
-                skippedClusters.add(
-                        new SkippedCluster(cluster.orElse(""), List.copyOf(hostNames), String.valueOf(e.getMessage())));
+                skippedClusters.add(new SkippedCluster(
+                        cluster.orElse(""), List.copyOf(hostNames), listedHosts, String.valueOf(e.getMessage())));
             }
         }
         InputSource fleetSource =

@@ -7,6 +7,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.files.PlanCsv;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,13 +98,16 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
                 nameHeaders.stream().filter(table::hasColumn).findFirst().orElse("host");
         String clusterHeader = findClusterHeader(table, mappedHeaders, options);
         removeOtherRows(table, nameHeader, clusterHeader, options);
-        List<Cell> nameCells = table.readColumn(nameHeader, ColumnHeaders.NAME);
+        UnaryOperator<List<Cell>> unescaper = createUnescaper(table);
+        List<Cell> nameCells = unescaper.apply(table.readColumn(nameHeader, ColumnHeaders.NAME));
         errors.setRowNames(nameCells);
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(nameCells, names, reading, errors);
         List<Clusters.Location> locations = Clusters.readLocations(
                 table,
-                Optional.ofNullable(clusterHeader).map(header -> table.readColumn(header, ColumnHeaders.CLUSTER)),
+                Optional.ofNullable(clusterHeader)
+                        .map(header -> table.readColumn(header, ColumnHeaders.CLUSTER))
+                        .map(unescaper),
                 names,
                 reading,
                 errors);
@@ -127,6 +132,17 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
                     vmCounts.isPresent() && vmCounts.get().get(index).text().matches("[1-9]\\d*")));
         }
         return new HostsFile(entries, capacities.getCompletedOptions(), table.listUnusedHeaders());
+    }
+
+    /** Returns the function that restores the names of a column, which are escaped in {@link NextHostsCsv}. */
+    private static UnaryOperator<List<Cell>> createUnescaper(Table table) {
+        if (!table.hasColumn(NextHostsCsv.ACTION_HEADER)) {
+            return UnaryOperator.identity();
+        }
+        var unused = table.readColumn(NextHostsCsv.ACTION_HEADER, NextHostsCsv.ACTION_HEADER);
+        return cells -> cells.stream()
+                .map(cell -> new Cell(cell.row(), cell.column(), PlanCsv.unescapeField(cell.text()), cell.isNumeric()))
+                .toList();
     }
 
     private static @Nullable String findClusterHeader(Table table, OptionValues mappedHeaders, InputOptions options) {

@@ -28,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Output files that agree with each other and with a run's ledger.
@@ -114,10 +115,12 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
     private void checkResult(JsonRecord result) {
         int hostCount = plan.getHostCount();
         int gap = hostCount - lowerBound;
-        // The migration phase may save a host, and spends hosts only to meet a limit on moves.
+        // The migration phase may save a host, and spends hosts only for a limit or a price of moves.
         checkCondition(
                 hostCount >= manifest.getLowerBound()
-                        && (hostCount <= manifest.getIncumbentObjective() || result.hasField("max_moves")),
+                        && (hostCount <= manifest.getIncumbentObjective()
+                                || Stream.of("max_moves", "power_off_price", "fewest_moves")
+                                        .anyMatch(result::hasField)),
                 "%s uses %d hosts, outside the ledger's range [%d, %d]",
                 PlanCsv.PLACEMENT_FILE_NAME,
                 hostCount,

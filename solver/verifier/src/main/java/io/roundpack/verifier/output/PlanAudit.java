@@ -7,6 +7,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.files.PlanCsv;
+import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.verifier.VerificationException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +49,18 @@ final class PlanAudit {
         Plan plan = requiresOrder || result.hasField("migration_steps")
                 ? auditOrder(directory, result, placement, bounds)
                 : placement;
-        checkContent(directory, PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
+        // Releases before 0.3.0 wrote neither that field nor the sizes.
+        checkContent(
+                directory,
+                PlanCsv.MIGRATIONS_FILE_NAME,
+                PlanCsv.formatMigrations(
+                        plan,
+                        result.hasField("absorbed_failures")
+                                ? plan.getWorkload().getResources()
+                                : List.of()));
+        if (plan.getWorkload().getSource().clusterCount() == 1) {
+            checkNextHosts(directory, List.of(plan));
+        }
         result.checkField("migrations", plan.listMigrations().size());
         List<HostAction> actions = new ArrayList<>(plan.listHostActions());
         if (plan.isOrdered() || result.hasField("hosts_to_add")) {
@@ -73,9 +85,19 @@ final class PlanAudit {
         return plan;
     }
 
+    /** Releases before 0.3.0 did not write the file. */
+    static void checkNextHosts(Path directory, List<Plan> plans) throws IOException {
+        if (Files.exists(directory.resolve(NextHostsCsv.FILE_NAME), LinkOption.NOFOLLOW_LINKS)) {
+            checkContent(directory, NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(plans));
+        }
+    }
+
     private static void checkNoPlan(Path directory, JsonRecord result) {
-        for (String name :
-                List.of(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.HOSTS_FILE_NAME, PlanCsv.UNPLANNED_FILE_NAME)) {
+        for (String name : List.of(
+                PlanCsv.MIGRATIONS_FILE_NAME,
+                PlanCsv.HOSTS_FILE_NAME,
+                PlanCsv.UNPLANNED_FILE_NAME,
+                NextHostsCsv.FILE_NAME)) {
             checkCondition(
                     Files.notExists(directory.resolve(name), LinkOption.NOFOLLOW_LINKS),
                     "%s exists, but the input has no current hosts",

@@ -136,7 +136,9 @@ class FleetTest extends CommandTestBase {
                 .contains("Unused columns of --hosts: \"Vendor\"");
         assertThat(solve.readStderr())
                 .contains("for that size only", "\"archive\" on \"e1\"", "Clusters without a VM to plan: \"north\"");
-        assertThat(readRows("migrations.csv")).endsWith("web,e1,e2,1,east").hasSize(2);
+        assertThat(readRows("migrations.csv"))
+                .endsWith("web,e1,e2,1,2,4096,east")
+                .hasSize(2);
         assertThat(readRows("hosts.csv")).contains("e1,power_off,east", "n1,unchanged,north");
         assertThat(readRows("unplanned.csv"))
                 .endsWith("vCLS-1,agent,e1,stop,,east", "archive,stopped,e1,relocate,e2,east");

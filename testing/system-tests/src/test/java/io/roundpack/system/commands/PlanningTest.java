@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PlanningTest {
-    private static final String MIGRATIONS_HEADER = "name,from_host,to_host,step";
+    private static final String MIGRATIONS_HEADER = "name,from_host,to_host,step,cpu";
 
     @AutoClose
     private final ProcessHarness harness;
@@ -57,7 +57,8 @@ class PlanningTest {
                 .expectExit(0);
 
         assertThat(readRows("migrations.csv"))
-                .containsExactlyInAnyOrder(MIGRATIONS_HEADER, "'=queue,esx-3,esx-2,1", "batch,esx-4,esx-2,1");
+                .containsExactlyInAnyOrder(
+                        MIGRATIONS_HEADER + ",memory (GiB)", "'=queue,esx-3,esx-2,1,1,1", "batch,esx-4,esx-2,1,1,1");
         assertThat(readRows("hosts.csv")).contains("esx-3,spare", "esx-4,power_off");
         assertThat(output.readResult().get("hosts").intValue()).isEqualTo(2);
         assertThat(solve.readStdout())
@@ -65,7 +66,7 @@ class PlanningTest {
                 .contains(
                         "Unused columns: \"Owner\"",
                         "power off: 1 (\"esx-4\")",
-                        "(VMs: 2, steps: 1)",
+                        "(VMs: 2, steps: 1, memory: 2 GiB)",
                         "proven minimal");
         harness.runCommand("verify", output, "--full", "--input=vms.csv");
     }

@@ -3,6 +3,7 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,10 +46,8 @@ class StoredRelease020Test extends CommandTestBase {
         harness.runCommand("resume", output);
 
         assertThat(hashFiles(output.directory()))
-                .allSatisfy(
-                        (path, hash) -> assertThat(!path.toString().endsWith(".csv") || hash.equals(files.get(path)))
-                                .as("%s is unchanged", path)
-                                .isTrue());
+                .containsAllEntriesOf(
+                        Maps.filterKeys(files, path -> path.toString().endsWith(".csv")));
         harness.runCommand("verify", output);
     }
 

@@ -1,0 +1,111 @@
+package io.roundpack.report;
+
+import io.roundpack.model.HostAction;
+import io.roundpack.model.Plan;
+import io.roundpack.model.files.FleetIndex;
+import io.roundpack.output.RunResult;
+import io.roundpack.planning.InputSummary;
+import io.roundpack.planning.MoveText;
+import io.roundpack.planning.PlanRisks;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The format of the report.html of an input with several clusters. It links to theirs for the loads and the proofs. */
+public final class SiteReport {
+    /** The sums over one cluster or all of them. */
+    record Totals(
+            int vmCount,
+            int hostCount,
+            int lowerBound,
+            int gap,
+            int moveCount,
+            String movedMemory,
+            int powerOffCount,
+            int powerOnCount,
+            int newHostCount,
+            int absorbedFailureCount) {}
+
+    record Cluster(
+            String name,
+            String reportPath,
+            Totals totals,
+            String outcome,
+            List<String> risks,
+            @Nullable PlacementChanges changes,
+            RunResult result,
+            String workerSeconds) {}
+
+    record Page(
+            int clusterCount,
+            Totals totals,
+            boolean hasMoves,
+            String outcome,
+            List<String> risks,
+            String failures,
+            List<Cluster> clusters,
+            String inputSha256) {}
+
+    private SiteReport() {}
+
+    /**
+     * Formats the page.
+     *
+     * @param results one for each cluster of {@code index}
+     * @param risks those of the site as a whole
+     */
+    public static byte[] formatReport(FleetIndex index, List<RunResult> results, String outcome, List<String> risks)
+            throws IOException {
+        List<Cluster> clusters = new ArrayList<>();
+        for (RunResult result : results) {
+            clusters.add(new Cluster(
+                    index.clusterNames().get(clusters.size()),
+                    index.getRunPath(clusters.size()) + "/" + ReportHtml.FILE_NAME,
+                    sumResults(List.of(result)),
+                    result.getOutcome().formatName(),
+                    PlanRisks.listRisks(result),
+                    PlacementChanges.createChanges(result.plan(), result.moves()),
+                    result,
+                    Formats.formatSeconds(result.lastRound().totalWorkerTime())));
+        }
+        List<Plan> plans = results.stream().map(RunResult::plan).toList();
+        boolean hasMoves = plans.get(0).getWorkload().hasCurrentHosts();
+        List<String> siteRisks = new ArrayList<>(risks);
+        InputSummary.describeEmptyClusters(plans.get(0).getWorkload().getSource())
+                .ifPresent(siteRisks::add);
+        return Templates.renderPage(
+                "site",
+                new Page(
+                        clusters.size(),
+                        sumResults(results),
+                        hasMoves,
+                        outcome,
+                        siteRisks,
+                        hasMoves ? PlanRisks.describeFailures(plans) : "",
+                        clusters,
+                        plans.get(0).getWorkload().getSource().sha256()));
+    }
+
+    private static Totals sumResults(List<RunResult> results) {
+        List<Plan> plans = results.stream().map(RunResult::plan).toList();
+        boolean hasMoves = plans.get(0).getWorkload().hasCurrentHosts();
+        return new Totals(
+                sumCounts(plans, plan -> plan.getWorkload().getVms().size()),
+                sumCounts(results, RunResult::getHostCount),
+                sumCounts(results, RunResult::getLowerBound),
+                sumCounts(results, RunResult::getGap),
+                sumCounts(plans, plan -> plan.listMigrations().size()),
+                MoveText.describeMemory(plans).orElse(""),
+                sumCounts(plans, plan -> plan.listHostsToPowerOff().size()),
+                sumCounts(
+                        plans, plan -> plan.listHosts(HostAction.Kind.POWER_ON).size()),
+                sumCounts(plans, plan -> plan.listNewHosts().size()),
+                hasMoves ? sumCounts(plans, plan -> plan.getHostFailures().absorbedCount()) : 0);
+    }
+
+    private static <T> int sumCounts(List<T> values, ToIntFunction<T> counter) {
+        return values.stream().mapToInt(counter).sum();
+    }
+}

@@ -1,0 +1,93 @@
+package io.roundpack.migration;
+
+import io.roundpack.migration.proto.GoalRecord;
+import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.proto.MoveRecord;
+import io.roundpack.migration.proto.PlanRecord;
+import java.util.Comparator;
+
+/** The one definition of which plan is better, for one cluster and for the sum over several. See docs/planning.md. */
+record PlanGoal(MigrationRecord record) {
+    /** A plan may have this many more moves to do without one temporary host. */
+    private static final int TEMPORARY_HOST_COST = 10;
+
+    /**
+     * The figures that decide among plans with different host counts.
+     *
+     * @param excessHostCount the hosts above {@link GoalRecord#getHostLimit}
+     */
+    record Score(int hostCount, int excessHostCount, int moveCount, double cost) {
+        Score addScore(Score other) {
+            return new Score(
+                    hostCount + other.hostCount,
+                    excessHostCount + other.excessHostCount,
+                    moveCount + other.moveCount,
+                    cost + other.cost);
+        }
+    }
+
+    /** Returns what a plan costs without its memory, in moves. It is at least the number of moved VMs. */
+    static int computeMoveCost(PlanRecord plan) {
+        return plan.getMovesCount() + TEMPORARY_HOST_COST * plan.getTemporaryHostCount();
+    }
+
+    int getMaxMoves() {
+        return record.hasMaxMoves() ? record.getMaxMoves() : Integer.MAX_VALUE;
+    }
+
+    /** Returns the scaled memory of all moves, or 0 if memory is not a resource. */
+    double sumMemory(PlanRecord plan) {
+        double memory = 0;
+        if (record.getGoal().hasMemoryDimension()) {
+            for (MoveRecord move : plan.getMovesList()) {
+                memory += (double)
+                        record.getVms(move.getVm()).getDemands(record.getGoal().getMemoryDimension());
+            }
+        }
+        return memory;
+    }
+
+    /** Returns the cost, in moves, of moves that cost {@code moveCost} and copy the scaled {@code memory}. */
+    double computeCost(int moveCost, double memory) {
+        return moveCost + record.getGoal().getMemoryCost() * memory;
+    }
+
+    double computeCost(PlanRecord plan) {
+        return computeCost(computeMoveCost(plan), sumMemory(plan));
+    }
+
+    /** Returns whether an order of the moves to a placement could beat {@code plan}, which has no more hosts. */
+    boolean canImprove(PlanRecord plan, int movedVmCount, double memory) {
+        if (movedVmCount <= getMaxMoves() && plan.getMovesCount() > getMaxMoves()) {
+            return true;
+        }
+        double cost = computeCost(movedVmCount, memory);
+        return cost < computeCost(plan) || (cost == computeCost(plan) && memory < sumMemory(plan));
+    }
+
+    /** Orders plans without regard to their hosts, best first. */
+    Comparator<PlanRecord> orderByCost() {
+        return Comparator.<PlanRecord, Boolean>comparing(plan -> plan.getMovesCount() > getMaxMoves())
+                .thenComparingDouble(this::computeCost);
+    }
+
+    Score computeScore(PlanRecord plan) {
+        return new Score(
+                plan.getHostCount(),
+                Math.max(0, plan.getHostCount() - record.getGoal().getHostLimit()),
+                plan.getMovesCount(),
+                computeCost(plan));
+    }
+
+    /** Orders the candidates for delivery, best first. {@code maxHostCount} is a further limit on their hosts. */
+    Comparator<Score> orderScores(int maxHostCount) {
+        GoalRecord goal = record.getGoal();
+        return Comparator.<Score>comparingInt(score -> Math.max(0, score.moveCount - getMaxMoves()))
+                .thenComparingInt(score -> Math.max(0, score.hostCount - maxHostCount))
+                .thenComparingInt(Score::excessHostCount)
+                .thenComparingDouble(
+                        score -> goal.hasHostPrice() ? score.cost + (double) goal.getHostPrice() * score.hostCount : 0)
+                .thenComparingInt(Score::hostCount)
+                .thenComparingDouble(Score::cost);
+    }
+}

@@ -1,0 +1,103 @@
+package io.roundpack.migration;
+
+import io.roundpack.migration.bound.MoveBounds;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.proto.GoalRecord;
+import io.roundpack.migration.proto.PlanRecord;
+import java.util.stream.IntStream;
+
+/**
+ * The host counts for which the phase looks for plans.
+ *
+ * @param minHostCount the lowest of them
+ */
+record TradeOffTable(MoveBounds bounds, int minHostCount) {
+    /** A table that only informs goes up to this many hosts above the minimum. */
+    static final int DEFAULT_RANGE = 8;
+    /** The rows of a decisive table are at most this share of their distance from the minimum apart. */
+    private static final int STEP_DIVISOR = 4;
+
+    /** Under a price, a row is worth a further round if its bound would allow a plan that is this many moves better. */
+    private static final int MIN_GAIN = 10;
+
+    /** Returns the lowest host count of interest, given that of the incumbent. */
+    static int selectMinHostCount(GoalRecord goal, int incumbentHostCount) {
+        return goal.getFewestMoves() && !goal.getSharesLimits()
+                ? Math.max(incumbentHostCount, goal.getHostLimit())
+                : incumbentHostCount;
+    }
+
+    private GoalRecord getGoal() {
+        return bounds.fleet().getRecord().getGoal();
+    }
+
+    private boolean hasMaxMoves() {
+        return bounds.fleet().getRecord().hasMaxMoves();
+    }
+
+    /** Returns whether a price or a site may select any row, so that the table needs them all. */
+    boolean isDecisive() {
+        GoalRecord goal = getGoal();
+        return goal.getSharesLimits()
+                ? goal.hasHostPrice() || hasMaxMoves()
+                : goal.hasHostPrice() && !goal.getFewestMoves();
+    }
+
+    /** Returns the distances of the first rows from the minimum. They also cover the table of any lower minimum. */
+    int[] listSteps() {
+        if (isDecisive()) {
+            int range = computeMaxHostCount();
+            return IntStream.iterate(1, step -> step < 2 * range, step -> step + Math.max(1, step / STEP_DIVISOR))
+                    .toArray();
+        }
+        int range = hasMaxMoves() ? computeMaxUsefulHostCount() - minHostCount : DEFAULT_RANGE;
+        return IntStream.iterate(1, step -> step < 2 * range, step -> 2 * step).toArray();
+    }
+
+    /** Returns the host counts of the rows at {@code steps}. */
+    int[] listHostCounts(IntStream steps) {
+        int maxHostCount = isDecisive() ? computeMaxHostCount() : bounds.fleet().getItemCount();
+        return steps.map(step -> Math.min(maxHostCount, minHostCount + step))
+                .distinct()
+                .toArray();
+    }
+
+    private int computeMaxHostCount() {
+        return Math.max(
+                hasMaxMoves() ? computeMaxUsefulHostCount() : minHostCount,
+                getGoal().hasHostPrice() ? getGoal().getHostLimit() : 0);
+    }
+
+    /** Returns the host counts of a decisive table at which a much better plan may exist, and would be selected. */
+    int[] listOpenHostCounts(PlanSet plans) {
+        PlanRecord selected = plans.selectPlan();
+        return IntStream.rangeClosed(minHostCount, isDecisive() ? computeMaxHostCount() : 0)
+                .filter(hostCount -> {
+                    int bound = bounds.computeBound(hostCount);
+                    if (getGoal().getSharesLimits()) {
+                        return bound <= plans.goal().getMaxMoves()
+                                && Effort.isLargeGap(
+                                        PlanGoal.computeMoveCost(
+                                                plans.findPlan(hostCount).orElseThrow()),
+                                        bound);
+                    }
+                    long hostCost = (long) getGoal().getHostPrice() * (hostCount - selected.getHostCount());
+                    return hostCount != selected.getHostCount()
+                            && PlanGoal.computeMoveCost(selected) - (bound + hostCost) >= MIN_GAIN;
+                })
+                .toArray();
+    }
+
+    /** Returns a host count with which each item that must move, or is new, can have a host to itself. */
+    int computeMaxUsefulHostCount() {
+        Fleet fleet = bounds.fleet();
+        long usedHostCount =
+                fleet.getVms().stream().mapToInt(vm -> vm.host).distinct().count();
+        long newItemCount = IntStream.range(0, fleet.getItemCount())
+                .filter(item -> fleet.getMoveCost(item) == 0)
+                .count();
+        long hostCount =
+                usedHostCount + newItemCount + 2L * bounds.countingBound().computeBound(Integer.MAX_VALUE);
+        return (int) Math.max(minHostCount, Math.min(fleet.getItemCount(), hostCount));
+    }
+}

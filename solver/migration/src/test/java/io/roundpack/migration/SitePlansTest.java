@@ -1,0 +1,58 @@
+package io.roundpack.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.roundpack.migration.PlanGoal.Score;
+import io.roundpack.migration.proto.MigrationRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SitePlansTest {
+    private static List<Score> createFront(Random random) {
+        List<Score> front = new ArrayList<>();
+        int hostLimit = 1 + random.nextInt(6);
+        for (int hostCount = 1 + random.nextInt(2), moveCount = random.nextInt(30);
+                moveCount >= 0;
+                hostCount += 1 + random.nextInt(2), moveCount -= 1 + random.nextInt(12)) {
+            front.add(new Score(hostCount, Math.max(0, hostCount - hostLimit), moveCount, moveCount));
+        }
+        return front;
+    }
+
+    @Test
+    void noCombinationIsBetterThanTheSelectedOne() {
+        Random random = new Random(1);
+        for (int trial = 0; trial < 1000; trial++) {
+            List<List<Score>> fronts =
+                    Stream.generate(() -> createFront(random)).limit(3).toList();
+            // With a limit on moves, the hosts above the clusters' limits make the selection a heuristic.
+            MigrationRecord.Builder record = MigrationRecord.newBuilder();
+            boolean hasMoveLimit = random.nextBoolean();
+            if (hasMoveLimit) {
+                record.setMaxMoves(random.nextInt(50));
+                fronts.forEach(front ->
+                        front.replaceAll(score -> new Score(score.hostCount(), 0, score.moveCount(), score.cost())));
+            }
+            if (random.nextBoolean()) {
+                record.getGoalBuilder().setHostPrice(random.nextInt(10));
+            }
+            Comparator<Score> order = new PlanGoal(record.build()).orderScores(3 + random.nextInt(15));
+
+            List<Integer> hostCounts = SitePlans.selectHostCounts(fronts, order);
+
+            Score best = null;
+            Score selected = null;
+            for (List<Score> combination : Lists.cartesianProduct(fronts)) {
+                Score sum = combination.stream().reduce(Score::addScore).orElseThrow();
+                best = best == null || order.compare(sum, best) < 0 ? sum : best;
+                selected = Lists.transform(combination, Score::hostCount).equals(hostCounts) ? sum : selected;
+            }
+            assertThat(selected).as("%s for %s", fronts, record).isEqualTo(best);
+        }
+    }
+}

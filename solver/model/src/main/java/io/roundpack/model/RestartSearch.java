@@ -1,0 +1,184 @@
+package io.roundpack.model;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Decides for each host of a plan whether its items fit the free capacity of the others. verify repeats the search, so a
+ * change of its order or limit changes what stored results must state.
+ */
+final class RestartSearch {
+    /** The comparisons of a demand with a free capacity that one failure may take, for each item of its host. */
+    private static final long WORK_PER_ITEM = 10_000;
+
+    /** An item of the failed host, and the hosts on which it fits if no other item goes there. */
+    private record Candidates(int item, int[] hosts) {}
+
+    private final Instance instance;
+    /** By host, then dimension. */
+    private final long[][] freeCapacities;
+
+    private final List<Set<Integer>> groupsByHost = new ArrayList<>();
+    private final List<List<Integer>> unpinnedItemsByHost = new ArrayList<>();
+    private long remainingWork;
+
+    private RestartSearch(Plan plan, int[] pinnedHosts) {
+        Workload workload = plan.getWorkload();
+        instance = workload.getInstance();
+        freeCapacities = new long[plan.getHostCount()][];
+        for (String name : plan.getHostNames()) {
+            List<Resource> resources = workload.getHostResources(name);
+            freeCapacities[groupsByHost.size()] = resources.equals(workload.getResources())
+                    ? instance.copyCapacities()
+                    : resources.stream()
+                            .mapToLong(Resource::computeUsableCapacity)
+                            .toArray();
+            groupsByHost.add(new HashSet<>());
+            unpinnedItemsByHost.add(new ArrayList<>());
+        }
+        for (int item = 0; item < instance.getItemCount(); item++) {
+            int host = plan.getHostIndexOfItem(item);
+            addDemands(item, host, -1);
+            groupsByHost.get(host).addAll(Ints.asList(instance.copyConflictGroups(item)));
+            if (pinnedHosts[item] == Workload.NO_HOST) {
+                unpinnedItemsByHost.get(host).add(item);
+            }
+        }
+    }
+
+    static HostFailures analyzeFailures(Plan plan) {
+        int[] pinnedHosts = plan.getWorkload().computePinnedItemHosts();
+        List<String> unabsorbedHosts = new ArrayList<>();
+        List<String> undecidedHosts = new ArrayList<>();
+        if (plan.getWorkload().getSpareHostCount() == 0) {
+            RestartSearch search = new RestartSearch(plan, pinnedHosts);
+            for (int host = 0; host < plan.getHostCount(); host++) {
+                if (!search.canRestartItems(host)) {
+                    (search.remainingWork < 0 ? undecidedHosts : unabsorbedHosts)
+                            .add(plan.getHostNames().get(host));
+                }
+            }
+        }
+        return new HostFailures(
+                plan.getHostCount() - unabsorbedHosts.size() - undecidedHosts.size(),
+                List.copyOf(unabsorbedHosts),
+                List.copyOf(undecidedHosts),
+                (int) Arrays.stream(pinnedHosts)
+                        .filter(host -> host != Workload.NO_HOST)
+                        .distinct()
+                        .count());
+    }
+
+    /** The items share a host, so none of them conflicts with another. */
+    private boolean canRestartItems(int failedHost) {
+        List<Integer> items = unpinnedItemsByHost.get(failedHost);
+        remainingWork = WORK_PER_ITEM * items.size();
+        List<Candidates> contested = new ArrayList<>();
+        for (int item : items) {
+            int[] hosts = listCandidateHosts(item, failedHost, items.size());
+            if (hosts.length == 0) {
+                return false;
+            }
+            // Otherwise the other items leave one of these hosts untouched, wherever they go.
+            if (hosts.length < items.size()) {
+                contested.add(new Candidates(item, hosts));
+            }
+        }
+        contested.sort(Comparator.<Candidates>comparingInt(candidates -> candidates.hosts.length)
+                .thenComparingDouble(candidates -> -computeSize(candidates.item)));
+        return hasTotalRoom(contested) && assignItems(contested);
+    }
+
+    private int[] listCandidateHosts(int item, int failedHost, int maxCount) {
+        int[] groups = instance.copyConflictGroups(item);
+        int[] hosts = new int[Math.min(maxCount, freeCapacities.length)];
+        int count = 0;
+        for (int host = 0; host < freeCapacities.length && count < hosts.length; host++) {
+            if (host != failedHost
+                    && fitsHost(item, host)
+                    && (groups.length == 0 || Arrays.stream(groups).noneMatch(groupsByHost.get(host)::contains))) {
+                hosts[count++] = host;
+            }
+        }
+        return Arrays.copyOf(hosts, count);
+    }
+
+    private double computeSize(int item) {
+        return IntStream.range(0, instance.getDimensionCount())
+                .mapToDouble(
+                        dimension -> (double) instance.getDemand(item, dimension) / instance.getCapacity(dimension))
+                .max()
+                .orElseThrow();
+    }
+
+    /** The items of each prefix need no more in all than their candidate hosts have free. */
+    private boolean hasTotalRoom(List<Candidates> contested) {
+        for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
+            boolean[] isCounted = new boolean[freeCapacities.length];
+            // The items' total fits one host, so a capacity beyond that changes nothing and cannot overflow.
+            long freeCapacity = 0;
+            long demand = 0;
+            for (Candidates candidates : contested) {
+                for (int host : candidates.hosts) {
+                    if (!isCounted[host]) {
+                        isCounted[host] = true;
+                        freeCapacity += Math.min(
+                                freeCapacities[host][dimension], instance.getCapacity(dimension) - freeCapacity);
+                    }
+                }
+                demand += instance.getDemand(candidates.item, dimension);
+                if (demand > freeCapacity) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** A depth-first search, which leaves the free capacities as it found them. */
+    private boolean assignItems(List<Candidates> contested) {
+        // By depth, the index of the candidate that holds the item, or of the next one to try.
+        int[] choices = new int[contested.size() + 1];
+        int depth = 0;
+        while (depth >= 0 && depth < contested.size() && remainingWork >= 0) {
+            Candidates candidates = contested.get(depth);
+            remainingWork -= instance.getDimensionCount();
+            if (choices[depth] == candidates.hosts.length) {
+                if (--depth >= 0) {
+                    addDemands(contested.get(depth).item, contested.get(depth).hosts[choices[depth]++], 1);
+                }
+            } else if (fitsHost(candidates.item, candidates.hosts[choices[depth]])) {
+                addDemands(candidates.item, candidates.hosts[choices[depth]], -1);
+                choices[++depth] = 0;
+            } else {
+                choices[depth]++;
+            }
+        }
+        for (int index = 0; index < depth; index++) {
+            addDemands(contested.get(index).item, contested.get(index).hosts[choices[index]], 1);
+        }
+        return depth == contested.size();
+    }
+
+    private boolean fitsHost(int item, int host) {
+        long[] capacities = freeCapacities[host];
+        for (int dimension = 0; dimension < capacities.length; dimension++) {
+            if (instance.getDemand(item, dimension) > capacities[dimension]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void addDemands(int item, int host, int sign) {
+        for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
+            freeCapacities[host][dimension] += sign * instance.getDemand(item, dimension);
+        }
+    }
+}
