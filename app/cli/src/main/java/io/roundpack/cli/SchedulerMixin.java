@@ -37,18 +37,12 @@ public final class SchedulerMixin {
             description = "One of ${COMPLETION-CANDIDATES}.")
     private List<Feature> disabledFeatures = new ArrayList<>();
 
-    @Option(names = "--enable-feature", paramLabel = "FEATURE", split = ",", description = "As above.")
-    private List<Feature> enabledFeatures = new ArrayList<>();
-
     public SchedulerOptions toSchedulerOptions() {
         SchedulerOptions options = SchedulerOptions.DEFAULT
                 .withLaunchDelay(launchDelay)
                 .withFeature(Feature.DUPLICATE_ATTEMPTS, duplicateAttempts);
         for (Feature feature : disabledFeatures) {
             options = options.withFeature(feature, false);
-        }
-        for (Feature feature : enabledFeatures) {
-            options = options.withFeature(feature, true);
         }
         try {
             return options.withWorkerKills(killFraction, killInterval);
