@@ -38,15 +38,15 @@ class OverloadTest extends ReplicaFixture {
         RunCatalog catalog = cluster.getCatalog(leader);
         cluster.delayReplies(ReplicationGrpc.getPutPacksMethod(), Duration.ofMillis(200));
         cluster.delayReplies(ReplicationGrpc.getAppendEntriesMethod(), Duration.ofMillis(200));
-        List<Callable<RunInfo>> nights = IntStream.range(0, CALLER_COUNT)
-                .<Callable<RunInfo>>mapToObj(index -> () -> runNight(catalog, "night " + index))
+        List<Callable<RunInfo>> runs = IntStream.range(0, CALLER_COUNT)
+                .<Callable<RunInfo>>mapToObj(index -> () -> commitRun(catalog, "run " + index))
                 .toList();
 
-        for (Future<RunInfo> night : callers.invokeAll(nights)) {
-            assertThat(night.get().commitCount()).isOne();
+        for (Future<RunInfo> run : callers.invokeAll(runs)) {
+            assertThat(run.get().commitCount()).isOne();
         }
 
-        // Each night has four commands, and three packs for each of two peers.
+        // Each run has four commands, and three packs for each of two peers.
         assertThat(cluster.getStatus(leader).appliedIndex()).isLessThan(CALLER_COUNT);
         assertThat(cluster.countCalls(ReplicationGrpc.getPutPacksMethod())).isLessThan(2 * CALLER_COUNT);
 
@@ -127,7 +127,7 @@ class OverloadTest extends ReplicaFixture {
         return catalog.createRun(runId, ByteString.EMPTY, List.of(createBlob(runId)), TIME_LIMIT);
     }
 
-    private static RunInfo runNight(RunCatalog catalog, String runId) throws IOException {
+    private static RunInfo commitRun(RunCatalog catalog, String runId) throws IOException {
         createRun(catalog, runId);
         RunStore store = catalog.openStore(runId);
         writeRound(store, store.acquireEpoch(), store.countCommits());

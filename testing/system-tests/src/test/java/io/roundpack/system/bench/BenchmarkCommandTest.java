@@ -48,7 +48,7 @@ class BenchmarkCommandTest {
     }
 
     @Test
-    void runsOneShardOfTheHostingNightsWithTheHostOfTheIndex() throws IOException {
+    void runsOneShardOfTheHostingSuiteWithTheHostOfTheIndex() throws IOException {
         try (ProcessHarness harness = new ProcessHarness(directory)) {
             harness.startProcess(locateScript("generate"), "nights", "--suite=hosting", "--vms=30")
                     .expectExit(0);
