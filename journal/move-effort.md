@@ -15,6 +15,9 @@ bound that makes a gap measurable, and the terms.
 Only the first two tasks get one, so the cost does not grow with the slots. The search's budget is served first when a deadline shortens the round, as
 [migration-phase.md](migration-phase.md) requires. A follow-up whose host count was not the round's best still yields a row of the trade-off table.
 
+**That was not enough.** With a deadline of 6 s, a cold follow-up of 2 s took the time of the search's second and third round, and `database-replicas` ended 10 hosts
+above its bound where 0.2.0 proved it. Near a limit, a follow-up now runs only after a proof of optimality.
+
 Both tasks first did the same, and proved 28 of 66 ordinary nights. With one on the bound and one on the plan, and the changes to column generation, it was 34.
 
 ## When to stop

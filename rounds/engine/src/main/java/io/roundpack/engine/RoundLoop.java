@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * waits for each job, and a master interleaves the loops of many runs. One thread at a time may call it.
  */
 public final class RoundLoop implements Closeable {
+    /** A limit is near unless round 1 could afford its follow-ups this many times. */
+    private static final int AMPLE_FOLLOW_UP_FACTOR = 4;
+
     private final DriverEnvironment environment;
     private final RunOptions options;
     private final int maxRound;
@@ -220,25 +224,35 @@ public final class RoundLoop implements Closeable {
                 (schedule, result, shortened) -> mergeSearchRound(schedule, result));
     }
 
-    /** The follow-ups get only the time that the search's whole {@code request} leaves. */
+    /**
+     * The follow-ups get only the time that the search's whole {@code request} leaves. Near a limit they would also delay
+     * the search's later rounds, so they then run only where there will be none.
+     */
     private RunningRound startFirstRound(RoundRequest request, RefinementRounds rounds) {
         RoundRequest followUps =
                 rounds.requestFollowUps(state, request.heuristics().size());
-        long followUpLength = followUps.heuristics().isEmpty() ? 0 : followUps.getLength();
+        long ampleLength = followUps.heuristics().isEmpty() ? 0 : AMPLE_FOLLOW_UP_FACTOR * followUps.getLength();
         int initialObjective = state.search().incumbent().objective();
+        AtomicLong spareLength = new AtomicLong();
         return executor.startRound(
                 state,
-                new RoundRequest(request.getLength() + followUpLength, List.of(), request.countSlots(), 0),
+                new RoundRequest(request.getLength() + ampleLength, List.of(), request.countSlots(), 0),
                 granted -> {
-                    long spareLength = granted.getLength() - request.getLength();
+                    spareLength.set(granted.getLength() - request.getLength());
                     return createScheduler(request.limitLength(granted.getLength()))
                             .scheduleRound(
-                                    spareLength > 0
-                                            ? followUps.limitLength(spareLength).heuristics()
-                                            : List.of());
+                                    spareLength.get() > 0
+                                            ? followUps
+                                                    .limitLength(spareLength.get())
+                                                    .heuristics()
+                                            : List.of(),
+                                    spareLength.get() < ampleLength);
                 },
                 (schedule, result, shortened) -> rounds.mergeFollowUps(
-                        mergeSearchRound(schedule, result), initialObjective, selectResults(result), shortened));
+                        mergeSearchRound(schedule, result),
+                        initialObjective,
+                        selectResults(result),
+                        spareLength.get() < followUps.getLength()));
     }
 
     private RoundScheduler createScheduler(RoundRequest request) {

@@ -116,6 +116,11 @@ public final class SearchTaskFunction implements TaskFunction {
         Solution solution = result.hasImprovedSolution()
                 ? RoundContext.decodeSolution(result.getImprovedSolution())
                 : context.state().incumbent();
+        boolean isOptimal = result.hasRootCertificate()
+                || solution.objective() <= context.state().lowerBound();
+        if (task.getFollowUp().getNeedsOptimum() && !isOptimal) {
+            return output;
+        }
         return runRefinement(
                 task.toBuilder()
                         .setHeuristic(task.getFollowUp().getHeuristic())

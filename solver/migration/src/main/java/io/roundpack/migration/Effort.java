@@ -96,6 +96,11 @@ record Effort(int itemCount, boolean limitsMoves) {
                 MAX_LAUNCH_FACTOR * budget);
     }
 
+    /** A host is worth more than a few moves, so a search that reaches its limit leaves time only for short dives. */
+    long computeReservedBudget(RoundLimits limits) {
+        return computeRoundBudget(MigrationState.getDefaultInstance(), limits) / (usesRelaxation() ? 2 : 1);
+    }
+
     /** Returns the gap that the round works on, or the greatest int if that says nothing about its difficulty. */
     private int findGap(MigrationState state, RoundLimits limits) {
         int count = Math.min(state.getGapsCount(), limits.round() - 1);

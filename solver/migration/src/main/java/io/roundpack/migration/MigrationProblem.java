@@ -60,7 +60,7 @@ public final class MigrationProblem implements Refinement {
     public Reserve estimateReserve(RoundLimits limits) {
         return new Reserve(
                 fleet.getRecord().hasMaxMoves() ? LIMITED_RESERVED_ROUND_COUNT : RESERVED_ROUND_COUNT,
-                effort.computeRoundBudget(MigrationState.getDefaultInstance(), limits),
+                effort.computeReservedBudget(limits),
                 effort.countTasks(MigrationState.getDefaultInstance(), limits));
     }
 

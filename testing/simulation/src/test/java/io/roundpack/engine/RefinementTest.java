@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefinementTest {
     private static final int ROUND_COUNT = 3;
@@ -94,11 +96,13 @@ class RefinementTest {
         assertThat(run.committed.readRefinement(last.round()).size()).isEqualTo(1 + SLOT_COUNT);
     }
 
-    @Test
-    void followUpYieldsToTheSearchBeforeTheDeadline() throws Exception {
+    /** The first limit shortens the search itself. The second has room for the follow-up, but not amply. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1300})
+    void followUpYieldsToAnUnfinishedSearchBeforeTheDeadline(int timeLimitMillis) throws Exception {
         TestRun run = createRunWithFollowUp(1);
 
-        run.runRounds(InProcessBackend.Faults.NONE, RunLimits.NONE.withTimeLimit(Duration.ofMillis(500)));
+        run.runRounds(InProcessBackend.Faults.NONE, RunLimits.NONE.withTimeLimit(Duration.ofMillis(timeLimitMillis)));
 
         assertThat(run.readReports().get(1).totalCompleteTaskCount()).isEqualTo(1);
         assertThat(run.committed.readRefinement(1).isEmpty()).isTrue();

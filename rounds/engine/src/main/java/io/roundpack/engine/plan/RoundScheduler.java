@@ -82,18 +82,25 @@ public final class RoundScheduler {
     }
 
     public RoundSchedule scheduleRound() {
-        return scheduleRound(List.of());
+        return scheduleRound(List.of(), false);
     }
 
-    /** Plans a round of the search, whose first heuristics continue with the refinement's {@code followUps}. */
-    public RoundSchedule scheduleRound(List<HeuristicTask> followUps) {
+    /**
+     * Plans a round of the search, whose first heuristics continue with the refinement's {@code followUps}.
+     *
+     * @param needsOptimum whether they do so only after proving their solution optimal
+     */
+    public RoundSchedule scheduleRound(List<HeuristicTask> followUps, boolean needsOptimum) {
         for (HeuristicTask heuristic : request.heuristics()) {
             TaskInput.Builder input = createInput(heuristic.budget())
                     .setHeuristic(heuristic.input())
                     .setMayCloseRoot(!refines && state.round() == 0 && request.mainTreeSlotCount() == 0);
             if (drafts.size() < followUps.size()) {
                 HeuristicTask followUp = followUps.get(drafts.size());
-                input.getFollowUpBuilder().setHeuristic(followUp.input()).setBudget(followUp.budget());
+                input.getFollowUpBuilder()
+                        .setHeuristic(followUp.input())
+                        .setBudget(followUp.budget())
+                        .setNeedsOptimum(needsOptimum);
             }
             drafts.add(new Draft(heuristic.kind(), input, List.of()));
         }
