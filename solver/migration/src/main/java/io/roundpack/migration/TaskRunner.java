@@ -21,7 +21,7 @@ final class TaskRunner {
 
     private static final double TRADE_OFF_SHARE = 0.05;
     private static final double DECISIVE_TRADE_OFF_SHARE = 0.3;
-    private static final double MEMORY_SHARE = 0.25;
+    private static final double MEMORY_SHARE = 0.12;
     private static final double COLUMN_SHARE = 0.3;
 
     /** A proof that leaves less of its work has widened its margins. */

@@ -43,7 +43,7 @@ final class MutableColumn {
                     - model.demands[first * dimensionCount + dimension]
                     - model.demands[second * dimensionCount + dimension];
         }
-        return signs >= 0 && !isMember[second] && !model.fleet.hasConflict(first, second) && findConflict(second) < 0;
+        return signs >= 0 && !isMember[second] && !model.node.hasConflict(first, second) && findConflict(second) < 0;
     }
 
     /** Returns a dimension in which {@code item} does not fit, or -1. */
@@ -58,8 +58,8 @@ final class MutableColumn {
 
     /** Returns the index of a member that conflicts with {@code item}, or -1. */
     int findConflict(int item) {
-        for (int index = model.fleet.countConflictGroups(item) == 0 ? size : 0; index < size; index++) {
-            if (model.fleet.hasConflict(item, members[index])) {
+        for (int index = model.node.hasAnyConflict(item) ? 0 : size; index < size; index++) {
+            if (model.node.hasConflict(item, members[index])) {
                 return index;
             }
         }
