@@ -31,7 +31,7 @@ public final class PoolSolver {
     private static final int MAX_DENOMINATOR = 3;
     private static final double MIN_DEEP_LEVEL_COUNT = 5;
     private static final int MAX_DEEP_DENOMINATOR = 5;
-    private static final int CUTS_PER_ROUND = 30;
+    private static final int CUTS_PER_ROUND = 60;
 
     public sealed interface Outcome {}
 

@@ -18,23 +18,23 @@ import java.util.stream.Stream;
 final class StrongBranching {
     private static final double MIN_FRACTION = 1e-4;
     private static final double MIN_CANDIDATE_COUNT = 2;
-    private static final double CANDIDATE_GROWTH_PER_LEVEL = 1.4;
+    private static final double CANDIDATE_GROWTH_PER_LEVEL = 1.32;
     private static final int MAX_CANDIDATE_COUNT = 60;
     /** Candidates with no score yet, as a share of the others. */
-    private static final double EXPLORATION_SHARE = 0.3;
+    private static final double EXPLORATION_SHARE = 0.15;
 
-    private static final double FIRST_ITERATIONS_PER_TYPE = 0.1;
+    private static final double FIRST_ITERATIONS_PER_TYPE = 0.08;
     private static final int MIN_ITERATION_COUNT = 10;
     /** Times the squared type count, the work after which no further candidate is scored. Later stages take as much. */
     private static final double SCORING_WORK_FACTOR = 1300;
 
     private static final double MIN_SCORING_WORK = 1e8;
     private static final int REDUCTION_FACTOR = 3;
-    private static final double BALANCE_EXPONENT = 0.6;
+    private static final double BALANCE_EXPONENT = 0.8;
     private static final double MIN_GAIN = 1e-6;
     private static final double MIN_SCORED_GAIN = 2e-4;
     /** About a value from 0.2 to 0.8. */
-    private static final double MIN_SCORED_BALANCE = -0.25;
+    private static final double MIN_SCORED_BALANCE = -0.33;
 
     /** A pair, with the start of each child's LP and the geometric mean of their estimated gains. */
     record Branching(int firstType, int secondType, Basis togetherBasis, Basis apartBasis, double gain) {}

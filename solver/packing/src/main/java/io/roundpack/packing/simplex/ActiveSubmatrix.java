@@ -72,8 +72,8 @@ final class ActiveSubmatrix {
         return bestCost <= maxCost ? best : new Pivot(-1, -1, 0);
     }
 
-    /** Eliminates the pivot's column. Appends the row multipliers to {@code lower} and the rest of its row to {@code upper}. */
-    void eliminatePivot(Pivot pivot, SparseVectors lower, SparseVectors upper) {
+    /** Eliminates the pivot's column. Appends the row operations to {@code lower} and its row, over the pivot, to {@code upper}. */
+    void eliminatePivot(Pivot pivot, SparseSteps lower, SparseSteps upper) {
         removeEntry(pivot.row(), pivot.column());
         int[] pivotColumns = columnsByRow[pivot.row()];
         double[] pivotValues = valuesByRow[pivot.row()];
@@ -83,7 +83,7 @@ final class ActiveSubmatrix {
         getLengthClass(pivot.column()).clear(pivot.column());
         columnLengths[pivot.column()] = ELIMINATED;
         for (int entry = 0; entry < pivotLength; entry++) {
-            upper.addEntry(pivotColumns[entry], pivotValues[entry]);
+            upper.addStep(pivot.column(), pivotColumns[entry], -pivotValues[entry] / pivot.value());
             // Only the columns of the pivot's row change their length.
             getLengthClass(pivotColumns[entry]).clear(pivotColumns[entry]);
             columnLengths[pivotColumns[entry]]--;
@@ -98,7 +98,7 @@ final class ActiveSubmatrix {
                 singletonRows.set(row, rowLengths[row] == 1);
                 continue;
             }
-            lower.addEntry(row, multiplier);
+            lower.addStep(row, pivot.row(), -multiplier);
             int length = pivotLength == 0 ? 0 : rowLengths[row];
             for (int entry = 0; entry < length; entry++) {
                 entryByColumn[columnsByRow[row][entry]] = entry + 1;
@@ -120,8 +120,6 @@ final class ActiveSubmatrix {
         for (int entry = 0; entry < pivotLength; entry++) {
             getLengthClass(pivotColumns[entry]).set(pivotColumns[entry]);
         }
-        lower.finishVector();
-        upper.finishVector();
     }
 
     boolean hasRow(int row) {

@@ -19,6 +19,7 @@ public final class DualSimplex {
     }
 
     private final LinearProgram program;
+    private final SparseSteps dotProducts;
     private final int rowCount;
     private final double[] upperBounds;
     /** The program's costs, shifted within the tolerance so that no step of the duals is negative. */
@@ -50,6 +51,7 @@ public final class DualSimplex {
     /** Starts from {@code basis}, or from the unit columns if that is singular. Takes ownership of the arrays. */
     public DualSimplex(LinearProgram program, int[] basis, double[] weights, WorkBudget budget) {
         this.program = program;
+        dotProducts = program.columns().toDotProducts();
         this.basis = basis;
         this.weights = weights;
         rowCount = basis.length;
@@ -72,6 +74,7 @@ public final class DualSimplex {
     /** Copies {@code source}. The two share work arrays, so only one thread may use them. */
     public DualSimplex(DualSimplex source) {
         program = source.program;
+        dotProducts = source.dotProducts;
         rowCount = source.rowCount;
         upperBounds = source.upperBounds.clone();
         costs = source.costs.clone();
@@ -151,7 +154,7 @@ public final class DualSimplex {
                 continue;
             }
             budget.charge(factors.getSolveWork()
-                    + (long) rowCount * (14 + updates.size() / 6)
+                    + (long) rowCount * (16 + updates.size() / 6)
                     + 3L * pivotRow.length
                     + program.columns().getEntryCount() / 2);
             if (!runIteration(position, objectiveLimit)) {
@@ -214,14 +217,12 @@ public final class DualSimplex {
 
     /** Fills {@link #pivotRow}, and returns the largest pivot among the columns that block the step first, or -1. */
     private int selectEnteringColumn() {
-        SparseVectors columns = program.columns();
+        computeDotProducts(inverseRow);
         int candidateCount = 0;
         double maxStep = Double.MAX_VALUE;
         for (int column = 0; column < pivotRow.length; column++) {
             int direction = directions[column];
-            double entry = direction == 0 ? 0 : columns.computeDotProduct(column, inverseRow);
-            pivotRow[column] = entry;
-            double rate = entry * direction;
+            double rate = pivotRow[column] * direction;
             double slack = Math.abs(reducedCosts[column]);
             if (slack < maxStep * rate && rate > MIN_PIVOT) {
                 candidates[candidateCount++] = column;
@@ -237,6 +238,12 @@ public final class DualSimplex {
             }
         }
         return best;
+    }
+
+    /** Fills {@link #pivotRow} with the product of each column and {@code rowValues}. */
+    private void computeDotProducts(double[] rowValues) {
+        Arrays.fill(pivotRow, 0);
+        dotProducts.addProduct(rowValues, pivotRow);
     }
 
     private void updateWeights(int position, double[] column, double sign) {
@@ -267,8 +274,9 @@ public final class DualSimplex {
             inputs[0][position] = costs[basis[position]];
         }
         factors.solveTransposedSystem(inputs[0], duals);
+        computeDotProducts(duals);
         for (int column = 0; column < directions.length; column++) {
-            reducedCosts[column] = costs[column] - program.columns().computeDotProduct(column, duals);
+            reducedCosts[column] = costs[column] - pivotRow[column];
             double threshold = (directions[column] < 0 ? 10 : -10) * DUAL_TOLERANCE;
             directions[column] = (byte) (upperBounds[column] == 0 ? 0 : reducedCosts[column] < threshold ? -1 : 1);
         }

@@ -14,14 +14,12 @@ final class LuFactorization {
 
     private static final double MIN_PIVOT = 1e-9;
 
-    private final SparseVectors lower = new SparseVectors();
-    private final SparseVectors upper = new SparseVectors();
+    private final SparseSteps lower = new SparseSteps();
+    private final SparseSteps upper = new SparseSteps();
     private final int[] pivotRows;
     private final int[] pivotColumns;
     private final double[] inversePivots;
     private final int sparseCount;
-    /** The sparse pivots whose vector of {@link #lower} has entries. */
-    private final int[] lowerPivots;
 
     private final int[] kernelRows;
     private final int[] kernelColumns;
@@ -52,9 +50,7 @@ final class LuFactorization {
             matrix.eliminatePivot(pivot, lower, upper);
         }
         sparseCount = count;
-        lowerPivots = IntStream.range(0, count)
-                .filter(pivot -> lower.starts[pivot] < lower.starts[pivot + 1])
-                .toArray();
+        upper.reverseOrder();
         kernelRows = IntStream.range(0, size).filter(matrix::hasRow).toArray();
         kernelColumns = IntStream.range(0, size).filter(matrix::hasColumn).toArray();
         int[] indexByColumn = new int[size];
@@ -80,54 +76,40 @@ final class LuFactorization {
 
     /** Returns the work units of a pair of solves and a transposed one. */
     long getSolveWork() {
-        return 12L * pivotRows.length
-                + 3L * (lower.getEntryCount() + upper.getEntryCount())
+        return 8L * pivotRows.length
+                + 3L * (lower.size() + upper.size())
                 + (long) kernelRows.length * kernelRows.length / 5;
     }
 
     /** Solves B x = b for each of two {@code rowValues}, which it overwrites. Solutions are indexed by basis position. */
     void solveSystems(double[][] rowValues, double[][] solutions) {
+        lower.applySteps(rowValues[0], rowValues[1]);
         for (int side = 0; side < 2; side++) {
-            double[] values = rowValues[side];
-            for (int pivot : lowerPivots) {
-                double value = values[pivotRows[pivot]];
-                if (value != 0) {
-                    lower.addMultipleTo(values, pivot, -value);
-                }
-            }
             for (int index = 0; index < kernelRows.length; index++) {
-                kernelInputs[side][index] = values[kernelRows[index]];
+                kernelInputs[side][index] = rowValues[side][kernelRows[index]];
             }
             Arrays.fill(kernelOutputs[side], 0);
         }
         DenseVectors.addCombinations(
                 kernelInverse, kernelRows.length, kernelInputs[0], kernelOutputs[0], kernelInputs[1], kernelOutputs[1]);
-        double[] first = solutions[0];
-        double[] second = solutions[1];
-        for (int index = 0; index < kernelRows.length; index++) {
-            first[kernelColumns[index]] = kernelOutputs[0][index];
-            second[kernelColumns[index]] = kernelOutputs[1][index];
-        }
-        for (int pivot = sparseCount - 1; pivot >= 0; pivot--) {
-            double firstValue = rowValues[0][pivotRows[pivot]];
-            double secondValue = rowValues[1][pivotRows[pivot]];
-            for (int entry = upper.starts[pivot], end = upper.starts[pivot + 1]; entry < end; entry++) {
-                firstValue -= upper.values[entry] * first[upper.indexes[entry]];
-                secondValue -= upper.values[entry] * second[upper.indexes[entry]];
+        for (int side = 0; side < 2; side++) {
+            double[] values = rowValues[side];
+            double[] solution = solutions[side];
+            for (int index = 0; index < kernelRows.length; index++) {
+                solution[kernelColumns[index]] = kernelOutputs[side][index];
             }
-            first[pivotColumns[pivot]] = firstValue * inversePivots[pivot];
-            second[pivotColumns[pivot]] = secondValue * inversePivots[pivot];
+            for (int pivot = 0; pivot < sparseCount; pivot++) {
+                solution[pivotColumns[pivot]] = values[pivotRows[pivot]] * inversePivots[pivot];
+            }
         }
+        upper.applySteps(solutions[0], solutions[1]);
     }
 
     /** Solves y B = {@code positionValues}, which it overwrites. {@code solution} is indexed by row. */
     void solveTransposedSystem(double[] positionValues, double[] solution) {
+        upper.applyTransposedSteps(positionValues);
         for (int pivot = 0; pivot < sparseCount; pivot++) {
-            double value = positionValues[pivotColumns[pivot]] * inversePivots[pivot];
-            solution[pivotRows[pivot]] = value;
-            if (value != 0) {
-                upper.addMultipleTo(positionValues, pivot, -value);
-            }
+            solution[pivotRows[pivot]] = positionValues[pivotColumns[pivot]] * inversePivots[pivot];
         }
         for (int index = 0; index < kernelRows.length; index++) {
             kernelInputs[0][index] = positionValues[kernelColumns[index]];
@@ -135,9 +117,7 @@ final class LuFactorization {
         for (int index = 0; index < kernelRows.length; index++) {
             solution[kernelRows[index]] = dense.computeDotProduct(kernelInverse[index], kernelInputs[0]);
         }
-        for (int index = lowerPivots.length - 1; index >= 0; index--) {
-            solution[pivotRows[lowerPivots[index]]] -= lower.computeDotProduct(lowerPivots[index], solution);
-        }
+        lower.applyTransposedSteps(solution);
     }
 
     /**

@@ -131,7 +131,12 @@ class DualSimplexTest {
             bound += duals[row] * program.demands()[row];
         }
         for (int column = 0; column < upperBounds.length; column++) {
-            double reducedCost = program.costs()[column] - program.columns().computeDotProduct(column, duals);
+            double[] entries = new double[duals.length];
+            program.columns().addMultipleTo(entries, column, 1);
+            double reducedCost = program.costs()[column]
+                    - IntStream.range(0, duals.length)
+                            .mapToDouble(row -> entries[row] * duals[row])
+                            .sum();
             bound += Math.min(0, reducedCost) * upperBounds[column];
         }
         return bound;
