@@ -1,5 +1,0 @@
-/** Measures the packing tree over pattern pools. */
-@NullMarked
-package io.roundpack.bench.pool;
-
-import org.jspecify.annotations.NullMarked;
