@@ -248,7 +248,9 @@ public final class RoundScheduler {
                     createTreeInput(treeId, budget, widens ? windowSize / window.size() : 0),
                     new ArrayList<>()));
         }
-        int[] tasks = SubtreeAssigner.assignTasks(window.size(), taskCount, random);
+        int[] tasks = isStartCostly
+                ? SubtreeAssigner.assignTasksBySize(window, taskCount)
+                : SubtreeAssigner.assignTasks(window.size(), taskCount, random);
         for (int index = 0; index < tasks.length; index++) {
             drafts.get(firstDraft + tasks[index]).inputIndexes().add(inputs.size());
             inputs.add(window.get(index));

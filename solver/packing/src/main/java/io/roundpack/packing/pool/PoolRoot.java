@@ -48,6 +48,8 @@ public final class PoolRoot {
     /** A smaller tree takes less work than scoring all pairs. */
     private static final double MIN_SCORED_LEVEL_COUNT = 7;
 
+    private static final int MIN_SHARED_PART_COUNT = 4;
+
     private static final double MIN_LEVEL_GAIN = 1e-5;
 
     private PoolRoot() {}
@@ -110,8 +112,10 @@ public final class PoolRoot {
         }
         StrongBranching branching = new StrongBranching(PseudoCostRecord.getDefaultInstance());
         IntPredicate isMarker = type -> pool.counts[type] == 1;
-        double gain = measureGain(branching, lp, isMarker, budget);
-        if (lp.getGap() > MIN_SCORED_LEVEL_COUNT * gain) {
+        // Several parts score the pairs faster than each would find out whether that pays.
+        boolean isShared = part.getPartCount() >= MIN_SHARED_PART_COUNT;
+        double gain = isShared ? 0 : measureGain(branching, lp, isMarker, budget);
+        if (isShared || lp.getGap() > MIN_SCORED_LEVEL_COUNT * gain) {
             branching.scorePairs(
                     lp,
                     isMarker,

@@ -46,11 +46,11 @@ final class PoolTreeTasks implements TaskKind {
     private static final int MIN_SUBTREES_PER_SLOT = 2;
 
     /** Fewer slots fill as fast by the ordinary rounds. */
-    private static final int MIN_SPLIT_TASK_COUNT = 8;
+    private static final int MIN_SPLIT_TASK_COUNT = 4;
     /** Each task plans two subtrees, unless its path ends early. */
     private static final double SPLIT_TASKS_PER_SLOT = 0.6;
 
-    private static final double SPLIT_BUDGET = 5;
+    private static final double SPLIT_BUDGET = 4;
 
     /** With a larger gap the root waits longer, because a dive is then more likely to find a placement. */
     private static final double MAX_UNDELAYED_GAP = 0.2;

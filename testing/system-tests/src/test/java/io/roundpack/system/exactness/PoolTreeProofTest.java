@@ -2,6 +2,7 @@ package io.roundpack.system.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.RunOutcome;
@@ -32,47 +33,60 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class PoolTreeProofTest {
     private static final int SEED_COUNT = Integer.getInteger("roundpack.exactness.seeds", 100) / 50;
-    private static final int SLOT_COUNT = 3;
 
     @Test
     void verifierAcceptsTreesOverInstancesTooLargeForBruteForce() throws Exception {
         List<NodeCertificate> stream = new ArrayList<>();
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            Random random = new Random(seed);
-            long[][] demands = new long[110][];
-            Arrays.setAll(demands, item -> random.longs(5, 100, 501).toArray());
-            ProblemRecord problem =
-                    PackingRecords.toRecord(new Instance(new long[] {1000, 1000, 1000, 1000, 1000}, demands))
-                            .toBuilder()
-                            .setParameters(SolverMode.POOL_TREE.getParameters().toBuilder()
-                                    .setMaxBudget(1)
-                                    .setPoolRootBudget(2)
-                                    .setPoolTreeBudget(1))
-                            .build();
-            SearchTaskFunction function = new SearchTaskFunction("test", PackingProblem::parse);
-            InMemoryRunStore store = new InMemoryRunStore();
-            PlanningOptions planning = PlanningOptions.DEFAULT;
-
-            RunOutcome outcome = new InProcessBackend(function, SLOT_COUNT, InProcessBackend.Faults.NONE)
-                    .createDriver(store)
-                    .startRun(
-                            new RunOptions(problem.toByteString(), seed, SLOT_COUNT, planning),
-                            RunLimits.NONE.withMaxRound(200),
-                            report -> {});
-
-            assertThat(outcome.lastRound().lowerBound())
-                    .isEqualTo(outcome.lastRound().incumbentObjective());
-            AuditedRun run = LedgerAudit.auditRun(store);
-            ProofChecker.CertificateProducer producer =
-                    (parent, task, blobs, sink) -> function.replayTask(parent, task, blobs, sink.andThen(stream::add));
-            ProofChecker checker =
-                    new ProofChecker(run.rules(), store, producer, SolverCountTree::new, SolverHostTrees::new);
-            run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
+            solveAndVerify(seed, 3, stream);
         }
         assertThat(stream)
                 .filteredOn(leaf -> leaf.getNodeCount() > 1
                         && PackingRecords.parseMessage(BoundCertificate.parser(), leaf.getCertificate())
                                 .hasPool())
                 .isNotEmpty();
+    }
+
+    @Test
+    void verifierAcceptsATreeWhoseTopWasPlannedForManySlots() throws Exception {
+        List<RoundReport> rounds = solveAndVerify(1, 12, new ArrayList<>());
+
+        assertThat(rounds).anyMatch(round -> round.taskCount() == 1 && round.openSubtreeCount() >= 12);
+    }
+
+    /** Adds the certificates of the proof to {@code stream}. */
+    private static List<RoundReport> solveAndVerify(int seed, int slotCount, List<NodeCertificate> stream)
+            throws Exception {
+        List<RoundReport> rounds = new ArrayList<>();
+        Random random = new Random(seed);
+        long[][] demands = new long[110][];
+        Arrays.setAll(demands, item -> random.longs(5, 100, 501).toArray());
+        ProblemRecord problem =
+                PackingRecords.toRecord(new Instance(new long[] {1000, 1000, 1000, 1000, 1000}, demands)).toBuilder()
+                        .setParameters(SolverMode.POOL_TREE.getParameters().toBuilder()
+                                .setMaxBudget(1)
+                                .setPoolRootBudget(2)
+                                .setPoolTreeBudget(1))
+                        .build();
+        SearchTaskFunction function = new SearchTaskFunction("test", PackingProblem::parse);
+        InMemoryRunStore store = new InMemoryRunStore();
+        PlanningOptions planning = PlanningOptions.DEFAULT;
+
+        RunOutcome outcome = new InProcessBackend(function, slotCount, InProcessBackend.Faults.NONE)
+                .createDriver(store)
+                .startRun(
+                        new RunOptions(problem.toByteString(), seed, slotCount, planning),
+                        RunLimits.NONE.withMaxRound(200),
+                        rounds::add);
+
+        assertThat(outcome.lastRound().lowerBound())
+                .isEqualTo(outcome.lastRound().incumbentObjective());
+        AuditedRun run = LedgerAudit.auditRun(store);
+        ProofChecker.CertificateProducer producer =
+                (parent, task, blobs, sink) -> function.replayTask(parent, task, blobs, sink.andThen(stream::add));
+        ProofChecker checker =
+                new ProofChecker(run.rules(), store, producer, SolverCountTree::new, SolverHostTrees::new);
+        run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
+        return rounds;
     }
 }
