@@ -145,13 +145,13 @@ final class PoolTreeTasks implements TaskKind {
         }
     }
 
-    private static void addParts(PlanningContext context, int partCount, long budget, RoundDraft round) {
+    private static void addParts(PlanningContext context, int partCount, long minBudget, RoundDraft round) {
         for (int partIndex = 0; partIndex < partCount; partIndex++) {
             PoolRootPart.Builder part = PoolRootPart.newBuilder()
                     .setTarget(context.getHostCount() - 1)
                     .setPartIndex(partIndex)
                     .setPartCount(partCount);
-            round.addTask(TaskInput.newBuilder().setPoolTree(part), budget);
+            round.addTask(TaskInput.newBuilder().setPoolTree(part), Math.max(minBudget, round.getBudget()));
         }
     }
 
