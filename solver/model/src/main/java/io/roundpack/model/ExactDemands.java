@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -13,6 +16,11 @@ import java.util.stream.IntStream;
  * holds for the file only if it holds for these. A demand d that was rounded up to the integer r has d > r - 1.
  */
 public final class ExactDemands {
+    private static final int MAX_DENOMINATOR = 100;
+
+    /** A fraction that is written with too many digits for an exact scale is far closer than this to its value. */
+    private static final BigDecimal MAX_NUMERATOR_ERROR = new BigDecimal("1e-12");
+
     private ExactDemands() {}
 
     public static boolean isRounded(Workload workload) {
@@ -53,6 +61,55 @@ public final class ExactDemands {
             }
         }
         return new Instance(instance.copyCapacities(), demands, groups);
+    }
+
+    /**
+     * Rounds the demands down if all are at or just below multiples of one fraction 1/q, such as thirds, and every set
+     * that then fits {@code resource} also fits exactly.
+     *
+     * <p>Let S be the scale and C the usable quantity. A demand is at most m/q and becomes the integer r, with the error
+     * e = m S - q r >= 0. The m of a set that exceeds C sum to at least M = floor(C q) + 1, so q times the sum of its r
+     * is at least M S minus all errors. If that is above q floor(C S), the set also exceeds the scaled capacity.
+     *
+     * @param quantities returns the exact demand of a VM, in the unit of {@code resource}
+     */
+    public static void fitFractions(
+            List<Vm> vms, int dimension, Resource resource, Function<Vm, BigDecimal> quantities) {
+        for (int denominator = 2; denominator <= MAX_DENOMINATOR; denominator++) {
+            List<Vm> lowered = lowerDemands(vms, dimension, resource, quantities, denominator);
+            if (!lowered.isEmpty()) {
+                Collections.copy(vms, lowered);
+                return;
+            }
+        }
+    }
+
+    /** Returns no VMs unless {@code denominator} meets the conditions of {@link #fitFractions}. */
+    private static List<Vm> lowerDemands(
+            List<Vm> vms, int dimension, Resource resource, Function<Vm, BigDecimal> quantities, int denominator) {
+        BigInteger divisor = BigInteger.valueOf(denominator);
+        BigDecimal factor = new BigDecimal(divisor);
+        BigDecimal usableQuantity = resource.computeUsableQuantity();
+        BigInteger margin = resource.withScale(divisor)
+                .scaleQuantity(usableQuantity)
+                .add(BigInteger.ONE)
+                .multiply(resource.scale())
+                .subtract(resource.scaleQuantity(usableQuantity).multiply(divisor));
+        List<Vm> lowered = new ArrayList<>();
+        for (Vm vm : vms) {
+            BigDecimal exactNumerator = quantities.apply(vm).multiply(factor);
+            BigDecimal numerator = exactNumerator.setScale(0, RoundingMode.CEILING);
+            BigInteger scaledNumerator = resource.scaleQuantity(numerator);
+            BigInteger demand = scaledNumerator
+                    .divide(divisor)
+                    .min(BigInteger.valueOf(vm.demands().get(dimension)));
+            margin = margin.subtract(scaledNumerator.subtract(demand.multiply(divisor)));
+            if (margin.signum() <= 0 || numerator.subtract(exactNumerator).compareTo(MAX_NUMERATOR_ERROR) > 0) {
+                return List.of();
+            }
+            lowered.add(vm.withDemand(dimension, demand.longValueExact()));
+        }
+        return lowered;
     }
 
     /**

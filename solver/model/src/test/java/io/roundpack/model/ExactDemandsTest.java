@@ -5,7 +5,14 @@ import static io.roundpack.model.WorkloadFixture.readCsv;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Joiner;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +45,39 @@ class ExactDemandsTest {
                 .isEqualTo(2);
         assertThatThrownBy(() -> new Plan(workload, List.of("h1", "h1", "h1", "h1")))
                 .hasMessageContaining("overloaded");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,10,true", "7,10,true", "12,10,true", "3,9.9999995,true", "3,9.99999999,false", "7,9.99999999,false"})
+    void fractionsShareAHostOnlyIfTheyFitExactly(int denominator, BigDecimal capacity, boolean isExact) {
+        Random random = new Random(denominator);
+        // A random row may equal the total or the average of others.
+        List<String> names =
+                IntStream.range(2, 10).mapToObj(row -> "row-" + row).toList();
+        InputOptions options = createOptions("cpu=" + capacity, reading -> reading.setLiteralValues(names));
+        for (int trial = 0; trial < 20; trial++) {
+            List<BigDecimal> demands = random.ints(8, 1, 5 * denominator)
+                    .mapToObj(numerator -> BigDecimal.valueOf(numerator)
+                            .divide(BigDecimal.valueOf(denominator), 27, RoundingMode.FLOOR))
+                    .toList();
+            Workload workload = readCsv("cpu\n" + Joiner.on('\n').join(demands), options);
+            Instance instance = workload.getInstance();
+            for (int mask = 0; mask < 1 << demands.size(); mask++) {
+                int[] items = BitSet.valueOf(new long[] {mask}).stream().toArray();
+                boolean fitsScaled = Arrays.stream(items)
+                                .mapToLong(item -> instance.getDemand(item, 0))
+                                .sum()
+                        <= instance.getCapacity(0);
+                boolean fitsExactly = Arrays.stream(items)
+                                .mapToObj(demands::get)
+                                .reduce(BigDecimal.ZERO, BigDecimal::add)
+                                .compareTo(capacity)
+                        <= 0;
+                if (isExact || fitsScaled) {
+                    assertThat(fitsScaled).as("set %d of %s", mask, demands).isEqualTo(fitsExactly);
+                }
+            }
+        }
     }
 
     @Test

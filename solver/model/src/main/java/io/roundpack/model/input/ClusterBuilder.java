@@ -49,6 +49,7 @@ final class ClusterBuilder {
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
             if (column.isRounded()) {
+                ExactDemands.fitFractions(vms, dimension, resources.get(dimension), column::parseQuantity);
                 ExactDemands.fitItems(vms, dimension, resources.get(dimension), column::parseQuantity);
             }
         }

@@ -29,8 +29,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Every claim of a result holds for the input as it was written, and no edit of one passes the audit. */
 @Execution(ExecutionMode.CONCURRENT)
 class ResultClaimTest {
-    /** Three of these fit a host of 100, unless they are rounded up. */
-    private static final String THIRD = "33.333333333333333333333333333";
+    /** Three of these fit a host of 100, unless they are rounded up. It is too far from 100/3 to be rounded down. */
+    private static final String THIRD = "33.333333100000000000000000001";
 
     private static final Map<String, String> HOST = Map.of("disk", "100");
 
@@ -52,6 +52,16 @@ class ResultClaimTest {
                         .orElseThrow()
                         .hostCount())
                 .isEqualTo(1);
+        run.auditFiles();
+    }
+
+    @Test
+    void thirdsShareOneHost() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, "name,disk,count\nvm,33.333333333333333333333333333,3\n", HOST);
+
+        run.solveRun(new SolveOptions().setMaxHosts(1));
+
+        assertThat(readFields(run, "status", "hosts", "max_hosts_answer")).containsExactly("optimal", "1", "yes");
         run.auditFiles();
     }
 
