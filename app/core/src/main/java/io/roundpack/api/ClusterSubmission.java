@@ -1,13 +1,11 @@
 package io.roundpack.api;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
-import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +30,6 @@ final class ClusterSubmission {
         this.directory = setup.directory();
         this.isResumed = setup.mode() != StartMode.CREATE;
         this.unconfiguredRun = setup.unconfiguredRun();
-    }
-
-    /** Records that the cluster has stored the run in {@code directory}. */
-    static void recordSubmission(OutputDirectory directory) throws IOException {
-        AtomicFiles.createFile(OutputDirectory.getSubmissionMarker(directory.getPath()), ByteString.EMPTY);
     }
 
     /** Returns whether run.pb still waits for the cluster's worker count and launch delay. */
@@ -65,7 +58,7 @@ final class ClusterSubmission {
         }
         RunFile runFile = freezeRunFile();
         client.submitRun(runFile.getDefinition(), searchDeadline, RunFiles.getLimits(runFile));
-        recordSubmission(directory);
+        OutputDirectory.recordSubmission(directory.getPath());
     }
 
     private void configureRun(Deadline searchDeadline) throws IOException {

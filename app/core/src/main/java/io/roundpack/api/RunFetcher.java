@@ -44,7 +44,7 @@ final class RunFetcher {
             try (OutputDirectory directory = stored.isPresent()
                     ? OutputDirectory.openRun(outputDirectory, runFile)
                     : OutputDirectory.createRun(outputDirectory, runFile)) {
-                ClusterSubmission.recordSubmission(directory);
+                OutputDirectory.recordSubmission(directory.getPath());
                 RunSetup setup = new RunSetup(
                         RunSetup.parseWorkload(definition),
                         runFile,

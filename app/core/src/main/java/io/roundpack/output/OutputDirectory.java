@@ -1,6 +1,7 @@
 package io.roundpack.output;
 
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.InstanceJson;
@@ -81,13 +82,15 @@ public final class OutputDirectory implements Closeable {
         return Files.exists(path.resolve(RUN_FILE_NAME));
     }
 
-    /** Returns the empty file that exists once a cluster has stored the run in {@code path}. */
-    public static Path getSubmissionMarker(Path path) {
-        return path.resolve(SUBMISSION_MARKER_NAME);
+    /** Records that a cluster has stored the run in {@code path}. Needs no lock. */
+    public static void recordSubmission(Path path) throws IOException {
+        if (!wasSubmitted(path)) {
+            AtomicFiles.createFile(path.resolve(SUBMISSION_MARKER_NAME), ByteString.EMPTY);
+        }
     }
 
     public static boolean wasSubmitted(Path path) {
-        return Files.exists(getSubmissionMarker(path));
+        return Files.exists(path.resolve(SUBMISSION_MARKER_NAME));
     }
 
     /** Deletes a run that has no round and that no cluster has had. Does nothing to any other directory. */

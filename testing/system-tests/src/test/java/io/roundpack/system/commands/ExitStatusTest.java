@@ -170,6 +170,26 @@ class ExitStatusTest extends CommandTestBase {
     }
 
     @Test
+    void aDeletedRunStaysDeletedIfSolveWasKilledBeforeItRecordedTheSubmission() throws IOException {
+        try (TestCluster cluster = startWithoutWorkers(new TestCluster(harness, 1))) {
+            startSmallSolve(writeClusters(1), "--host=cpu=10", cluster.getClusterOption(), "--detach")
+                    .expectExit(0);
+            Files.delete(output.directory().resolve("submitted"));
+            harness.runCommand("cancel", output);
+            waitUntil(
+                    "the end of the run",
+                    () -> cluster.getClient().listRuns().get(0).hasStop());
+            harness.runCommand("delete", output);
+
+            assertThat(harness.startCommand("resume", output, "--deadline=10s")
+                            .expectExit(1)
+                            .readStderr())
+                    .contains("has been deleted");
+            assertThat(cluster.getClient().listRuns()).isEmpty();
+        }
+    }
+
+    @Test
     void aDetachedRunKeepsItsMaxGapForEveryClient() throws IOException {
         try (TestCluster cluster = startWithoutWorkers(new TestCluster(harness, 1))) {
             String runId = startSmallSolve(
