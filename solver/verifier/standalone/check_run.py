@@ -184,10 +184,12 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
         expected_hosts -= {host for entry in instance["source"].get("skipped_clusters", []) for host in entry["hosts"]}
     is_complete = len(actions) == len(host_rows) and expected_hosts <= actions.keys()
     check_condition(is_complete, "hosts.csv must list each host once")
+    stopped_vm_hosts = {vm["host"] for vm in instance.get("unplanned_vms", []) if vm["kind"] == "stopped"}
     for host, action in actions.items():
         is_used, is_target = host in used_hosts, host in target_hosts
+        power_off = "power_off_after_relocation" if host in stopped_vm_hosts else "power_off"
         allowed_actions = {
-            "on": ["keep"] if is_used else ["spare", "power_off"],
+            "on": ["keep"] if is_used else ["spare", power_off],
             "off": ["power_on"] + ([] if is_used else ["temporary" if is_target else "off"]),
             "new": ["add"] + (["temporary"] if is_target and not is_used else []),
             "maintenance": ["maintenance"],
@@ -264,7 +266,7 @@ def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak
     check_condition(is_complete, "unplanned.csv must list each unplanned VM once")
     for vm, row in zip(vms, rows):
         name, kind, host, action, target = row
-        is_emptied = actions[host] in ("power_off", "maintenance")
+        is_emptied = actions[host] in ("power_off", "power_off_after_relocation", "maintenance")
         expected = "stay" if not is_emptied else "stop" if kind in ("agent", "finished") else "relocate"
         may_have_target = (kind, action) == ("stopped", "relocate")
         check_condition(

@@ -1,5 +1,7 @@
 package io.roundpack.model;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +24,8 @@ public record HostAction(String hostName, Kind kind) {
         /** The host stays on without VMs. */
         SPARE,
         POWER_OFF,
+        /** As {@link #POWER_OFF}, but stopped VMs are left on it, so a script that knows only that action leaves it on. */
+        POWER_OFF_AFTER_RELOCATION,
         /** The host is off or does not exist, and is needed only while VMs move. */
         TEMPORARY,
         /** The host stays off. */
@@ -29,7 +33,12 @@ public record HostAction(String hostName, Kind kind) {
         /** The host is evacuated. */
         MAINTENANCE,
         /** The host is unavailable, or in a cluster without a plan. It gets no VM and keeps its power state. */
-        UNCHANGED
+        UNCHANGED;
+
+        /** Returns whether the host is on before the plan, and off after it. */
+        public boolean powersOff() {
+            return this == POWER_OFF || this == POWER_OFF_AFTER_RELOCATION;
+        }
     }
 
     /** Lists {@code usedHosts}, then the other existing hosts, then the spares and temporary hosts that do not exist. A host among {@code targetHosts} is the first choice for a spare that is not on. */
@@ -50,12 +59,17 @@ public record HostAction(String hostName, Kind kind) {
                 .sorted(Comparator.comparing(Host::state)
                         .thenComparing(host -> host.state() == Host.State.OFF && !temporaryNames.contains(host.name())))
                 .toList();
+        Set<String> stoppedVmHosts = workload.getUnplannedVms().stream()
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                .map(UnplannedVm::host)
+                .collect(toSet());
         int missingSpareCount = workload.getSpareHostCount();
         for (Host host : emptyHosts) {
             boolean isSpare = missingSpareCount > 0 && host.acceptsVms();
             missingSpareCount -= isSpare ? 1 : 0;
+            Kind powerOff = stoppedVmHosts.contains(host.name()) ? Kind.POWER_OFF_AFTER_RELOCATION : Kind.POWER_OFF;
             Kind kind = switch (host.state()) {
-                case ON -> isSpare ? Kind.SPARE : Kind.POWER_OFF;
+                case ON -> isSpare ? Kind.SPARE : powerOff;
                 case OFF -> isSpare ? Kind.POWER_ON : temporaryNames.contains(host.name()) ? Kind.TEMPORARY : Kind.OFF;
                 case MAINTENANCE -> Kind.MAINTENANCE;
                 case UNAVAILABLE -> Kind.UNCHANGED;

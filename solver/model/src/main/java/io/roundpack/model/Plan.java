@@ -229,7 +229,10 @@ public final class Plan {
 
     /** Returns the emptied current hosts that are not spares. */
     public List<String> listHostsToPowerOff() {
-        return listHosts(HostAction.Kind.POWER_OFF);
+        return listHostActions().stream()
+                .filter(action -> action.kind().powersOff())
+                .map(HostAction::hostName)
+                .toList();
     }
 
     /** Returns the hosts that do not exist and are needed for VMs or as spares. */

@@ -54,7 +54,7 @@ public record UnplannedAction(
     }
 
     private static boolean isEvacuated(HostAction.@Nullable Kind hostAction) {
-        return hostAction == HostAction.Kind.POWER_OFF || hostAction == HostAction.Kind.MAINTENANCE;
+        return hostAction != null && (hostAction.powersOff() || hostAction == HostAction.Kind.MAINTENANCE);
     }
 
     /** Tries {@code targets} round-robin, so that the VMs do not all have to start on one host. */

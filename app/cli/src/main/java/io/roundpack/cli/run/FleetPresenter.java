@@ -35,7 +35,8 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
             new Column("Gap", RunResult::getGap));
     private static final List<Column> CHANGE_COLUMNS = List.of(
             new Column("Moves", result -> result.plan().listMigrations().size()),
-            createHostColumn("Power off", HostAction.Kind.POWER_OFF),
+            new Column(
+                    "Power off", result -> result.plan().listHostsToPowerOff().size()),
             createHostColumn("Power on", HostAction.Kind.POWER_ON),
             createHostColumn("Add", HostAction.Kind.ADD));
 

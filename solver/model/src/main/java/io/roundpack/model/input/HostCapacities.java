@@ -45,7 +45,14 @@ final class HostCapacities {
                             "MemoryTotalMB",
                             "Memory Size",
                             "Total Memory",
+                            "Physical Memory",
+                            "Memory Capacity",
                             "ram")));
+
+    /** The header of a column that may be the size of a host's memory, and not its use. */
+    private static final Pattern MEMORY_HINT = Pattern.compile(
+            "(?!.*(us(ed|age)|free|avail|alloc|active|consumed|reserv|util|commit|provision|swap|balloon|speed|slots|vram|gpu|%))"
+                    + "(.*mem(?!ber)|.*speicher|ram|(total|installed|physical|host)ram).*");
 
     private final Table table;
     private final InputOptions options;
@@ -140,8 +147,7 @@ final class HostCapacities {
             String name = Header.parseHeader(cells.get(0).column()).name();
             if (!ColumnHeaders.isSpecialColumn(name)
                     && !isUsage(name)
-                    && cells.stream().anyMatch(cell -> !cell.text().isEmpty())
-                    && cells.stream().allMatch(cell -> cell.text().isEmpty() || isQuantity(cell.text()))
+                    && holdsQuantities(cells)
                     && vmHeader.get().filter(row -> row.hasColumn(name)).isPresent()) {
                 if (OTHER_RESOURCE.matcher(normalizeName(name)).matches()) {
                     addResource(name);
@@ -176,6 +182,9 @@ final class HostCapacities {
         if (header == null && limit == null) {
             return;
         }
+        if (header == null && MEMORY_HINT.matcher(normalizeName(name)).matches()) {
+            checkMemoryColumns(name);
+        }
         CapacityColumn column = header == null
                 ? null
                 : new CapacityColumn(
@@ -201,6 +210,25 @@ final class HostCapacities {
                     largest.setScale(0, RoundingMode.CEILING).toPlainString()
                             + column.getOwnUnit().symbol());
         }
+    }
+
+    /** Without its column, a host that is smaller than --host would be overfilled. */
+    private void checkMemoryColumns(String resourceName) {
+        for (List<Cell> cells : table.listUnusedColumns(header ->
+                MEMORY_HINT.matcher(normalizeName(header)).matches() && !RuleColumns.isIgnored(header, reading))) {
+            if (holdsQuantities(cells)) {
+                String header = cells.get(0).column();
+                errors.addColumnError("the column " + quoteText(header)
+                        + " is not used, but may be a host's capacity. Pass"
+                        + " --hosts-column " + quoteText(resourceName + "=" + header) + ", or else --ignore-column "
+                        + quoteText(header) + ".");
+            }
+        }
+    }
+
+    private static boolean holdsQuantities(List<Cell> cells) {
+        return cells.stream().anyMatch(cell -> !cell.text().isEmpty())
+                && cells.stream().allMatch(cell -> cell.text().isEmpty() || isQuantity(cell.text()));
     }
 
     private @Nullable String findHeader(String name, Unit optionUnit) {

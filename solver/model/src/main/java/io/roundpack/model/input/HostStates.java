@@ -44,8 +44,14 @@ final class HostStates {
     private static final Pattern STATE_HEADER = Pattern.compile(
             "(host|node|connection|power|resource|service)?(state|status)|availability|(scheduling)?eligibility");
     private static final Pattern MAINTENANCE_HEADER = Pattern.compile(
-            "(is)?(in)?(maint(enance)?|quarantined?)(mode|state|status)?|(is)?(drain(ed|ing)?|cordon(ed)?|unschedulable|disabled|evacuate)");
-    private static final Pattern MAINTENANCE_HINT = Pattern.compile(".*(maint|drain|cordon|evacuat).*");
+            "(is)?(in)?(maint(enance)?|quarantined?)(mode|state|status)?|(is)?(drain(ed|ing)?|cordon(ed)?|disabled|evacuate)"
+                    + "|(is|spec\\.?)?unschedulable");
+    private static final Pattern MAINTENANCE_HINT = Pattern.compile(
+            ".*(maint|mant[ei]n|manuten|wartung|onderhoud|drain|cordon|evacuat|unschedul|quarant|decom|retired).*");
+
+    /** Free text, such as a note, that reserves a host. */
+    private static final Pattern RESERVATION_NOTE = Pattern.compile(
+            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|under) maintenance)");
 
     /** The state of a host whose flag, under a header that matches, has {@code value}. */
     private record Flag(Pattern header, boolean value, State state) {}
@@ -130,6 +136,7 @@ final class HostStates {
         return (MAINTENANCE_HINT.matcher(headerKey).matches() && Flags.isTrue(text))
                 || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).matches())
                 || word.matches("disconnected|notresponding|standby|poweredoff")
+                || (state == null && RESERVATION_NOTE.matcher(text).find())
                 || (RESERVATION_HEADER.matcher(headerKey).matches()
                         && RESERVATION.matcher(text).find());
     }

@@ -97,6 +97,7 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
         String nameHeader =
                 nameHeaders.stream().filter(table::hasColumn).findFirst().orElse("host");
         String clusterHeader = findClusterHeader(table, mappedHeaders, options);
+        removeSummaries(table, nameHeader, reading);
         removeOtherRows(table, nameHeader, clusterHeader, options);
         UnaryOperator<List<Cell>> unescaper = createUnescaper(table);
         List<Cell> nameCells = unescaper.apply(table.readColumn(nameHeader, ColumnHeaders.NAME));
@@ -158,6 +159,16 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
                 .orElse(null);
     }
 
+    /** The label suffices: if such a row is a host, a VM on it is refused, and otherwise it only gets no VM. */
+    private static void removeSummaries(Table table, String nameHeader, ReadOptions reading) {
+        int nameColumn = table.getColumnIndex(nameHeader);
+        table.removeRows(table.getRows().stream()
+                .filter(row -> SummarySign.labelsTotalOrAverage(row, nameColumn)
+                        && !reading.literalValues().contains(row.getField(nameColumn)))
+                .map(Row::number)
+                .collect(toSet()));
+    }
+
     /** Applies the filters that select hosts or parts of the fleet, and removes the OpenStack services that run no VM. */
     private static void removeOtherRows(
             Table table, String nameHeader, @Nullable String clusterHeader, InputOptions options) {
@@ -194,9 +205,6 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
             Cell firstUse = firstUses.putIfAbsent(names.get(index), cell);
             if (LabelChecker.isEmpty(cell.text(), reading)) {
                 errors.addError(cell.createError("is missing."));
-            } else if (SummarySign.labelsTotalOrAverage(cell.text())
-                    && !reading.literalValues().contains(cell.text())) {
-                errors.addError(cell.createError("is not a host. Delete the row, or pass --literal-value."));
             } else if (firstUse != null && names.get(index).isPresent()) {
                 errors.addError(cell.createError("is a duplicate", ", first used in row " + firstUse.row() + "."));
             }

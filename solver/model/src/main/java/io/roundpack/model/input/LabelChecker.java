@@ -27,6 +27,9 @@ final class LabelChecker {
                     "(?i)[(\\[]?(#?n[/.]?a\\.?|nan|nat|none|null|nil|\\\\n|blank|empty|leer|unknown|undefined|unset|not set"
                             + "|unassigned|pending|tbd|keine?|true|false|yes|no|wahr|falsch|vrai|faux|verdadero|falso)[)\\]]?"));
 
+    /** A workbook's escape, which converters leave in CSV. */
+    private static final Pattern ESCAPED_LINE_BREAK = Pattern.compile("_x000[AD]_");
+
     private final ReadOptions options;
     private final boolean acceptsZero;
     private final Map<String, Cell> firstUses = new HashMap<>();
@@ -68,7 +71,9 @@ final class LabelChecker {
                     + " shows for a failed lookup. Pass --empty-value=" + quoteText(label) + " if it means no value, or"
                     + " --literal-value=" + quoteText(label) + " if it is a name.");
         }
-        String key = Normalizer.normalize(label, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+        String key = Normalizer.normalize(
+                        ESCAPED_LINE_BREAK.matcher(label).replaceAll("").strip(), Normalizer.Form.NFKC)
+                .toLowerCase(Locale.ROOT);
         Cell firstUse = firstUses.putIfAbsent(key, cell.withText(label));
         if (firstUse == null) {
             return label;

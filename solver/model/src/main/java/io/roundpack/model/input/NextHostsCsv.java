@@ -66,7 +66,7 @@ public final class NextHostsCsv {
             // Null for a temporary host that does not exist, and for the host of a skipped cluster.
             Host.State state = switch (action.kind()) {
                 case KEEP, ADD, POWER_ON, SPARE -> Host.State.ON;
-                case POWER_OFF -> Host.State.OFF;
+                case POWER_OFF, POWER_OFF_AFTER_RELOCATION -> Host.State.OFF;
                 case TEMPORARY, OFF, MAINTENANCE, UNCHANGED -> states.get(name);
             };
             if (state != null) {

@@ -14,7 +14,9 @@ import java.util.regex.Pattern;
 final class RoleColumns {
     private static final Pattern TEMPLATE_HEADER = Pattern.compile("(is)?template|srmplaceholder");
     private static final Pattern RUNNING_HEADER = Pattern.compile("(is)?(running|poweredon)");
-    private static final Pattern CONNECTION_HEADER = Pattern.compile("(runtime)?connectionstate");
+    private static final Pattern CONNECTION_HEADER =
+            Pattern.compile("(runtime)?connectionstate|(vm|parent)?host(connection)?(state|status)");
+    private static final Pattern DISCONNECTED = Pattern.compile("(?i)disconnected|not ?responding");
     private static final Pattern OWNER_HEADER =
             Pattern.compile(".*(owner|kind|controll|createdby).*|(workload|job|scheduler)?type|workload");
 
@@ -36,7 +38,7 @@ final class RoleColumns {
         listColumns(TEMPLATE_HEADER).forEach(cells -> markCells(cells, Flags::isTrue, Role.STOPPED));
         listColumns(RUNNING_HEADER).forEach(cells -> markCells(cells, Flags::isFalse, Role.STOPPED));
         listColumns(CONNECTION_HEADER)
-                .forEach(cells -> markCells(cells, "disconnected"::equalsIgnoreCase, Role.DISCONNECTED));
+                .forEach(cells -> markCells(cells, DISCONNECTED.asMatchPredicate(), Role.DISCONNECTED));
         listColumns(OWNER_HEADER).forEach(this::markAgents);
         // Beside a power state, a status may be that of a ticket or a migration.
         List<List<Cell>> powerColumns = listColumns(StateColumns.POWER_HEADER);

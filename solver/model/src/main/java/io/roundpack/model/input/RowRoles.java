@@ -10,9 +10,9 @@ import java.util.regex.Pattern;
 
 /** What options, names and state columns say about the rows of a VM table. A row without a role is a VM to place. */
 final class RowRoles {
-    /** The system VMs that vSphere, NSX, vSAN and Zerto run on a host and stop with it. */
-    private static final Pattern AGENT_NAME =
-            Pattern.compile("vCLS([- ].*)?|Z-VRAH?-.+|(Guest Introspection|vSAN File Service Node) \\(.+\\)");
+    /** The system VMs that vSphere, NSX, vSAN, Zerto and Trend Micro run on a host and stop with it. */
+    private static final Pattern AGENT_NAME = Pattern.compile(
+            "vCLS([- ].*)?|Z-VRAH?-.+|(Guest Introspection|vSAN File Service Node|Trend Micro Deep Security) \\(.+\\)");
 
     /** The storage controllers of Nutanix, HyperFlex and SimpliVity. Each serves its host's disks to the cluster. */
     private static final Pattern CONTROLLER_NAME =

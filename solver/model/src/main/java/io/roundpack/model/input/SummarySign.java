@@ -85,8 +85,8 @@ record SummarySign(Kind kind, String label, int labelColumn) {
         return sign;
     }
 
-    static boolean labelsTotalOrAverage(String text) {
-        SummarySign sign = parseLabel(text, 0);
+    static boolean labelsTotalOrAverage(Row row, int nameColumn) {
+        SummarySign sign = findLabel(row, nameColumn);
         return sign != null && sign.kind != Kind.EXTREME;
     }
 

@@ -83,6 +83,15 @@ final class UnplannedRows {
                 removedRows.add(row);
             }
         }
+        hostCells.ifPresent(cells -> {
+            HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors);
+            HostNameChecks.checkAgents(
+                    names,
+                    cells,
+                    row -> roles.isRunning(row) && !roles.isPinned(row) && !removedRows.contains(row),
+                    options,
+                    errors);
+        });
         table.removeRows(removedRows);
         collectEntries(inventory);
     }

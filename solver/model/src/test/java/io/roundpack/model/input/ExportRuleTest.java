@@ -241,4 +241,10 @@ class ExportRuleTest {
                         .computeTotalDemand(0))
                 .isEqualByComparingTo("5");
     }
+
+    @Test
+    void groupWithAWorkbookEscapeInCsvIsRefused() {
+        assertThatThrownBy(() -> readCsv("name,cpu,anti_affinity_group\na,1,db_x000D_\nb,1,db", "cpu=10"))
+                .hasMessageContaining("row 2 spells it \"db_x000D_\"");
+    }
 }

@@ -69,6 +69,7 @@ class HostsFileTest {
             name,state,Maintenance/h1,on,no/h2,on,TRUE => MAINTENANCE
             name,state,is_drained/h1,on,/h2,off,1 => MAINTENANCE
             name,Maintenance Mode/h1,Disabled/h2,Enabled => MAINTENANCE
+            name,spec.unschedulable/h1,<none>/h2,true => MAINTENANCE
             name,schedulable/h1,true/h2,false => MAINTENANCE
             Name,ConnectionState,PowerState/h1,Connected,PoweredOn/h2,Maintenance,PoweredOn => MAINTENANCE
             Name,ConnectionState,PowerState/h1,Connected,PoweredOn/h2,NotResponding,Unknown => UNAVAILABLE
@@ -107,6 +108,10 @@ class HostsFileTest {
             cpu=8 => name,phase/h1,/h2,draining => row 3: the column "phase" is not used, but "draining" may keep VMs off
             cpu=8 => name,planned maintenance/h1,no/h2,yes => --hosts-column "state=planned maintenance"
             cpu=8 => name,roles/h1,<none>/h2,control-plane => row 3: the column "roles" is not used
+            cpu=8 => name,Wartungsmodus/h1,Nein/h2,Ja => row 3: the column "Wartungsmodus" is not used
+            cpu=8 => name,Notes/h1,/h2,Do not use before May => row 3: the column "Notes" is not used
+            memory=64GiB => name,Memory usage,Installed RAM/h1,3,32 => --hosts-column "memory=Installed RAM"
+            memory=64GiB => name,maxmem/h1,34359738368 => --hosts-column "memory=maxmem"
             cpu=8 => name,maintenance/h1,soon => row 2: maintenance "soon" must be true
             cpu=8 => name,zone/h1,a/h2,b => --hosts-column 'cluster=zone'
             cpu=8 => VM,Powerstate,Host/a,poweredOn,h1 => --hosts requires the vHost sheet
@@ -123,6 +128,7 @@ class HostsFileTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             cpu=8,memory=128 => name,vCPUs,Memory MB/h1,4,65536 => cpu 4, memory 64
+            cpu=8,memory=128 => name,Physical Memory GB/h1,64 => cpu 8, memory 64
             cpu=8,memory=2048 => name,Memory MB/h1,131072 => cpu 8, memory 128
             cpu=8,memory=524288 => name,MemoryTotalGB/h1,256 => cpu 8, memory 262144
             cpu=8000,memory=64 => name,cpu,memory/h1,4,32Gi/h2,3500m,16777216Ki => cpu 3500, memory 16
@@ -131,6 +137,15 @@ class HostsFileTest {
             throws IOException {
         assertThat(describeSize(readFleet("name,cpu,memory/a,1,1", hosts, host).get(0)))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void totalRowsAreNoHosts() throws IOException {
+        Workload workload = readFleet(
+                        ONE_VM, "cluster,name,cpu/x,h1,8/x,total-2,8/x Total,,16/,Average,8/,Total,16", "cpu=32")
+                .get(0);
+
+        assertThat(workload.getInventory()).extracting(Host::name).containsExactly("h1", "total-2");
     }
 
     @Test

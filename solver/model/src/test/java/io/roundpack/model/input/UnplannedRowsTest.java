@@ -64,6 +64,38 @@ class UnplannedRowsTest {
     }
 
     @Test
+    void excludedRowThatSpellsAPlannedHostWithItsDomainIsRefused() {
+        String rows = "name,cpu,current_host,team/a,1,esx1,us/b,1,10.0.0.1,us/c,1,10.0.0.12,other/d,1,";
+
+        assertThatThrownBy(() -> readRows(rows + "ESX1.corp,other", EXCLUDE_OTHERS))
+                .hasMessageContaining("row 5: current_host \"ESX1.corp\" may be the host \"esx1\"");
+        assertThat(listVmNames(readRows(rows + "esx10.corp,other", EXCLUDE_OTHERS)))
+                .containsExactly("a", "b");
+    }
+
+    @Test
+    void vmsThatAreNamedAfterTheirHostsAreRefusedUnlessMostAre() {
+        String rows =
+                "name,cpu,current_host/vsa-esx1,1,esx1.corp/vsa-esx2,1,esx2.corp/vsa-esx3,1,esx3.corp/a,1,esx1.corp";
+        String moreRows = rows + "/b,1,esx2.corp/c,1,esx3.corp";
+
+        assertThatThrownBy(() -> readRows(moreRows, createOptions("cpu=10")))
+                .hasMessageContaining("--agent \"name=vsa-*\"");
+        assertThat(listVmNames(readRows(
+                        moreRows, createOptions("cpu=10", reading -> reading.setAgents(List.of("name=vsa-*"))))))
+                .containsExactly("a", "b", "c");
+        assertThat(readRows(rows, createOptions("cpu=10")).getVms()).hasSize(4);
+    }
+
+    @Test
+    void hostStateInTheVmTableDisconnectsTheHost() {
+        Workload workload = readRows(
+                "name,cpu,current_host,Host State/a,1,h1,Connected/b,1,h2,Not Responding", createOptions("cpu=10"));
+
+        assertThat(listActions(workload, "h1")).containsExactly("h1,keep", "h2,unchanged", "b,immovable,h2,stay,");
+    }
+
+    @Test
     void hostThatExcludedRowsOverloadTakesNoVmAndStaysOn() {
         Workload workload =
                 readRows("name,cpu,current_host,team/a,2,h1,us/b,2,h2,us/large,40,h2,other", EXCLUDE_OTHERS);
@@ -198,7 +230,7 @@ class UnplannedRowsTest {
         assertThat(listActions(workload, "e1", "e1"))
                 .containsExactly(
                         "e1,keep",
-                        "e2,power_off",
+                        "e2,power_off_after_relocation",
                         "small,stopped,e1,stay,",
                         "large,stopped,e1,relocate,",
                         "gold,stopped,e2,relocate,e1",

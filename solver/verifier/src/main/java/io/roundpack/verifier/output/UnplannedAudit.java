@@ -45,7 +45,7 @@ public final class UnplannedAudit {
 
     private UnplannedAudit(Plan plan) {
         Workload workload = plan.getWorkload();
-        emptiedHosts.addAll(plan.listHosts(HostAction.Kind.POWER_OFF));
+        emptiedHosts.addAll(plan.listHostsToPowerOff());
         emptiedHosts.addAll(plan.listHosts(HostAction.Kind.MAINTENANCE));
         for (String host : plan.getHostNames()) {
             List<Resource> resources = workload.getHostResources(host);

@@ -139,7 +139,7 @@ class FleetTest extends CommandTestBase {
         assertThat(readRows("migrations.csv"))
                 .endsWith("web,e1,e2,1,2,4096,east")
                 .hasSize(2);
-        assertThat(readRows("hosts.csv")).contains("e1,power_off,east", "n1,unchanged,north");
+        assertThat(readRows("hosts.csv")).contains("e1,power_off_after_relocation,east", "n1,unchanged,north");
         assertThat(readRows("unplanned.csv"))
                 .endsWith("vCLS-1,agent,e1,stop,,east", "archive,stopped,e1,relocate,e2,east");
         assertThat(output.readResult().get("vms_to_relocate").intValue()).isEqualTo(1);
