@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +28,9 @@ final class UnplannedRows {
     private static final Pattern STORAGE_NAME =
             Pattern.compile("(?!.*(iops|read|write)).*(disk|storage).*", Pattern.CASE_INSENSITIVE);
 
-    /** Rows with one name that differ in such a column are different VMs. */
-    private static final Pattern IDENTITY_HEADER = Pattern.compile(
-            "(vm|instance|server)?u{0,2}id|(project|tenant|account|owner|team|folder|namespace)(name|id)?");
+    /** An export has several rows for one VM that differ in such a column, or in a time. */
+    private static final Pattern RECORD_HEADER = Pattern.compile(
+            "(disk|nic|adapter|partition|snapshot|stat|statistic|metric|percentile)(name|id|key|label)?");
 
     private final ColumnHeaders headers;
     private final ReadOptions options;
@@ -126,40 +125,40 @@ final class UnplannedRows {
                 (key, host) -> unavailableKeys.contains(key) ? host.withState(Host.State.UNAVAILABLE) : host);
     }
 
-    /** Returns the excluded rows that are another record of an included VM, such as an older sample. */
+    /** Returns the rows that are another record of a selected VM, such as an older sample. Other namesakes are VMs. */
     private Set<Integer> findRepeatedRows() {
-        Set<Integer> rows = new HashSet<>();
-        if (options.include().isEmpty() && options.exclude().isEmpty()) {
-            return rows;
-        }
-        List<List<Cell>> keyColumns = new ArrayList<>(List.of(names));
-        headers.readOptionalColumn(allRows, ColumnHeaders.NAMESPACE).ifPresent(keyColumns::add);
-        // In a time series, an id can be that of the sample.
-        if (Stream.concat(options.include().stream(), options.exclude().stream())
-                .noneMatch(filter -> VmNames.isTimeHeader(filter.replaceFirst("=.*", "")))) {
-            keyColumns.addAll(allRows.listUnusedColumns(header ->
-                    IDENTITY_HEADER.matcher(RuleColumns.normalizeText(header)).matches()));
-        }
-        List<List<String>> identities = new ArrayList<>();
-        Set<List<String>> includedIdentities = new HashSet<>();
-        for (int index = 0; index < names.size(); index++) {
-            List<String> identity = new ArrayList<>(List.of(hostKeys.get(index)));
-            for (List<Cell> cells : keyColumns) {
-                identity.add(cells.get(index).text());
-            }
-            identities.add(identity);
-            int row = names.get(index).row();
-            if (!roles.isExcluded(row) && roles.isRunning(row)) {
-                includedIdentities.add(identities.get(index));
+        Set<Integer> otherRecords = new HashSet<>();
+        for (RowFilter filter : RowFilter.parseFilters(options)) {
+            List<Cell> cells = allRows.readFilterColumn(filter.header());
+            if (filter.getRole() == Role.EXCLUDED
+                    && !cells.isEmpty()
+                    && (VmNames.holdsSampleTimes(cells)
+                            || RECORD_HEADER
+                                    .matcher(RuleColumns.normalizeText(filter.header()))
+                                    .matches())) {
+                cells.stream()
+                        .filter(cell -> filter.marksRow(cell.text()))
+                        .forEach(cell -> otherRecords.add(cell.row()));
             }
         }
+        if (otherRecords.isEmpty()) {
+            return otherRecords;
+        }
+        List<Cell> namespaces =
+                headers.readOptionalColumn(allRows, ColumnHeaders.NAMESPACE).orElse(names);
+        Map<Integer, List<String>> identities = new HashMap<>();
+        Set<List<String>> selectedIdentities = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {
             int row = names.get(index).row();
-            if (roles.isExcluded(row) && includedIdentities.contains(identities.get(index))) {
-                rows.add(row);
+            List<String> identity =
+                    List.of(names.get(index).text(), namespaces.get(index).text(), hostKeys.get(index));
+            identities.put(row, identity);
+            if (!otherRecords.contains(row) && roles.isRunning(row)) {
+                selectedIdentities.add(identity);
             }
         }
-        return rows;
+        otherRecords.removeIf(row -> !selectedIdentities.contains(identities.get(row)));
+        return otherRecords;
     }
 
     private @Nullable Kind findKind(int row, @Nullable Host host) {

@@ -86,9 +86,7 @@ final class VmNames {
 
     /** In a time series most names repeat, each time at another time. Namesakes with creation dates are few. */
     private static boolean isSampleTime(List<Cell> times, List<Cell> names) {
-        String header = RuleColumns.normalizeText(times.get(0).column());
-        return (isTimeHeader(header) || Dates.isDateOrTime(times.get(0).text()))
-                && !header.contains("creat")
+        return holdsSampleTimes(times)
                 && 3 * countTexts(names) <= 2 * names.size()
                 && Streams.zip(names.stream(), times.stream(), (name, time) -> List.of(name.text(), time.text()))
                                 .distinct()
@@ -96,8 +94,12 @@ final class VmNames {
                         == names.size();
     }
 
-    static boolean isTimeHeader(String header) {
-        return TIME_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+    /** {@code cells} must not be empty. */
+    static boolean holdsSampleTimes(List<Cell> cells) {
+        String header = RuleColumns.normalizeText(cells.get(0).column());
+        return (TIME_HEADER.matcher(header).matches()
+                        || Dates.isDateOrTime(cells.get(0).text()))
+                && !header.contains("creat");
     }
 
     private static long countTexts(List<Cell> cells) {

@@ -173,11 +173,17 @@ class UnplannedRowsTest {
     }
 
     @Test
-    void excludedRowWithAnotherIdOrOwnerIsNoSample() {
+    void excludedNamesakeIsNoSampleUnlessItsFilterSelectsRecords() {
         String rows = "name,cpu,current_host,tier,ID/web,2,h1,a,1/web,3,h1,b,2";
         InputOptions byTier = createOptions("cpu=10", reading -> reading.setExclude(List.of("tier=b")));
 
         assertThatThrownBy(() -> readRows(rows, byTier)).hasMessageContainingAll("duplicate name", "namespace=ID");
+        assertThatThrownBy(() -> readRows("name,cpu,current_host,tier/web,2,h1,a/web,2,h1,b", byTier))
+                .hasMessageContaining("duplicate name");
+        assertThatThrownBy(() -> readRows(
+                        "name,cpu,current_host,tier,hour/web,2,h1,a,2/web,2,h1,b,2",
+                        createOptions("cpu=10", reading -> reading.setExclude(List.of("tier=b", "hour=1")))))
+                .hasMessageContaining("duplicate name");
         assertThat(readRows(rows.replace("ID", "namespace"), byTier).getVms())
                 .extracting(Vm::pinned)
                 .containsExactly(false, true);
