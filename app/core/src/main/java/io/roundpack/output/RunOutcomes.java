@@ -3,6 +3,7 @@ package io.roundpack.output;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.UnplannedAction;
 import io.roundpack.output.RunResult.Answer;
 import java.util.Arrays;
 import java.util.Optional;
@@ -50,6 +51,8 @@ final class RunOutcomes {
             case MAX_HOSTS_INSUFFICIENT -> answer.equals(Optional.of(Answer.NO));
             case MAX_HOSTS_UNKNOWN -> answer.equals(Optional.of(Answer.UNKNOWN));
             case HOSTS_MISSING -> !result.plan().listMissingHosts().isEmpty();
+            case STORAGE_MISSING ->
+                result.plan().listUnplannedActions().stream().anyMatch(UnplannedAction::lacksTarget);
             case CLUSTERS_REFUSED -> false;
             case EXECUTABLE -> true;
         };

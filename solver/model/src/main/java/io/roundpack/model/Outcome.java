@@ -27,6 +27,8 @@ public enum Outcome {
     MAX_HOSTS_UNKNOWN(4),
     /** The plan needs hosts that a complete inventory lacks. */
     HOSTS_MISSING(7),
+    /** A stopped VM must leave its host, and no host of the placement has storage for it. */
+    STORAGE_MISSING(9),
     /** Some clusters of the input have no plan. The plans of all others may be executed. */
     CLUSTERS_REFUSED(8),
     EXECUTABLE(0);

@@ -23,6 +23,11 @@ public record UnplannedAction(
         RELOCATE
     }
 
+    /** Returns whether a stopped VM must leave its host, and has no target. */
+    public boolean lacksTarget() {
+        return kind == Kind.RELOCATE && vm.kind() == UnplannedVm.Kind.STOPPED && targetHost == null;
+    }
+
     static List<UnplannedAction> listActions(Plan plan) {
         Workload workload = plan.getWorkload();
         if (workload.getUnplannedVms().isEmpty()) {

@@ -62,6 +62,19 @@ class ExitStatusTest extends CommandTestBase {
         assertOutcome(harness.startCommand("resume", output), expectedStatus, expectedOutcome);
     }
 
+    @ParameterizedTest
+    @CsvSource({"80, 0, executable", "81, 9, storage_missing"})
+    void aStoppedVmMustHaveStorageOnAHostThatStaysOn(int disk, int expectedStatus, String expectedOutcome)
+            throws IOException {
+        Path input = Files.writeString(
+                harness.resolvePath("vms.csv"),
+                "name,disk,current_host,state,pinned\na,10,h1,running,yes\nb,10,h2,running,\ns," + disk
+                        + ",h2,stopped,\n");
+
+        assertOutcome(startSmallSolve(input, "--host=disk=100"), expectedStatus, expectedOutcome);
+        assertThat(output.directory().resolve("hosts.csv")).content().contains("h2,power_off_after_relocation");
+    }
+
     @Test
     void anInfeasibleClusterLeavesTheOthersTheirPlans() throws IOException {
         Path input = Files.writeString(

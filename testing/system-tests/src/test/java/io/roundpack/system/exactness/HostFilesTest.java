@@ -58,11 +58,17 @@ class HostFilesTest {
     static void solveInput(@TempDir Path directory) throws IOException {
         harness = new ProcessHarness(directory);
         original = directory.resolve("run");
-        harness.runCommand(
-                "solve",
-                Files.writeString(directory.resolve("vms.csv"), VMS),
-                List.of("--hosts", Files.writeString(directory.resolve("hosts.csv"), HOSTS), "--output", original),
-                List.of("--host=cpu=16,disk=200", "--exclude=team=y", "--workers=1"));
+        // No host has storage for s4.
+        harness.startCommand(
+                        "solve",
+                        Files.writeString(directory.resolve("vms.csv"), VMS),
+                        List.of(
+                                "--hosts",
+                                Files.writeString(directory.resolve("hosts.csv"), HOSTS),
+                                "--output",
+                                original),
+                        List.of("--host=cpu=16,disk=200", "--exclude=team=y", "--workers=1"))
+                .expectExit(9);
         auditFiles(original);
         harness.startStandaloneChecker(original).expectExit(0);
     }
