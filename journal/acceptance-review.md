@@ -1,0 +1,42 @@
+# Unattended plans on exports that the readers had not seen
+
+68 new inputs (model-written, in the layouts of virsh, OpenStack, Azure, Hyper-V, Xen, Kubernetes, Nomad, Proxmox, CloudStack and RVTools)
+went through `solve`. A separate script replayed each plan with exit status 0 against the raw rows. Besides the stopped VMs below, 12 did harm.
+
+| Fault | Inputs | Change |
+|---|---|---|
+| An excluded VM on `esx04.corp.local` did not keep `esx04` on | 1 | Refused |
+| Per-host VMs of other vendors moved | 3 | One more known name; three or more VMs of one pattern that are named after their hosts are refused |
+| `spec.unschedulable`, `Wartungsmodus` or a note did not close a host | 3 | The first is read, the others are refused |
+| A host's memory under another header was ignored | 3 | Two more headers; any other column of quantities that is named for memory is refused |
+| `Host State` in the VM table was ignored | 1 | Read |
+| `_x000D_` in a CSV file split a group | 1 | Refused as a second spelling |
+
+A test of every unused flag in a hosts file was not built: vHost has many, such as `HT Active`, that differ between usable hosts.
+
+## Stopped VMs on a host that is powered off
+
+| Option | Consequence |
+|---|---|
+| `power_off`, a warning and `unplanned.csv` | A script that reads `hosts.csv` and the exit status strands them |
+| Another exit status whenever one must move | Two of the three real exports would fail every night, although their moves are safe |
+| Another action for that host | An old script leaves it on, which costs only power. Chosen |
+
+Only a VM without any target changes the exit status. A script that ignores `unplanned.csv` can still fill the storage of a host that stays on.
+
+## Thirds
+
+Three VMs of 33.333... (27 decimals) were rounded up and needed two hosts of 100.
+
+| Option | Consequence |
+|---|---|
+| A scale that is a multiple of 21 | Quantities are no longer finite decimals, which both checkers and the report assume |
+| Round down if the demands are multiples of one fraction, and an integer test shows that no overfull set fits | No new scale and no new proof rule. Chosen; `ExactDemands.fitFractions` has the argument |
+
+A demand just above its fraction, such as 66.666...67, is still rounded up, and the answer is then true but may be `unknown`.
+
+## A deleted run whose solve was killed
+
+If `solve` dies between the cluster's answer and the file `submitted`, `resume` cannot tell a deleted run from one that never arrived.
+Writing the file before the call would instead make `resume` refuse a run that never arrived, which one kill causes, and not a kill and a
+deletion. So `delete DIR` writes the file. Deletion by id or age would need the masters to remember deleted ids, which was not built.
