@@ -53,6 +53,10 @@ final class Findings {
         return bounds.computeBound(hostCount);
     }
 
+    int countIncumbentHosts() {
+        return (int) Arrays.stream(incumbent).distinct().count();
+    }
+
     boolean hasPlan(int hostCount) {
         return plans.findPlan(hostCount).isPresent();
     }

@@ -13,7 +13,6 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.input.MemoryResource;
 import io.roundpack.records.packing.ProblemRecord;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,11 +140,7 @@ public final class MigrationRecords {
     }
 
     private static List<Long> listLoadLimits(List<Resource> resources) {
-        return resources.stream()
-                .map(resource -> resource.computeLoadLimit()
-                        .min(BigInteger.valueOf(Long.MAX_VALUE))
-                        .longValue())
-                .toList();
+        return resources.stream().map(Resource::computeLongLoadLimit).toList();
     }
 
     private static <K> int assignId(Map<K, Integer> ids, K key) {

@@ -30,14 +30,10 @@ public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy 
 
     /** Throws a {@link BadInputException} if {@code workload} lacks what an option refers to. */
     public void checkWorkload(Workload workload) {
-        if (!workload.hasCurrentHosts() && (maxMoves.isPresent() || !policy.equals(MovePolicy.DEFAULT))) {
-            String option = maxMoves.isPresent()
-                    ? "max-moves"
-                    : policy.fewestMoves()
-                            ? "fewest-moves"
-                            : policy.powerOffPrice().isPresent() ? "power-off-price" : "move-cost-per-gib";
-            throw new BadInputException(option + " requires current hosts, but the input has no current_host column.");
-        }
+        checkCurrentHosts(workload, "max-moves", maxMoves.isPresent());
+        checkCurrentHosts(workload, "power-off-price", policy.powerOffPrice().isPresent());
+        checkCurrentHosts(workload, "fewest-moves", policy.fewestMoves());
+        checkCurrentHosts(workload, "move-cost-per-gib", policy.costPerGibibyte() > 0);
         if (policy.costPerGibibyte() > 0
                 && MemoryResource.findResource(workload)
                         .flatMap(MemoryResource::gibibytesPerUnit)
@@ -45,6 +41,12 @@ public record MoveLimits(OptionalInt maxMoves, int maxParallelMoves, MovePolicy 
             throw new BadInputException(
                     "move-cost-per-gib requires a resource named memory, mem or ram that has a unit,"
                             + " as in --host memory=512GiB --unit memory=MiB.");
+        }
+    }
+
+    private static void checkCurrentHosts(Workload workload, String option, boolean isSet) {
+        if (isSet && !workload.hasCurrentHosts()) {
+            throw new BadInputException(option + " requires current hosts, but the input has no current_host column.");
         }
     }
 }

@@ -22,6 +22,8 @@ final class TaskRunner {
     private static final double TRADE_OFF_SHARE = 0.05;
     private static final double DECISIVE_TRADE_OFF_SHARE = 0.3;
     private static final double MEMORY_SHARE = 0.12;
+    private static final double PRICED_MEMORY_SHARE = 0.25;
+    private static final double LOWER_ROW_SHARE = 0.5;
     private static final double COLUMN_SHARE = 0.3;
 
     /** A proof that leaves less of its work has widened its margins. */
@@ -84,6 +86,10 @@ final class TaskRunner {
         int[] hostCounts =
                 table.listHostCounts(task.getHostCountsList().stream().mapToInt(Integer::intValue));
         annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
+        // Among plans with the fewest moves, that with the fewest hosts is delivered.
+        int[] lowerHostCounts =
+                table.listLowerHostCounts(findings.countIncumbentHosts(), findings.computeCost(minHostCount));
+        annealing.repairPlacements(Ints.asList(lowerHostCounts), sliceBudget(budget, LOWER_ROW_SHARE));
         // As a tie-breaker, memory gets only what the moves have left.
         reduceMemory(table, budget.createSlice(memoryWork));
     }

@@ -62,6 +62,17 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
                 .toArray();
     }
 
+    /** Returns some host counts below the table, from {@code incumbentHostCount} on, that {@code moveCount} may reach. */
+    int[] listLowerHostCounts(int incumbentHostCount, int moveCount) {
+        int lowest = IntStream.range(incumbentHostCount, minHostCount)
+                .filter(hostCount -> bounds.computeBound(hostCount) <= moveCount)
+                .findFirst()
+                .orElse(minHostCount);
+        return IntStream.iterate(0, step -> lowest + step < minHostCount, step -> step + Math.max(1, step / 2))
+                .map(step -> lowest + step)
+                .toArray();
+    }
+
     private int computeMaxHostCount() {
         return Math.max(
                 hasMaxMoves() ? computeMaxUsefulHostCount() : minHostCount,

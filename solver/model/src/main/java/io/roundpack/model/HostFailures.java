@@ -4,8 +4,8 @@ import java.util.List;
 
 /**
  * What happens after a plan if one host that runs VMs fails. A failure is absorbed if the host's VMs can restart on the
- * other hosts that are on, within their usable capacities and all groups, while no other VM moves. Pinned VMs and their
- * affinity groups cannot restart elsewhere, and stay down in any case.
+ * other hosts that are on, within their {@link Resource#computeLoadLimit} and all groups, while no other VM moves.
+ * Pinned VMs and their affinity groups cannot restart elsewhere, and stay down in any case.
  *
  * @param absorbedCount the hosts for which such a restart was found
  * @param unabsorbedHosts those for which an exhaustive search found none

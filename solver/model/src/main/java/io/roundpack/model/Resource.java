@@ -62,6 +62,11 @@ public record Resource(
         return hostCapacity.multiply(overcommit).subtract(agentDemand);
     }
 
+    /** Returns {@link #computeLoadLimit}, or the greatest {@code long} if that is lower. */
+    public long computeLongLoadLimit() {
+        return computeLoadLimit().min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
+    }
+
     /** Returns floor(quantity * scale). */
     public BigInteger scaleQuantity(BigDecimal quantity) {
         return quantity.multiply(new BigDecimal(scale))

@@ -3,6 +3,7 @@ package io.roundpack.model;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -32,13 +33,11 @@ final class RestartSearch {
         Workload workload = plan.getWorkload();
         instance = workload.getInstance();
         freeCapacities = new long[plan.getHostCount()][];
+        long[] plannedLimits = listLoadLimits(workload.getResources());
         for (String name : plan.getHostNames()) {
             List<Resource> resources = workload.getHostResources(name);
-            freeCapacities[groupsByHost.size()] = resources.equals(workload.getResources())
-                    ? instance.copyCapacities()
-                    : resources.stream()
-                            .mapToLong(Resource::computeUsableCapacity)
-                            .toArray();
+            freeCapacities[groupsByHost.size()] =
+                    resources.equals(workload.getResources()) ? plannedLimits.clone() : listLoadLimits(resources);
             groupsByHost.add(new HashSet<>());
             unpinnedItemsByHost.add(new ArrayList<>());
         }
@@ -50,6 +49,10 @@ final class RestartSearch {
                 unpinnedItemsByHost.get(host).add(item);
             }
         }
+    }
+
+    private static long[] listLoadLimits(List<Resource> resources) {
+        return resources.stream().mapToLong(Resource::computeLongLoadLimit).toArray();
     }
 
     static HostFailures analyzeFailures(Plan plan) {
@@ -119,21 +122,23 @@ final class RestartSearch {
 
     /** The items of each prefix need no more in all than their candidate hosts have free. */
     private boolean hasTotalRoom(List<Candidates> contested) {
-        for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
-            boolean[] isCounted = new boolean[freeCapacities.length];
-            // The items' total fits one host, so a capacity beyond that changes nothing and cannot overflow.
-            long freeCapacity = 0;
-            long demand = 0;
-            for (Candidates candidates : contested) {
-                for (int host : candidates.hosts) {
-                    if (!isCounted[host]) {
-                        isCounted[host] = true;
-                        freeCapacity += Math.min(
-                                freeCapacities[host][dimension], instance.getCapacity(dimension) - freeCapacity);
-                    }
+        BitSet countedHosts = new BitSet();
+        long[] totalCapacities = new long[instance.getDimensionCount()];
+        long[] totalDemands = new long[totalCapacities.length];
+        for (Candidates candidates : contested) {
+            for (int host : candidates.hosts) {
+                for (int dimension = 0; dimension < totalCapacities.length && !countedHosts.get(host); dimension++) {
+                    // The items' total fits one host, so counting no more than that changes nothing and cannot
+                    // overflow.
+                    totalCapacities[dimension] += Math.min(
+                            freeCapacities[host][dimension],
+                            instance.getCapacity(dimension) - totalCapacities[dimension]);
                 }
-                demand += instance.getDemand(candidates.item, dimension);
-                if (demand > freeCapacity) {
+                countedHosts.set(host);
+            }
+            for (int dimension = 0; dimension < totalDemands.length; dimension++) {
+                totalDemands[dimension] += instance.getDemand(candidates.item, dimension);
+                if (totalDemands[dimension] > totalCapacities[dimension]) {
                     return false;
                 }
             }

@@ -79,6 +79,17 @@ class HostFailuresTest {
     }
 
     @Test
+    void aRestartMayUseTheHeadroom() {
+        Workload workload = WorkloadFixture.readCsv(
+                "name,cpu,current_host\na,80,h1\nb,20,h2\nc,20,h2\nd,80,h3\n",
+                InputOptions.forHost(Map.of("cpu", "100")).withHeadroom(Map.of("cpu", "20%")));
+
+        assertThat(Plan.fromItemHosts(workload, workload.computeCurrentItemHosts())
+                        .getHostFailures())
+                .isEqualTo(new HostFailures(1, List.of("h1", "h3"), List.of(), 0));
+    }
+
+    @Test
     void aSearchThatReachesItsLimitDecidesNothing() {
         // Each of 14 hosts has room for one of 15 VMs, and for half of another.
         StringBuilder rows = new StringBuilder();

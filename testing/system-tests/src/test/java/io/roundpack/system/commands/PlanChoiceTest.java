@@ -1,5 +1,6 @@
 package io.roundpack.system.commands;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -67,6 +68,16 @@ class PlanChoiceTest extends CommandTestBase {
         JsonNode result = assertPlan(expectedHostCount, expectedMoveCount);
         assertThat(result.get("lower_bound").intValue()).isEqualTo(1);
         assertThat(result.get("status").textValue()).isEqualTo("feasible");
+    }
+
+    @Test
+    void theFewestMovesUseNoMoreHostsThanTheyNeed() throws IOException {
+        Path input = writeClusters(List.of(List.of(9, 7)));
+        Files.writeString(input, "n1,1,2GiB,c0,\nn2,1,2GiB,c0,\nn3,1,2GiB,c0,\nn4,1,2GiB,c0,\n", APPEND);
+
+        startSolve(input, "--fewest-moves", "--max-hosts=12").expectExit(0);
+
+        assertPlan(2, 0);
     }
 
     @Test
