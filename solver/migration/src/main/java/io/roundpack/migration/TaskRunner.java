@@ -13,6 +13,7 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Runs one task of the migration phase. */
 final class TaskRunner {
@@ -24,6 +25,7 @@ final class TaskRunner {
     private static final double MEMORY_SHARE = 0.12;
     private static final double PRICED_MEMORY_SHARE = 0.25;
     private static final double LOWER_ROW_SHARE = 0.5;
+    private static final double FIRST_ROW_SHARE = 0.6;
     private static final double COLUMN_SHARE = 0.3;
 
     /** A proof that leaves less of its work has widened its margins. */
@@ -75,23 +77,45 @@ final class TaskRunner {
         TradeOffTable table = new TradeOffTable(findings.getBounds(), minHostCount);
         boolean hasMemoryCost = findings.fleet.getRecord().getGoal().getMemoryCost() > 0;
         double work = (double) budget.getRemaining();
-        long tradeOffWork = (long) ((table.isDecisive() ? DECISIVE_TRADE_OFF_SHARE : TRADE_OFF_SHARE) * work);
-        long memoryWork = (long) (MEMORY_SHARE * work);
-        WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork - (hasMemoryCost ? memoryWork : 0));
-        if (new Effort(findings.fleet).usesRelaxation()) {
-            closeGap(minHostCount, task.getPartIndex() == 0, slice);
-        } else {
-            annealing.repairPlacements(List.of(minHostCount), slice);
-        }
         int[] hostCounts =
                 table.listHostCounts(task.getHostCountsList().stream().mapToInt(Integer::intValue));
-        annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
+        boolean hasChoice = table.isDecisive() && IntStream.of(hostCounts).anyMatch(count -> count > minHostCount);
+        long tradeOffWork = (long) ((hasChoice ? DECISIVE_TRADE_OFF_SHARE : TRADE_OFF_SHARE) * work);
+        long memoryWork = (long) ((hasMemoryCost ? PRICED_MEMORY_SHARE : MEMORY_SHARE) * work);
+        WorkBudget slice = budget.createSlice(budget.getRemaining() - tradeOffWork - (hasMemoryCost ? memoryWork : 0));
+        boolean prefersProof = task.getPartIndex() == 0;
+        if (hasChoice && !findings.fleet.getRecord().getGoal().getSharesLimits()) {
+            annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
+            searchPricedRows(table, prefersProof, slice);
+        } else {
+            searchRow(minHostCount, prefersProof, slice);
+            annealing.repairPlacements(Ints.asList(hostCounts), budget.createSlice(tradeOffWork));
+        }
         // Among plans with the fewest moves, that with the fewest hosts is delivered.
         int[] lowerHostCounts =
                 table.listLowerHostCounts(findings.countIncumbentHosts(), findings.computeCost(minHostCount));
         annealing.repairPlacements(Ints.asList(lowerHostCounts), sliceBudget(budget, LOWER_ROW_SHARE));
         // As a tie-breaker, memory gets only what the moves have left.
         reduceMemory(table, budget.createSlice(memoryWork));
+    }
+
+    /** Attends to the fewest hosts if they can be worth their price, and then to the plan to deliver. */
+    private void searchPricedRows(TradeOffTable table, boolean prefersProof, WorkBudget budget) {
+        if (findings.getPlans().plans().isEmpty() || table.computeMaxGain(minHostCount, findings.getPlans()) >= 0) {
+            searchRow(minHostCount, prefersProof, sliceBudget(budget, FIRST_ROW_SHARE));
+        } else {
+            annealing.repairPlacements(List.of(minHostCount), sliceBudget(budget, REPAIR_SHARE));
+        }
+        findings.ensurePlan(minHostCount, budget);
+        searchRow(Math.max(minHostCount, findings.getPlans().selectPlan().getHostCount()), prefersProof, budget);
+    }
+
+    private void searchRow(int hostCount, boolean prefersProof, WorkBudget budget) {
+        if (new Effort(findings.fleet).usesRelaxation()) {
+            closeGap(hostCount, prefersProof, budget);
+        } else {
+            annealing.repairPlacements(List.of(hostCount), budget);
+        }
     }
 
     /** Attends to the plan to deliver, or to all that a site may select. */

@@ -92,11 +92,17 @@ record TradeOffTable(MoveBounds bounds, int minHostCount) {
                                                 plans.findPlan(hostCount).orElseThrow()),
                                         bound);
                     }
-                    long hostCost = (long) getGoal().getHostPrice() * (hostCount - selected.getHostCount());
-                    return hostCount != selected.getHostCount()
-                            && PlanGoal.computeMoveCost(selected) - (bound + hostCost) >= MIN_GAIN;
+                    return hostCount != selected.getHostCount() && computeMaxGain(hostCount, plans) >= MIN_GAIN;
                 })
                 .toArray();
+    }
+
+    /** Returns by how many moves, with the price of the hosts, a plan on {@code hostCount} hosts could beat the selected one. */
+    long computeMaxGain(int hostCount, PlanSet plans) {
+        PlanRecord selected = plans.selectPlan();
+        return PlanGoal.computeMoveCost(selected)
+                - bounds.computeBound(hostCount)
+                - (long) getGoal().getHostPrice() * (hostCount - selected.getHostCount());
     }
 
     /** Returns a host count with which each item that must move, or is new, can have a host to itself. */
