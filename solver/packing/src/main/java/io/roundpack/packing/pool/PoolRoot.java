@@ -44,7 +44,7 @@ public final class PoolRoot {
     private static final int CUT_ROUND_COUNT = 12;
     private static final int CUTS_PER_ROUND = 100;
     /** Sets the effort of the first branching, from which the gain per level is estimated. */
-    private static final double ASSUMED_LEVEL_COUNT = 6;
+    private static final double ASSUMED_LEVEL_COUNT = 8;
     /** A smaller tree takes less work than scoring all pairs. */
     private static final double MIN_SCORED_LEVEL_COUNT = 7;
 
@@ -137,7 +137,7 @@ public final class PoolRoot {
                         Math.max(MIN_LEVEL_GAIN, lp.getGap() / ASSUMED_LEVEL_COUNT),
                         Long.MAX_VALUE,
                         budget)
-                .map(StrongBranching.Branching::gain)
+                .map(best -> StrongBranching.measureGain(lp, best, budget))
                 .orElse(0.0);
     }
 

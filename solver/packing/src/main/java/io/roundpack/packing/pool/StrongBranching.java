@@ -24,6 +24,7 @@ final class StrongBranching {
     private static final double EXPLORATION_SHARE = 0.15;
 
     private static final double FIRST_ITERATIONS_PER_TYPE = 0.08;
+    private static final int MEASURING_ITERATION_FACTOR = 6;
     private static final int MIN_ITERATION_COUNT = 10;
     /** Times the squared type count, the work after which no further candidate is scored. Later stages take as much. */
     private static final double SCORING_WORK_FACTOR = 1300;
@@ -36,8 +37,8 @@ final class StrongBranching {
     /** About a value from 0.2 to 0.8. */
     private static final double MIN_SCORED_BALANCE = -0.33;
 
-    /** A pair, with the start of each child's LP and the geometric mean of their estimated gains. */
-    record Branching(int firstType, int secondType, Basis togetherBasis, Basis apartBasis, double gain) {}
+    /** A pair, with the start of each child's LP. */
+    record Branching(int firstType, int secondType, Basis togetherBasis, Basis apartBasis) {}
 
     private record Pair(int firstType, int secondType, double value) {
         /** The gain of Together grows with 1 - value, and that of Apart with value. */
@@ -124,6 +125,13 @@ final class StrongBranching {
         }
     }
 
+    /** Returns the geometric mean of the gains of {@code branching}, with both children nearly solved. */
+    static double measureGain(PoolLp lp, Branching branching, WorkBudget budget) {
+        Candidate candidate = new Candidate(lp, new Pair(branching.firstType(), branching.secondType(), 0), budget);
+        candidate.estimateGain(MEASURING_ITERATION_FACTOR * countFirstIterations(lp), budget);
+        return candidate.gain;
+    }
+
     /** Scores the pairs of one part in {@code partCount}, the most balanced first, as far as {@code budget} allows. */
     void scorePairs(PoolLp lp, IntPredicate isEligible, int partIndex, int partCount, WorkBudget budget) {
         lp.prepareProbes(budget);
@@ -153,11 +161,7 @@ final class StrongBranching {
 
     private static Branching toBranching(Candidate best) {
         return new Branching(
-                best.pair.firstType(),
-                best.pair.secondType(),
-                best.together.getBasis(),
-                best.apart.getBasis(),
-                best.gain);
+                best.pair.firstType(), best.pair.secondType(), best.together.getBasis(), best.apart.getBasis());
     }
 
     private List<Pair> rankPairs(PoolLp lp, IntPredicate isEligible, WorkBudget budget) {
