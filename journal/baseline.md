@@ -8,4 +8,4 @@ backtracking LP dives, both trees, and a root prover that hands the LP's own pri
 discounted prices, cuts, beam dives and the simplex for tree nodes. The README and the planted-branching test came a few
 commits later; they do not change what it computes.
 
-The comparison with the current version is in [docs/performance.md](../docs/performance.md).
+The comparison with release 0.2.0 is in [figures-0.2.0.md](figures-0.2.0.md#against-release-010).

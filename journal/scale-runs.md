@@ -1,6 +1,6 @@
 # Running on 400 cores and 1,000 machines
 
-docs/scaling.md has the figures. This file has the decisions behind them and what they left open.
+[figures-0.1.0.md](figures-0.1.0.md) has the figures. This file has the decisions behind them and what they left open.
 
 ## Workers do not look for the leader
 

@@ -7,7 +7,7 @@ makes the median round 4.6 times as long as a clean one. The goal was a p99 of a
 
 The figures are from `SchedulerBenchmark`, which runs the real scheduler on a virtual clock: 400 workers whose speeds
 differ by up to 2x, 100 rounds for each cell, one seed. A killed worker restarts after 2 s and has lost its speed
-estimate. The faults alone take about 9% of the capacity. docs/scaling.md has the figures from real machines.
+estimate. The faults alone take about 9% of the capacity. [figures-0.1.0.md](figures-0.1.0.md#stragglers-and-sharing) has the figures from real machines.
 
 ## Options
 

@@ -59,7 +59,7 @@ A restart loses the state of the search, which is why it gains less than the sam
 
 ## On 400 real cores
 
-[scaling.md](../docs/scaling.md#an-open-night) has the figures. We expected the simulated 88% to 93% utilization and measured 62%, and
+[figures-0.2.0.md](figures-0.2.0.md#an-open-night) has the figures. We expected the simulated 88% to 93% utilization and measured 62%, and
 46% under kills. The simulation divides every slot into decreasing tasks. The planner does so only for the root LP and backtracking
 dives, and recombination and the staged dive, which hold three quarters of the slots, run one task each.
 
