@@ -1,0 +1,111 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code at the time
+of its decision, and [the manual](../README.md#manual) the present. Within a subject, later entries mostly build on earlier ones.
+
+## Input and plans
+
+- [Reading planners' files](input.md)
+- [Summary rows and tests of the data](summary-rows-and-data-tests.md)
+- [Rows that are not placed, and hosts of different sizes](inventory.md)
+- [Pins and clusters](clusters.md)
+- [From a placement to a plan](planning.md)
+- [Unattended plans on exports that the readers had not seen](acceptance-review.md)
+
+## Moves
+
+- [Few migrations](migrations.md)
+- [The migration phase as rounds](migration-phase.md)
+- [The search for few moves](migration-search.md)
+- [Subset exchanges and size-dependent costs for few moves](migration-subsets.md)
+- [Prices, dives and a proof for the moves](move-bound.md)
+- [Effort that follows the gap in moves](move-effort.md)
+
+## Finding placements
+
+- [Local search: overload weights or a priced pool](local-search.md)
+- [Rounding the LP, with its prices as a resource](lp-rounding.md)
+- [Letting the placement search accumulate](accumulating-search.md)
+- [The last host](last-host.md)
+
+## Bounds on hosts
+
+- [The pattern LP: master and heuristic pricing](pattern-lp.md)
+- [A master over size classes](class-master.md)
+- [Converging the root LP on heavy tails](root-convergence.md)
+- [An LP value next to an integer, and refuted prices](root-cuts-and-repair.md)
+- [The exact-pricing kernel](pricing-kernel.md)
+- [Making the root pricing tree small](pricing-tree-size.md)
+- [Count trees](count-tree.md)
+- [A packing tree that closes gaps](pool-tree.md)
+
+## The solver's strategy
+
+- [An explicit strategy](strategy.md)
+- [Which kinds of task and which solvers earn their lines](solver-portfolio.md)
+- [The start of a hard night](hard-night-start.md)
+
+## Verification
+
+- [The verifier](verifier.md)
+- [Checking count trees and pool certificates](count-and-pool-checkers.md)
+- [Verifying the bound on moves, and a second reading of the plan's checks](move-verifier.md)
+- [Keeping a false bound out of the output](certificate-checks.md)
+- [Checking a result before it is written](result-checks.md)
+
+## Reviews and tests
+
+- [Review of the count tree and pool proofs](proof-review.md)
+- [Independent check of the promises](promise-check.md)
+- [Mutating the conditions that a bound rests on](mutation-tests.md)
+- [Simulating two drivers on one thread](fault-simulation.md)
+
+## Rounds
+
+- [How two trees share one engine](search-api.md)
+- [Work-unit budgets against wall-clock budgets](budgets.md)
+- [Splitting and repartitioning the frontier](partitioning.md)
+- [Fixed against adaptive round length](round-length.md)
+- [The fixed cost of a round](round-overhead.md)
+- [Resuming a run of another build](stored-runs.md)
+
+## Batch jobs
+
+- [Shared inputs: direct or peer to peer](input-distribution.md)
+- [Central against tree merge](merge-shape.md)
+- [Stragglers: speculation or returning the input](stragglers.md)
+- [The master's cost per task](master-throughput.md)
+- [The local pool: slots per process](local-pool.md)
+- [Memory of workers and of conflict groups](worker-memory.md)
+- [Mapping a round onto a Slurm array](slurm.md)
+
+## Runs on a cluster
+
+- [Who owns a run](cluster-owned-runs.md)
+- [Where drivers run](driver-placement.md)
+- [A run that exhausts a master's memory](driver-memory.md)
+- [Overload on the leader](admission.md)
+- [Many runs on one cluster](many-runs.md)
+- [Short runs beside an open night](short-runs-first.md)
+
+## Storage
+
+- [Store layout](store-layout.md)
+- [The cost of a night in the replicated store](store-throughput.md)
+- [Master recovery](master-recovery.md)
+- [Restarting without the third master](master-exclusion.md)
+- [Cluster clock](cluster-clock.md)
+
+## Commands
+
+- [Meeting the deadline whatever hangs](deadline.md)
+- [A result without the cluster](client-fallback.md)
+- [Exit statuses that a script can act on](exit-statuses.md)
+- [Cold start](cold-start.md)
+
+## Measurements of releases
+
+- [Baseline](baseline.md)
+- [Running on 400 cores and 1,000 machines](scale-runs.md)
+- [Figures of release 0.1.0](figures-0.1.0.md)
+- [Figures of release 0.2.0](figures-0.2.0.md)
