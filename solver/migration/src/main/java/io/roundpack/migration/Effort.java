@@ -10,7 +10,7 @@ import io.roundpack.search.WorkBudget;
 
 /** How much work the migration phase gets, by the size of the fleet and the gap in moves. See journal/move-effort.md. */
 record Effort(int itemCount, boolean limitsMoves) {
-    /** Two attempts leave few ordinary nights to luck. */
+    /** Two attempts leave few ordinary instances to luck. */
     static final int OPENING_COUNT = 2;
 
     private static final int MIN_TASK_COUNT = 4;

@@ -115,7 +115,7 @@ class MigrationProblemTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 400})
-    void nightThatMeetsTheCountingBoundEndsAfterAShortOpening(int slotCount) throws Exception {
+    void instanceThatMeetsTheCountingBoundEndsAfterAShortOpening(int slotCount) throws Exception {
         Phase phase = new Phase(createFleet(200, 10, 50));
 
         phase.runAllRounds(slotCount);
