@@ -126,7 +126,10 @@ public final class SearchTaskFunction implements TaskFunction {
                         .setHeuristic(task.getFollowUp().getHeuristic())
                         .setBudget(task.getFollowUp().getBudget())
                         .build(),
-                new SearchState(solution, context.state().lowerBound(), ByteString.EMPTY),
+                new SearchState(
+                        solution,
+                        isOptimal ? solution.objective() : context.state().lowerBound(),
+                        ByteString.EMPTY),
                 result,
                 output.summary(),
                 sharedInputs);

@@ -111,7 +111,7 @@ final class ColumnSearch {
     void diveFromRoot(WorkBudget budget) {
         DiveSearch search = createSearch();
         search.diveFromRoot(budget.createSlice((long) (ROOT_DIVE_SHARE * budget.getRemaining())));
-        search.getPlacement().ifPresent(placement -> findings.offerPlacement(placement, budget));
+        offerPlacement(search, budget);
         improvePlacement(search, budget);
         draft = search.createDraft();
     }
@@ -134,8 +134,15 @@ final class ColumnSearch {
         for (int count = OFFER_COUNT; count > 0 && !budget.isExhausted() && !findings.isOptimal(hostCount); count--) {
             search.improvePlacement(
                     PART_SIZE, findings.computeBound(hostCount), budget.createSlice(budget.getRemaining() / count));
-            search.getPlacement().ifPresent(placement -> findings.offerPlacement(placement, budget));
+            offerPlacement(search, budget);
         }
+    }
+
+    /** A dive uses up its budget and leaves hosts exactly full, so balancing and ordering get their work on top. */
+    private void offerPlacement(DiveSearch search, WorkBudget budget) {
+        WorkBudget extra = new WorkBudget(Long.MAX_VALUE);
+        search.getPlacement().ifPresent(placement -> findings.offerPlacement(placement, extra));
+        budget.charge(extra.getUsed());
     }
 
     ExactPricing createPricing(WorkBudget budget) {

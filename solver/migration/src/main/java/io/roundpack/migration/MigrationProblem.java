@@ -96,13 +96,20 @@ public final class MigrationProblem implements Refinement {
 
     @Override
     public ByteString runTask(SearchState state, ByteString input, long seed, WorkBudget budget) {
+        MigrationTask task = PackingRecords.parseMessage(MigrationTask.parser(), input);
+        if (task.getMethod() == MigrationTask.Method.OPENING
+                && !effort.usesRelaxation()
+                && state.lowerBound() < state.incumbent().objective()) {
+            // The search of a large fleet nearly always goes on to fewer hosts, which discards the plan.
+            return ByteString.EMPTY;
+        }
         MigrationState parsed = parseState(state);
         return new TaskRunner(
                         parsed,
                         createFindings(parsed, state.incumbent(), seed),
                         model,
                         selectMinHostCount(state.incumbent()))
-                .runTask(PackingRecords.parseMessage(MigrationTask.parser(), input), budget)
+                .runTask(task, budget)
                 .toByteString();
     }
 
