@@ -18,8 +18,10 @@ import java.util.function.BinaryOperator;
 
 /** Selects one stored plan for each cluster of a site, so that their sum is the best under the limits on the totals. */
 public final class SitePlans {
-    /** For one total of hosts, the best combination is the first in one of these orders, unless the limit on moves both
-     * binds and needs excess hosts, or binds while moves differ in cost. They then give a good one. */
+    /**
+     * For one total of hosts, the best combination is the first in one of these orders. Where the limit on moves excludes
+     * it, and excess hosts or the costs of moves differ, they only give a good one.
+     */
     private static final List<Comparator<Score>> PARTIAL_ORDERS = List.of(
             Comparator.comparingInt(Score::excessHostCount).thenComparingDouble(Score::cost),
             Comparator.comparingInt(Score::excessHostCount).thenComparingInt(Score::moveCount),
