@@ -44,7 +44,7 @@ public record InputSource(
         return roundedResources.isEmpty()
                 ? Optional.empty()
                 : Optional.of("The demands for " + String.join(", ", roundedResources)
-                        + " have too many digits and are rounded up, by less than 1e-8 of a host. The placement also fits"
+                        + " have too many digits and are rounded, by less than 1e-8 of a host. The placement also fits"
                         + " the exact demands.");
     }
 

@@ -43,7 +43,12 @@ final class HostNameChecks {
      * @param isMovable tests a row number
      */
     static void checkAgents(
-            List<Cell> names, List<Cell> hosts, IntPredicate isMovable, ReadOptions options, InputErrors errors) {
+            String nameHeader,
+            List<Cell> names,
+            List<Cell> hosts,
+            IntPredicate isMovable,
+            ReadOptions options,
+            InputErrors errors) {
         ListMultimap<String, Cell> namesByPattern =
                 MultimapBuilder.linkedHashKeys().arrayListValues().build();
         Map<String, String> shortNames = new HashMap<>();
@@ -64,7 +69,7 @@ final class HostNameChecks {
         }
         Multimaps.asMap(namesByPattern).forEach((pattern, cells) -> {
             if (cells.size() >= MIN_AGENT_COUNT) {
-                String filter = quoteText(cells.get(0).column() + "=" + pattern);
+                String filter = quoteText(nameHeader + "=" + pattern);
                 cells.forEach(cell -> errors.addError(cell.createError(
                         "is named after its host, like VMs on other hosts, so it may be unable to move",
                         ". Pass --agent " + filter + " if they stop with their hosts, --exclude " + filter

@@ -85,6 +85,7 @@ final class UnplannedRows {
         hostCells.ifPresent(cells -> {
             HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors);
             HostNameChecks.checkAgents(
+                    headers.getHeader(ColumnHeaders.NAME),
                     names,
                     cells,
                     row -> roles.isRunning(row) && !roles.isPinned(row) && !removedRows.contains(row),

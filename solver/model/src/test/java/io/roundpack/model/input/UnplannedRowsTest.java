@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -85,6 +86,9 @@ class UnplannedRowsTest {
                         moreRows, createOptions("cpu=10", reading -> reading.setAgents(List.of("name=vsa-*"))))))
                 .containsExactly("a", "b", "c");
         assertThat(readRows(rows, createOptions("cpu=10")).getVms()).hasSize(4);
+        InputOptions mapped = createOptions("cpu=10").withColumns(Map.of("name", "VM"));
+        assertThatThrownBy(() -> readRows(moreRows.replace("name", "VM"), mapped))
+                .hasMessageContaining("--agent \"VM=vsa-*\"");
     }
 
     @Test
