@@ -125,7 +125,7 @@ class VerifyCommandTest {
             migrations.csv   | idle,.*\\n           | ''               | does not take VM         | migrations is 1
             hosts.csv        | h4,keep              | h4,power_off     | hosts.csv differs        | must be keep
             result.json      | (s_lower_bound"\\D*)1 | $12              | is 2, expected 1         |
-            migrations.csv   | ,1\\n                 | ,2               | step is 2, expected 1    | step is 2, expected 1
+            migrations.csv   | ,1,1,1\\n             | ,2,1,1           | step is 2, expected 1    | step is 2, expected 1
             """)
     void rejectsAnEditedFile(
             String fileName,
@@ -158,7 +158,8 @@ class VerifyCommandTest {
     void bothCheckersRejectAnOrderThatCannotBeExecuted(String moves, String expectedMessage) throws IOException {
         copyRun();
 
-        editFile("migrations.csv", "idle,.*", moves.replace(';', '\n'));
+        // The replay comes before the check of the sizes.
+        editFile("migrations.csv", "idle,.*", moves.replace(";", ",1,1\n") + ",1,1");
         editFile("result.json", "(migrations\"\\D*)1", "$1" + moves.split(";", -1).length);
 
         assertThatThrownBy(this::auditCopy).hasMessageContaining(expectedMessage);
