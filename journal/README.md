@@ -21,6 +21,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Prices, dives and a proof for the moves](move-bound.md)
 - [Effort that follows the gap in moves](move-effort.md)
 - [Memory moved](memory-moved.md)
+- [What a planner decides: prices, sites and host failures](planner-decisions.md)
 
 ## Finding placements
 
