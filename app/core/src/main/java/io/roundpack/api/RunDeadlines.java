@@ -23,8 +23,8 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     private static final long MAX_RESERVE_MILLIS = 10_000;
     private static final int RESERVE_DIVISOR = 50;
     private static final int VMS_PER_RESERVE_MILLISECOND = 10;
-    /** The verifier replays the moves of every plan before the result is written. */
-    private static final int VMS_PER_REPLAY_MILLISECOND = 15;
+    /** The verifier replays the moves of every plan before the result is written. A fallback may move every VM. */
+    private static final int VMS_PER_REPLAY_MILLISECOND = 8;
     /** An entry is one demand or one group membership. */
     private static final int ENTRIES_PER_RESERVE_MILLISECOND = 80;
     // A caller of the Java API has no start-up to measure, and its output code is still cold.

@@ -36,6 +36,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +45,11 @@ import org.slf4j.LoggerFactory;
 public final class ResultFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResultFiles.class);
 
-    /** A work unit takes about 10 ns in a client without the optimizing compiler, and may use a third of the time. */
-    private static final int FALLBACK_NANOS_PER_WORK_UNIT = 30;
+    /** In an idle client without the optimizing compiler. A busy one takes several times as long, and times out. */
+    private static final int FALLBACK_NANOS_PER_WORK_UNIT = 10;
+
+    private static final int FALLBACK_TIME_DIVISOR = 3;
+    private static final long MIN_FALLBACK_TIMEOUT_NANOS = 500_000_000;
 
     public static final String RESULT_FILE_NAME = "result.json";
     static final List<String> FILE_NAMES = List.of(
@@ -96,12 +101,16 @@ public final class ResultFiles {
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         ByteString plans = run.readRefinement(round.round());
         if (round.refinement().getCompletedRoundCount() == 0) {
+            long fallbackNanos = remainingTime.toNanos() / FALLBACK_TIME_DIVISOR;
+            CompletableFuture<Void> timeout = new CompletableFuture<Void>()
+                    .orTimeout(Math.max(MIN_FALLBACK_TIMEOUT_NANOS, fallbackNanos), TimeUnit.NANOSECONDS);
             plans = DeliveredPlan.computeContent(
                     workload,
                     problem,
                     run.readIncumbent(round.round()),
                     plans,
-                    remainingTime.toNanos() / FALLBACK_NANOS_PER_WORK_UNIT);
+                    fallbackNanos / FALLBACK_NANOS_PER_WORK_UNIT,
+                    timeout::isDone);
         }
         return checkPlan(workload, plans, OptionalInt.empty());
     }

@@ -104,7 +104,7 @@ public final class WarmUp {
                     workload,
                     problem,
                     DeliveredPlan.computeContent(
-                            workload, problem, run.readIncumbent(0), ByteString.EMPTY, Long.MAX_VALUE));
+                            workload, problem, run.readIncumbent(0), ByteString.EMPTY, Long.MAX_VALUE, () -> false));
             PlanCheck.checkFiles(delivered);
             RootPrices.formatCertificate(workload.getInstance(), run.readRootCertificate(0));
             ReportHtml.formatReport(RunReports.createReport(

@@ -1,6 +1,7 @@
 package io.roundpack.search;
 
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A deterministic substitute for a timer. One work unit is about one nanosecond on the reference core. */
@@ -9,20 +10,27 @@ public final class WorkBudget {
 
     private final @Nullable WorkBudget parent;
     private final long limit;
+    private final BooleanSupplier isTimedOut;
     private long used;
 
     public WorkBudget(long limit) {
-        this(null, limit);
+        this(limit, () -> false);
     }
 
-    private WorkBudget(@Nullable WorkBudget parent, long limit) {
+    /** Nothing remains once {@code isTimedOut} holds. That is not deterministic, so no task may use it. */
+    public WorkBudget(long limit, BooleanSupplier isTimedOut) {
+        this(null, limit, isTimedOut);
+    }
+
+    private WorkBudget(@Nullable WorkBudget parent, long limit, BooleanSupplier isTimedOut) {
         this.parent = parent;
         this.limit = limit;
+        this.isTimedOut = isTimedOut;
     }
 
     /** Returns a budget of at most {@code units} whose charges also count against this one. */
     public WorkBudget createSlice(long units) {
-        return new WorkBudget(this, Math.min(units, getRemaining()));
+        return new WorkBudget(this, Math.min(units, getRemaining()), isTimedOut);
     }
 
     public void charge(long units) {
@@ -41,7 +49,7 @@ public final class WorkBudget {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("The task attempt was interrupted.");
         }
-        return used >= limit;
+        return used >= limit || isTimedOut.getAsBoolean();
     }
 
     public long getUsed() {
@@ -49,6 +57,6 @@ public final class WorkBudget {
     }
 
     public long getRemaining() {
-        return Math.max(0, limit - used);
+        return isTimedOut.getAsBoolean() ? 0 : Math.max(0, limit - used);
     }
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
 /**
@@ -37,12 +38,18 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
      * Without current hosts it only balances the free capacity, which saves moves in the next run.
      *
      * @param maxBudget limits the search for few moves
+     * @param isTimedOut ends that search early
      */
     public static ByteString computeContent(
-            Workload workload, ProblemRecord stored, Solution incumbent, ByteString content, long maxBudget) {
+            Workload workload,
+            ProblemRecord stored,
+            Solution incumbent,
+            ByteString content,
+            long maxBudget,
+            BooleanSupplier isTimedOut) {
         if (workload.hasCurrentHosts()) {
             return new MigrationProblem(completeRecord(workload, stored))
-                    .computeFallback(incumbent, content, maxBudget);
+                    .computeFallback(incumbent, content, maxBudget, isTimedOut);
         }
         int[] hosts = PackingRecords.toHosts(incumbent.content());
         HeadroomBalancer.balanceHosts(new Fleet(stored), hosts, new SeededRandom(0), new WorkBudget(BALANCING_BUDGET));

@@ -22,6 +22,7 @@ import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Finds executable plans with few moves, on the incumbent's host count and above. See journal/migration-phase.md. */
@@ -135,11 +136,13 @@ public final class MigrationProblem implements Refinement {
      * Adds to {@code content} the plans of very short repairs, which the caller's thread runs.
      *
      * @param maxBudget lowers their work, down to a fixed minimum
+     * @param isTimedOut ends them early
      */
-    public ByteString computeFallback(Solution incumbent, ByteString content, long maxBudget) {
+    public ByteString computeFallback(
+            Solution incumbent, ByteString content, long maxBudget, BooleanSupplier isTimedOut) {
         SearchState state = new SearchState(incumbent, 0, content);
         WorkBudget budget = new WorkBudget(
-                MIN_FALLBACK_BUDGET + Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount()));
+                MIN_FALLBACK_BUDGET + Math.min(maxBudget, FALLBACK_BUDGET_PER_ITEM * fleet.getItemCount()), isTimedOut);
         ByteString task =
                 createSelector(parseState(state), incumbent, 1).selectFallback().toByteString();
         return mergeResults(state, List.of(runTask(state, task, 0, budget))).content();

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +56,7 @@ class MigrationPhaseTest {
         return WorkloadReader.readWorkload(Files.writeString(directory.resolve("vms.csv"), HEADER + rows), options);
     }
 
-    /** Returns the committed plan, after replaying it and the client's fallback with the least and the most work. */
+    /** Returns the committed plan, after replaying it and the client's fallback with the least and the most work, and a timeout. */
     private static DeliveredPlan solveWorkload(Workload workload, MoveLimits limits, long budget) throws Exception {
         ProblemRecord problem = MigrationRecords.createProblemRecord(workload, limits);
         InMemoryRunStore store = new InMemoryRunStore();
@@ -70,7 +71,21 @@ class MigrationPhaseTest {
             var unused = replayContent(
                     workload,
                     problem,
-                    DeliveredPlan.computeContent(workload, problem, outcome.incumbent(), ByteString.EMPTY, maxBudget));
+                    DeliveredPlan.computeContent(
+                            workload, problem, outcome.incumbent(), ByteString.EMPTY, maxBudget, () -> false));
+        }
+        for (int timeoutPollCount : new int[] {0, 20}) {
+            AtomicInteger pollCount = new AtomicInteger();
+            var unused = replayContent(
+                    workload,
+                    problem,
+                    DeliveredPlan.computeContent(
+                            workload,
+                            problem,
+                            outcome.incumbent(),
+                            ByteString.EMPTY,
+                            Long.MAX_VALUE,
+                            () -> pollCount.getAndIncrement() >= timeoutPollCount));
         }
         return replayContent(
                 workload,
