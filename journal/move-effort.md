@@ -48,3 +48,37 @@ and round 2 searched it again, often in under a millisecond.
 | A bound tree that opens and is proven in one round | A new rule of the ledger |
 | Trust the prover's own search | It changes prices as it goes, and a heuristic must not raise a bound |
 | After its heuristic, a task of round 1 searches the proposed certificate's tree anew and closes the root | Chosen. The ledger already knew a task that closes the root with a certificate, so the verifier is unchanged |
+
+## Result
+
+`bench/migration-week` on all 27 shapes of seed 37, which was not used for tuning, with `--workers 8` and a deadline of 60 s. The builds alternated on
+otherwise idle 8-core virtual machines, one run each, and each ran its own week. This build was 62e5d7e with a memory share of 0.12. Times are medians.
+
+| Measure | 0.2.0 | Now | Target |
+|---|---|---|---|
+| All 189 nights: hosts; moved VMs; their bound | 22,027; 21,828; 10,905 | 22,027; 20,827; 15,580 | No more moves |
+| The same: temporary hosts; mean worker-seconds | 68; 36 | 88; 60 | |
+| Nights with at most 30 moves | 94 | 89 | |
+| Their worker-seconds and wall time, with cold local workers | 25.8 and 5.5 s | 4.6 and 3.6 s | 5, and half the time: **missed** |
+| Those with a move that are proven minimal; within 5 worker-seconds | 14 and 7 of 92 | 52 and 39 of 88 | Half within that cost: **missed** with cold workers |
+| 84 of this build's such nights, for both builds on a running cluster of 8: moves | 1,066 | 1,040 | No more |
+| The same: worker-seconds and wall time | 19.3 and 4.2 s | 3.0 and 2.6 s | |
+| The same: proven minimal within 5 worker-seconds | 11 of 83 | 46 of 83 | Half |
+| Planned for 400 workers, on 8 cores: worker-seconds on 30 of them | 87.8 | 4.3 | 5 |
+| With a launch delay of 30 s: nights with one job | Not run; 4 of 84 without a delay | 84 of 84, at 20 worker-seconds | Half |
+
+The 13 nights of [move-bound.md](move-bound.md), which were used for tuning, moved 2,701 VMs by default (2,714 rows), 14% fewer than 0.2.0's 3,157, and their
+bound is 2,564, or 95%. They took 3 to 435 worker-seconds. `verify --full` took 1 to 11 s on twelve of them and 49 s on steady `series-noise`: a count tree that is
+searched again with other pseudo-costs can be far larger.
+
+**Wall time.** A night that meets the counting bound still takes 2.3 s of start-up, host search and output. The rest is mostly a cold opening, which runs at half speed. A
+warm-up thread for its kernels was written and dropped without a measurement.
+
+**The next night pays for a tight plan.** On several shapes, nights 2 to 7 moved more than 0.2.0's, such as 228 for 127 on `workers-pools`. One cause was that a dive's
+result got no work for balancing. Fixing that gained little in a repeat of 14 shapes (`workers-large-pools`: 87 to 73, against 54). Balancing may only swap VMs that move
+anyway, and a plan with fewer moves leaves it fewer. A price on full hosts inside the dive is untried.
+
+**`analytics` gained nothing:** 5,406 rows in its week against 5,288, since no dive completes there.
+
+**Short deadlines are mixed.** Four tight nights at 12 s had 1,090 rows against 1,144, but three of them were up to 9% worse: a shortened dive often stays incomplete. One
+night of 10,000 VMs at equal time and hosts had 7,249 against 6,943, because its follow-up took 2 s and was discarded. A large fleet's follow-up now waits for a proven host count.
