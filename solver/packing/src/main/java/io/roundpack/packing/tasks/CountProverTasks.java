@@ -22,6 +22,9 @@ final class CountProverTasks implements TaskKind {
     private static final double PROOF_WORK_RATIO = 2;
     private static final int MIN_TASK_COUNT = 2;
 
+    /** Most trees fit once the LP has had this many rounds. */
+    private static final int NARROW_ROUND_COUNT = 3;
+
     @Override
     public String getName() {
         return "count_prover";
@@ -32,6 +35,24 @@ final class CountProverTasks implements TaskKind {
         return context.getClaimedBound() + (context.needsProposal() ? 1 : 0);
     }
 
+    /** The trees of equal prices differ a hundredfold in size, so more and longer attempts find one that fits. */
+    private static boolean needsMoreAttempts(PlanningContext context) {
+        CountProverRecord history = context.hints().getCountProver();
+        return context.needsProposal()
+                && history.getHasUnfinishedTree()
+                && !history.getLacksCatalogue()
+                && history.getRoundCount() >= NARROW_ROUND_COUNT;
+    }
+
+    @Override
+    public long getMinBudget(PlanningContext context) {
+        int failedRoundCount = context.hints().getCountProver().getFailedRoundCount();
+        double share = Math.min(1, StrictMath.pow(2, failedRoundCount - NARROW_ROUND_COUNT));
+        return needsMoreAttempts(context)
+                ? context.scaleBudget(share * context.parameters().getMaxBudget())
+                : 0;
+    }
+
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
         int maxCount = context.hints().getCountProver().getFailedRoundCount() > 2
@@ -39,7 +60,7 @@ final class CountProverTasks implements TaskKind {
                 : Math.max(MIN_TASK_COUNT, slotCount / 4);
         round.addTasks(
                 TaskInput.newBuilder().setCountProver(ProofGoal.newBuilder().setMinBound(selectMinBound(context))),
-                Math.min(slotCount, maxCount));
+                needsMoreAttempts(context) ? slotCount : Math.min(slotCount, maxCount));
     }
 
     @Override

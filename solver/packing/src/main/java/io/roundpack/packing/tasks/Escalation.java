@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.packing.dive.StagedDive;
 import io.roundpack.packing.hints.CountProverRecord;
 import io.roundpack.packing.hints.Phase;
@@ -42,7 +43,10 @@ public final class Escalation {
             new Rule(PACKING_TREE, Escalation::mayBranchWithPricing, Escalation::computePackingTreeWeight),
             new Rule(OPENING, context -> context.getPhase() == Phase.OPENING, 1),
             new Rule(ROOT_LP, context -> context.getPhase() == Phase.RELAXATION, 1),
-            new Rule(ROOT_LP, context -> isLateSearch(context) && needsBetterPrices(context), 1),
+            new Rule(
+                    ROOT_LP,
+                    context -> isLateSearch(context) && needsBetterPrices(context),
+                    Escalation::computeLpWeight),
             new Rule(ROOT_LP, Escalation::isLateSearch, 0.1),
             // In the early search, count provers improve the LP too, if the VMs have size classes.
             new Rule(ROOT_LP, context -> context.getPhase() == Phase.SEARCH && lacksCatalogue(context), 0.2),
@@ -57,6 +61,7 @@ public final class Escalation {
     /** The search rounds that are left to the kinds whose rounds do not build on each other. */
     private static final int EARLY_ROUND_COUNT = 2;
 
+    private static final double FULL_LP_DRIFT_SHARE = 0.01;
     private static final double MIN_LARGE_PATTERN_SIZE = 7.5;
 
     /** With fewer VMs, a member has too few hosts to share. */
@@ -111,6 +116,13 @@ public final class Escalation {
     /** Better prices have far smaller trees. */
     private static boolean needsBetterPrices(PlanningContext context) {
         return context.mayImproveBound() && context.hints().getCountProver().getHasUnfinishedTree();
+    }
+
+    /** The LP earns its slots by how far its last round moved it, relative to its excess over the bound. */
+    private static double computeLpWeight(PlanningContext context) {
+        double driftShare = context.getLpDrift()
+                / (context.getLpEstimate() - context.state().lowerBound());
+        return Doubles.constrainToRange(driftShare / FULL_LP_DRIFT_SHARE, 0.2, 1);
     }
 
     private static boolean mayBranchOnPools(PlanningContext context) {

@@ -25,6 +25,9 @@ final class PricingProverTasks implements TaskKind {
     /** Each attempt admits a tree that is this many times larger, up to {@code max_tree_seconds}. */
     private static final double TREE_GROWTH = 3;
 
+    /** With more hosts between bound and LP, trees grow from the last proposal's size, so that a run ends on a proven step. */
+    private static final double MIN_STEPWISE_EXCESS = 2;
+
     /** While the bound is this share below the LP, only trees that their prover can search itself are admitted. */
     private static final double MAX_INITIAL_GAP = 0.05;
 
@@ -88,6 +91,10 @@ final class PricingProverTasks implements TaskKind {
         if (context.getLpDrift() > MAX_LP_DRIFT_SHARE * excess) {
             workPerSlot = Math.min(workPerSlot, round.getMaxTaskBudget() / 2.0);
         }
+        if (excess > MIN_STEPWISE_EXCESS) {
+            double stepWork = history.getStepWork() / context.limits().slotCount();
+            workPerSlot = Math.min(workPerSlot, Math.max(round.getMaxTaskBudget() / 2.0, stepWork));
+        }
         boolean needsCheapBound =
                 history.getFailedRoundCount() == 0 && context.getLpEstimate() > (1 + MAX_INITIAL_GAP) * lowerBound + 1;
         return ProofGoal.newBuilder()
@@ -122,7 +129,11 @@ final class PricingProverTasks implements TaskKind {
         if (summary.getHasPricingAttempt()
                 && conclusion.hints.getProof().getCertificate().getBound() <= conclusion.state.lowerBound()) {
             PricingProverRecord.Builder history = conclusion.hints.getPricingProverBuilder();
-            history.setRoundCount(history.getRoundCount() + 1)
+            double work = summary.hasProposal()
+                    ? summary.getProposal().getWork()
+                    : Math.max(history.getStepWork(), (double) summary.getWork());
+            history.setStepWork(TREE_GROWTH * work)
+                    .setRoundCount(history.getRoundCount() + 1)
                     .setFailedRoundCount(history.getFailedRoundCount() + (summary.hasProposal() ? 0 : 1));
         }
     }
