@@ -8,6 +8,7 @@ import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
+import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ public final class CountProver {
     private int bound;
     private @Nullable CountRepair provenRepair;
     private long provenWork;
+    private BoundCertificate unfinishedCertificate = BoundCertificate.getDefaultInstance();
     private boolean hasCatalogue = true;
 
     /** Creates a prover of bounds above {@code lowerBound}. */
@@ -90,16 +92,25 @@ public final class CountProver {
         budget.charge(200L * columns.size());
         CountRepair repair = new CountRepair(prices, random, pass);
         hasCatalogue = repair.hasCatalogue();
-        if (!repair.repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn)) {
+        boolean isFinished = repair.repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn);
+        int provenBound = prices.computeBound(threshold);
+        if (!isFinished) {
+            if (provenBound > bound && provenBound >= unfinishedCertificate.getBound()) {
+                unfinishedCertificate = repair.createCertificate(provenBound, budget);
+            }
             return false;
         }
-        int provenBound = prices.computeBound(threshold);
         if (provenBound > bound) {
             bound = provenBound;
             provenRepair = repair;
             provenWork = pass.getUsed();
         }
         return true;
+    }
+
+    /** Returns the claim of the highest pass that ran out of budget. Its tree may hold a counterexample. */
+    public Optional<BoundCertificate> getUnfinishedCertificate() {
+        return Optional.of(unfinishedCertificate).filter(certificate -> certificate.getBound() > bound);
     }
 
     /** Returns the certificate of the highest bound, if that is above the initial one. */

@@ -1,7 +1,9 @@
 package io.roundpack.packing.tasks;
 
+import io.roundpack.packing.bound.CountProver;
 import io.roundpack.packing.hints.CountProverRecord;
 import io.roundpack.packing.hints.ProofGoal;
+import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.PackingNode;
@@ -13,13 +15,19 @@ import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 
-/** Alternates the root LP with exact pricing by a count tree, and proposes the highest bound whose tree it has searched. */
+/**
+ * Alternates the root LP with exact pricing by a count tree, and proposes the highest bound whose tree it has searched. Once
+ * provers have failed, it proposes a tree that it could not finish, which the cluster then searches over several rounds.
+ */
 final class CountProverTasks implements TaskKind {
 
     /** A task that starts from the shared LP spends this share of its budget on its first LP, and more on the proof. */
     private static final double FIRST_LP_SHARE = 0.2;
 
     private static final double PROOF_WORK_RATIO = 2;
+    /** The guessed work of an unfinished tree, relative to the task's. */
+    private static final double UNFINISHED_WORK_RATIO = 4;
+
     private static final int MIN_TASK_COUNT = 2;
 
     /** Most trees fit once the LP has had this many rounds. */
@@ -35,7 +43,7 @@ final class CountProverTasks implements TaskKind {
         return context.getClaimedBound() + (context.needsProposal() ? 1 : 0);
     }
 
-    /** The trees of equal prices differ a hundredfold in size, so more and longer attempts find one that fits. */
+    /** The trees of equal prices differ a hundredfold in size, so more attempts find one that fits. */
     private static boolean needsMoreAttempts(PlanningContext context) {
         CountProverRecord history = context.hints().getCountProver();
         return context.needsProposal()
@@ -45,32 +53,32 @@ final class CountProverTasks implements TaskKind {
     }
 
     @Override
-    public long getMinBudget(PlanningContext context) {
-        int failedRoundCount = context.hints().getCountProver().getFailedRoundCount();
-        double share = Math.min(1, StrictMath.pow(2, failedRoundCount - NARROW_ROUND_COUNT));
-        return needsMoreAttempts(context)
-                ? context.scaleBudget(share * context.parameters().getMaxBudget())
-                : 0;
-    }
-
-    @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        int maxCount = context.hints().getCountProver().getFailedRoundCount() > 2
-                ? 1
-                : Math.max(MIN_TASK_COUNT, slotCount / 4);
-        round.addTasks(
-                TaskInput.newBuilder().setCountProver(ProofGoal.newBuilder().setMinBound(selectMinBound(context))),
-                needsMoreAttempts(context) ? slotCount : Math.min(slotCount, maxCount));
+        CountProverRecord history = context.hints().getCountProver();
+        ProofGoal.Builder goal = ProofGoal.newBuilder().setMinBound(selectMinBound(context));
+        int maxCount = history.getFailedRoundCount() > 2 ? 1 : Math.max(MIN_TASK_COUNT, slotCount / 4);
+        if (needsMoreAttempts(context)) {
+            maxCount = slotCount;
+            // The limit grows with the provers' rounds, so a tree of any size is searched in the end.
+            goal.setMaxRoundCount(history.getFailedRoundCount() > 0 ? NARROW_ROUND_COUNT + history.getRoundCount() : 0);
+        }
+        round.addTasks(TaskInput.newBuilder().setCountProver(goal), Math.min(slotCount, maxCount));
     }
 
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
-        new RootLpSolver(task)
-                .proveBound(
-                        input.getCountProver().getMinBound(),
-                        FIRST_LP_SHARE * budget.getRemaining(),
-                        PROOF_WORK_RATIO,
-                        budget);
+        ProofGoal goal = input.getCountProver();
+        double work = (double) budget.getRemaining();
+        CountProver prover =
+                new RootLpSolver(task).proveBound(goal.getMinBound(), FIRST_LP_SHARE * work, PROOF_WORK_RATIO, budget);
+        if (goal.getMaxRoundCount() > 0 && !task.summary.hasProposal()) {
+            prover.getUnfinishedCertificate()
+                    .ifPresent(certificate -> task.summary
+                            .getProposalBuilder()
+                            .setCertificate(certificate)
+                            .setWork(UNFINISHED_WORK_RATIO * work)
+                            .setMaxRoundCount(goal.getMaxRoundCount()));
+        }
     }
 
     @Override
@@ -95,6 +103,11 @@ final class CountProverTasks implements TaskKind {
                     .setLacksCatalogue(summary.getCountProver().getLacksCatalogue())
                     .setFailedRoundCount(
                             summary.getCountProver().getFailedRoundCount() * (history.getFailedRoundCount() + 1));
+        }
+        RootProof proof = conclusion.hints.getProof();
+        if (proof.hasMaxRoundCount() && proof.getCertificate().getBound() > conclusion.state.lowerBound()) {
+            // If that tree fails, a round without unfinished proposals lets the weaker, searched ones through.
+            conclusion.hints.getCountProverBuilder().clearFailedRoundCount();
         }
     }
 }

@@ -69,9 +69,9 @@ final class RootLpSolver {
     /**
      * Improves the root LP, rounds it and proves its bound, until placement and bound meet. Unconverged prices have huge
      * trees, so an attempt gets only {@code proofWorkRatio} times the work of the LP before it. Without size classes, a small
-     * pricing tree is tried instead.
+     * pricing tree is tried instead. Returns the prover of the count trees.
      */
-    void proveBound(int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
+    CountProver proveBound(int minBound, double firstLpWork, double proofWorkRatio, WorkBudget budget) {
         CountProver prover = new CountProver(task.root, minBound - 1, task.random);
         boolean isFinished;
         boolean isLast;
@@ -107,6 +107,7 @@ final class RootLpSolver {
                 .setHasUnfinishedTree(!isFinished)
                 .setLacksCatalogue(lacksCatalogue)
                 .setFailedRoundCount(proposal.isPresent() ? 0 : 1);
+        return prover;
     }
 
     /** Adds the solution to the task's summary. */

@@ -24,7 +24,7 @@ final class RootTreeTasks implements TaskKind {
         return "root_tree";
     }
 
-    /** No prover proposes a tree above {@code max_tree_seconds}. */
+    /** No prover proposes a tree above {@code max_tree_seconds}, and one of unknown size has a limit on its rounds. */
     @Override
     public boolean isWithinReach(PlanningContext context) {
         return true;
@@ -64,6 +64,11 @@ final class RootTreeTasks implements TaskKind {
                 .anyMatch(tree -> tree.definition().equals(definition));
         if (proof.getCertificate().getBound() <= lowerBound) {
             hints.clearProof();
+        } else if (isOpen && proof.hasMaxRoundCount() && proof.getOpenRoundCount() + 1 >= proof.getMaxRoundCount()) {
+            hints.clearProof();
+            conclusion.frontier.boundTrees().stream()
+                    .filter(tree -> tree.definition().equals(definition))
+                    .forEach(conclusion.abandonedTrees::add);
         } else if (isOpen) {
             hints.getProofBuilder().setOpenRoundCount(proof.getOpenRoundCount() + 1);
         } else if (proof.hasOpenRoundCount()) {
@@ -82,7 +87,7 @@ final class RootTreeTasks implements TaskKind {
         }
     }
 
-    /** A prover searches a count tree before it proposes it, so only pricing trees are repaired. */
+    /** Only pricing trees are repaired. A count tree's counterexample goes to the LP of the next provers. */
     private static void handleRefutation(Conclusion conclusion) {
         RootProof proof = conclusion.hints.getProof();
         if (proof.getRepairCount() >= MAX_REPAIR_COUNT

@@ -36,7 +36,8 @@ final class StagedDiveTasks implements TaskKind {
 
     @Override
     public void planTasks(PlanningContext context, int slotCount, RoundDraft round) {
-        round.addTasks(TaskInput.newBuilder().setStagedDive(NoInput.getDefaultInstance()), slotCount);
+        round.addLongTasks(
+                TaskInput.newBuilder().setStagedDive(NoInput.getDefaultInstance()), slotCount, getMinBudget(context));
     }
 
     @Override

@@ -1,17 +1,21 @@
 package io.roundpack.packing.strategy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
+import io.roundpack.packing.count.CountTree;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.RandomInstances;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.tasks.Escalation;
 import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.BoundTree;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.RoundConclusion;
 import io.roundpack.search.RoundLimits;
@@ -168,6 +172,63 @@ class StrategyTest {
                 summary);
 
         assertThat(SearchHints.parseFrom(conclusion.hints()).getStalledWork()).isEqualTo(expectedWork);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1, false, 7, 0", "3, 0, false, 29, 0", "4, 3, false, 29, 7", "4, 3, true, 1, 0"})
+    void countProversWithSizeClassesWidenAndProposeUnfinishedTreesAfterFailures(
+            int roundCount,
+            int failedRoundCount,
+            boolean lacksCatalogue,
+            int expectedTaskCount,
+            int expectedMaxRoundCount)
+            throws IOException {
+        RoundRequest request = planRound(8, 64, 0, 199, """
+                phase: SEARCH search_round_count: 2 root_lp {objective: 199.5 previous_objective: 199.5}
+                pricing_prover {failed_round_count: 2}
+                count_prover {has_unfinished_tree: true round_count: %s failed_round_count: %s lacks_catalogue: %s}
+                """.formatted(roundCount, failedRoundCount, lacksCatalogue));
+
+        assertThat(request.heuristics().stream()
+                        .filter(task -> task.kind().equals("count_prover"))
+                        .count())
+                .isCloseTo(expectedTaskCount, within(1L));
+        assertThat(TaskInput.parseFrom(request.heuristics().get(0).input())
+                        .getCountProver()
+                        .getMaxRoundCount())
+                .isEqualTo(expectedMaxRoundCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"190, 3e10", "199, 9.72e11"})
+    void pricingTreesGrowStepwiseWhileWeakerBoundsRemain(int lowerBound, double expectedMaxWork) throws IOException {
+        RoundRequest request = planRound(10, 8, 0, lowerBound, """
+                phase: SEARCH root_lp {objective: 199.5 previous_objective: 199.5} count_prover {lacks_catalogue: true}
+                pricing_prover {round_count: 5 step_work: 3e10}
+                """);
+
+        TaskInput input = TaskInput.parseFrom(request.heuristics().get(0).input());
+        assertThat(input.getPricingProver().getMaxWork()).isEqualTo(expectedMaxWork);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, PROOF, 0", "6, SEARCH, 1"})
+    void anUnfinishedCountTreeIsAbandonedAfterItsRounds(
+            int openRoundCount, Phase expectedPhase, int expectedAbandonedCount) throws IOException {
+        SearchHints hints = TextFormat.parse("""
+                root_lp {iteration_count: 50} count_prover {failed_round_count: 3}
+                proof {certificate {bound: 200 prices {count_branching {}}} max_round_count: 7 open_round_count: %s}
+                """.formatted(openRoundCount), SearchHints.class);
+        BoundTree tree = new BoundTree(
+                List.of(), 200, hints.getProof().getCertificate().toByteString(), CountTree.ROOT_CHILDREN);
+
+        RoundConclusion conclusion = strategy.concludeRound(
+                createState(199), hints, new FrontierSummary(1, List.of(tree)), TaskSummary.getDefaultInstance());
+
+        SearchHints next = SearchHints.parseFrom(conclusion.hints());
+        assertThat(next.getPhase()).isEqualTo(expectedPhase);
+        assertThat(next.getCountProver().getFailedRoundCount()).isZero();
+        assertThat(conclusion.abandonedTrees()).hasSize(expectedAbandonedCount);
     }
 
     @Test
