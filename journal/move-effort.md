@@ -75,10 +75,12 @@ searched again with other pseudo-costs can be far larger.
 warm-up thread for its kernels was written and dropped without a measurement.
 
 **The next night pays for a tight plan.** On several shapes, nights 2 to 7 moved more than 0.2.0's, such as 228 for 127 on `workers-pools`. One cause was that a dive's
-result got no work for balancing. Fixing that gained little in a repeat of 14 shapes (`workers-large-pools`: 87 to 73, against 54). Balancing may only swap VMs that move
+result got no work for balancing. Fixing that gained little in a repeat of 24 shapes (16,973 moved VMs against 17,834 in 0.2.0; `workers-large-pools`: 87 to 73, against 54). Balancing may only swap VMs that move
 anyway, and a plan with fewer moves leaves it fewer. A price on full hosts inside the dive is untried.
 
 **`analytics` gained nothing:** 5,406 rows in its week against 5,288, since no dive completes there.
 
 **Short deadlines are mixed.** Four tight nights at 12 s had 1,090 rows against 1,144, but three of them were up to 9% worse: a shortened dive often stays incomplete. One
-night of 10,000 VMs at equal time and hosts had 7,249 against 6,943, because its follow-up took 2 s and was discarded. A large fleet's follow-up now waits for a proven host count.
+night of 10,000 VMs at equal time and hosts had 7,249 against 6,943, because its follow-up took 2 s and was discarded; two others had 6,610 against 6,736
+and 3,432 against 3,426. A large fleet's follow-up now waits for a proven host count, and that night on 836 hosts then had 3,056 against 3,061. At 6 s, two nights had
+958 rows against 662, because the shortened opening spread its work over all steps. It now only anneals: with 0.4 s, those four nights leave it with 1,286 rows, not 1,704.

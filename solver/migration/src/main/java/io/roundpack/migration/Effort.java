@@ -27,6 +27,8 @@ record Effort(int itemCount, boolean limitsMoves) {
     private static final long ROUND_WORK_PER_ITEM = 3_000_000;
     private static final long MAX_ROUND_WORK = 6 * WorkBudget.UNITS_PER_SECOND;
     private static final long MIN_WORK = WorkBudget.UNITS_PER_SECOND / 50;
+    private static final long MIN_DIVE_WORK_PER_ITEM = 500_000;
+    private static final int MIN_INCOMPLETE_DIVE_ITEM_COUNT = 200;
     private static final long TOTAL_WORK_PER_ITEM = 600_000_000;
     /** Where a further round would wait for a launch, the opening may take this many times longer. */
     private static final int MAX_OPENING_FACTOR = 4;
@@ -72,6 +74,11 @@ record Effort(int itemCount, boolean limitsMoves) {
 
     static boolean isLargeGap(int cost, int bound) {
         return cost - bound >= Math.max(MIN_LARGE_GAP, MIN_LARGE_GAP_SHARE * cost);
+    }
+
+    /** Returns whether a limit has left a task so little {@code work} that annealing gains more than an incomplete dive. */
+    boolean isTooShortForDives(long work) {
+        return itemCount >= MIN_INCOMPLETE_DIVE_ITEM_COUNT && work < MIN_DIVE_WORK_PER_ITEM * itemCount;
     }
 
     boolean usesRelaxation() {

@@ -26,6 +26,7 @@ final class TaskRunner {
     private static final double PRICED_MEMORY_SHARE = 0.25;
     private static final double LOWER_ROW_SHARE = 0.5;
     private static final double FIRST_ROW_SHARE = 0.6;
+    private static final double SHORT_REPAIR_SHARE = 0.7;
     private static final double COLUMN_SHARE = 0.3;
 
     /** A proof that leaves less of its work has widened its margins. */
@@ -137,7 +138,10 @@ final class TaskRunner {
 
     private void closeGap(int hostCount, boolean prefersProof, WorkBudget budget) {
         annealing.repairPlacements(List.of(hostCount), sliceBudget(budget, REPAIR_SHARE));
-        if (!findings.isOptimal(hostCount)) {
+        if (!findings.isOptimal(hostCount) && new Effort(findings.fleet).isTooShortForDives(budget.getRemaining())) {
+            annealing.repairPlacements(List.of(hostCount), sliceBudget(budget, prefersProof ? SHORT_REPAIR_SHARE : 0));
+            annealing.improvePlan(hostCount, budget);
+        } else if (!findings.isOptimal(hostCount)) {
             Relaxation relaxation = loadRelaxation(hostCount);
             ColumnSearch search = new ColumnSearch(findings, relaxation);
             search.closeGap(prefersProof, budget);
