@@ -84,3 +84,4 @@ anyway, and a plan with fewer moves leaves it fewer. A price on full hosts insid
 night of 10,000 VMs at equal time and hosts had 7,249 against 6,943, because its follow-up took 2 s and was discarded; two others had 6,610 against 6,736
 and 3,432 against 3,426. A large fleet's follow-up now waits for a proven host count, and that night on 836 hosts then had 3,056 against 3,061. At 6 s, two nights had
 958 rows against 662, because the shortened opening spread its work over all steps. It now only anneals: with 0.4 s, those four nights leave it with 1,286 rows, not 1,704.
+That has a price: two more rounds of 0.2 s and 0.13 s then end at 1,242, not 1,179, since they start without prices.

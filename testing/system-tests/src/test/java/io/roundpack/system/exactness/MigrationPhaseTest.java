@@ -169,7 +169,7 @@ class MigrationPhaseTest {
 
     @Test
     void tasksDivideALargeFleetAndGiveEqualPlansEachTime() throws Exception {
-        Workload workload = readWorkload(generateRows(new Random(1), 2400, 600), OPTIONS);
+        Workload workload = readWorkload(generateRows(new Random(1), 3200, 800), OPTIONS);
 
         Plan plan = solveWorkload(workload, MoveLimits.DEFAULT, 20_000_000).plan();
 
