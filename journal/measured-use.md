@@ -42,6 +42,9 @@ A round has no order among its tasks, so a chain of stages advances by one stage
 round. Shorter tasks in rounds of 6 s would cost the same depth, and be too short for a dive or a prover. So the rounds grow
 instead, and only after the search has stalled: until then a result is worth more than the idle slots, which cost no worker time.
 
+On 64 real cores, with `horizon_seconds=30` so that the night stalls after 7 s, a run of 107 s had 91% utilization, and 94% to 98% in its
+rounds of 20 to 33 s. We ran neither 400 real cores nor real kills.
+
 The staged dive is divided in the same way, down to 3 s. Its nights are not simulated: a run on `measured-bind5-k08-s306` did not end
 in ten minutes, probably because the benchmark runs real tasks while a proof is open.
 
@@ -69,6 +72,7 @@ We read that as a case for more and longer attempts, and expected a tree from an
 
 An unfinished pass has already spent its discounts, and its certificate has the whole remaining slack in its threshold. Its tree often
 closes in less work than the pass had taken. It needs no new proof rule. The 129 s are from a prototype without a limit on the rounds.
+64 workers prove `cloud-groups` in 86 s. Its proofs are slow to check: `solve` left them `owed` after 28 to 45 s.
 Of the 54 fleets of 1,000 VMs of seeds 21 and 22, 53 keep their digests, and one takes 15 s of work instead of 14.
 
 Not built: a repair pass of a count tree over many tasks, for cases like `dedicated-overhead`. Each task would take open paths from the
@@ -81,6 +85,7 @@ weight follows its drift. We did not measure the two apart.
 | Hosts / bound after 300 s | Before | After |
 |---|---|---|
 | Seed 4, 8 workers | 2,048 / 2,032 | 2,047 / 2,037 |
+| Seed 4, 64 workers, ended at 242 s | Not run | 2,047 / 2,040 from 117 s on |
 | Seed 21, 8 workers | 2,133 / 2,123 | 2,131 / 2,125 |
 | Seed 21, 64 workers | 2,131 / 2,127 | Not run |
 
