@@ -67,7 +67,7 @@ public final class PlanRisks {
         if (spareCount > 0) {
             text.append(
                     plans.size() == 1
-                            ? " One spare host makes it all."
+                            ? " One more empty host makes it all."
                             : " Spare hosts that make it all: " + spareCount + ", at most one in each cluster.");
         }
         if (pinnedCount > 0) {

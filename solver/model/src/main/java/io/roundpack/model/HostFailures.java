@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What happens after a plan if one host that runs VMs fails. A failure is absorbed if the host's VMs can restart on the
  * other hosts that are on, within their {@link Resource#computeLoadLimit} and all groups, while no other VM moves.
- * Pinned VMs and their affinity groups cannot restart elsewhere, and stay down in any case.
+ * Stopped VMs keep their storage. Pinned VMs and their affinity groups cannot restart elsewhere, and stay down in any case.
  *
  * @param absorbedCount the hosts for which such a restart was found
  * @param unabsorbedHosts those for which an exhaustive search found none
@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record HostFailures(
         int absorbedCount, List<String> unabsorbedHosts, List<String> undecidedHosts, int pinnedHostCount) {
-    /** Returns a number of further spare hosts with which every failure is absorbed: any host's VMs fit an empty one. */
+    /** Returns a number of further empty hosts with which every failure is absorbed: any host's VMs fit an empty one. */
     public int countMissingSpares() {
         return unabsorbedHosts.isEmpty() && undecidedHosts.isEmpty() ? 0 : 1;
     }

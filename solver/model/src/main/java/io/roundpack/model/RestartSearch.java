@@ -1,14 +1,23 @@
 package io.roundpack.model;
 
+import static com.google.common.collect.ImmutableListMultimap.toImmutableListMultimap;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides for each host of a plan whether its items fit the free capacity of the others. verify repeats the search, so a
@@ -22,7 +31,7 @@ final class RestartSearch {
     private record Candidates(int item, int[] hosts) {}
 
     private final Instance instance;
-    /** By host, then dimension. */
+    /** By host, then dimension. The spare hosts follow those of the placement. */
     private final long[][] freeCapacities;
 
     private final List<Set<Integer>> groupsByHost = new ArrayList<>();
@@ -32,9 +41,13 @@ final class RestartSearch {
     private RestartSearch(Plan plan, int[] pinnedHosts) {
         Workload workload = plan.getWorkload();
         instance = workload.getInstance();
-        freeCapacities = new long[plan.getHostCount()][];
+        Set<String> hostNames = new LinkedHashSet<>(plan.getHostNames());
+        Stream.of(HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD)
+                .map(plan::listHosts)
+                .forEach(hostNames::addAll);
+        freeCapacities = new long[hostNames.size()][];
         long[] plannedLimits = listLoadLimits(workload.getResources());
-        for (String name : plan.getHostNames()) {
+        for (String name : hostNames) {
             List<Resource> resources = workload.getHostResources(name);
             freeCapacities[groupsByHost.size()] =
                     resources.equals(workload.getResources()) ? plannedLimits.clone() : listLoadLimits(resources);
@@ -49,6 +62,32 @@ final class RestartSearch {
                 unpinnedItemsByHost.get(host).add(item);
             }
         }
+        Streams.forEachPair(
+                hostNames.stream().map(groupStoppedVms(plan)::get),
+                Arrays.stream(freeCapacities),
+                (vms, capacities) -> subtractStorage(vms, workload.getResources(), capacities));
+    }
+
+    /** Returns the stopped VMs by the host that stores them after the plan. */
+    private static ListMultimap<String, UnplannedVm> groupStoppedVms(Plan plan) {
+        return plan.listUnplannedActions().stream()
+                .filter(action -> action.vm().kind() == UnplannedVm.Kind.STOPPED && !action.lacksTarget())
+                .collect(toImmutableListMultimap(
+                        action -> requireNonNullElse(
+                                action.targetHost(), action.vm().host()),
+                        UnplannedAction::vm));
+    }
+
+    private static void subtractStorage(List<UnplannedVm> vms, List<Resource> resources, long[] capacities) {
+        for (UnplannedVm vm : vms) {
+            Arrays.setAll(capacities, dimension -> {
+                Resource resource = resources.get(dimension);
+                BigDecimal free = resource.toQuantity(BigInteger.valueOf(capacities[dimension]));
+                return resource.scaleQuantity(
+                                free.subtract(vm.demands().get(dimension)).max(BigDecimal.ZERO))
+                        .longValueExact();
+            });
+        }
     }
 
     private static long[] listLoadLimits(List<Resource> resources) {
@@ -59,13 +98,11 @@ final class RestartSearch {
         int[] pinnedHosts = plan.getWorkload().computePinnedItemHosts();
         List<String> unabsorbedHosts = new ArrayList<>();
         List<String> undecidedHosts = new ArrayList<>();
-        if (plan.getWorkload().getSpareHostCount() == 0) {
-            RestartSearch search = new RestartSearch(plan, pinnedHosts);
-            for (int host = 0; host < plan.getHostCount(); host++) {
-                if (!search.canRestartItems(host)) {
-                    (search.remainingWork < 0 ? undecidedHosts : unabsorbedHosts)
-                            .add(plan.getHostNames().get(host));
-                }
+        RestartSearch search = new RestartSearch(plan, pinnedHosts);
+        for (int host = 0; host < plan.getHostCount(); host++) {
+            if (!search.canRestartItems(host)) {
+                (search.remainingWork < 0 ? undecidedHosts : unabsorbedHosts)
+                        .add(plan.getHostNames().get(host));
             }
         }
         return new HostFailures(
@@ -98,11 +135,12 @@ final class RestartSearch {
         return hasTotalRoom(contested) && assignItems(contested);
     }
 
+    /** The spare hosts come first, so that the search needs no backtracking if one of them has room for all items. */
     private int[] listCandidateHosts(int item, int failedHost, int maxCount) {
         int[] groups = instance.copyConflictGroups(item);
         int[] hosts = new int[Math.min(maxCount, freeCapacities.length)];
         int count = 0;
-        for (int host = 0; host < freeCapacities.length && count < hosts.length; host++) {
+        for (int host = freeCapacities.length - 1; host >= 0 && count < hosts.length; host--) {
             if (host != failedHost
                     && fitsHost(item, host)
                     && (groups.length == 0 || Arrays.stream(groups).noneMatch(groupsByHost.get(host)::contains))) {

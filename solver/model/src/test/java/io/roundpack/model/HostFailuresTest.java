@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HostFailuresTest {
     private static final String HEADER = "name,cpu,memory,anti_affinity_group,affinity_group,pinned,current_host\n";
@@ -89,6 +91,37 @@ class HostFailuresTest {
                 .isEqualTo(new HostFailures(1, List.of("h1", "h3"), List.of(), 0));
     }
 
+    private static HostFailures analyzeStorage(String rows, int spareCount, String... hostByVm) {
+        Workload workload = WorkloadFixture.readCsv(
+                "name,cpu,disk,state,current_host\n" + rows.replace('/', '\n'),
+                InputOptions.forHost(Map.of("cpu", "100", "disk", "100")).withSpareHosts(spareCount));
+        return new Plan(workload, List.of(hostByVm)).getHostFailures();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40,2", "40.5,1"})
+    void aRestartCannotUseTheStorageOfAStoppedVm(String storage, int expectedCount) {
+        String rows = "a,1,30,running,h1/b,1,30,running,h2/s,1," + storage + ",stopped,h2";
+
+        assertThat(analyzeStorage(rows, 0, "h1", "h2").absorbedCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void aRelocatedVmTakesStorageFromItsTarget() {
+        String rows = "a,1,10,running,h1/b,1,40,running,h2/c,1,40,running,h3/s,1,70,stopped,h3";
+
+        assertThat(analyzeStorage(rows, 0, "h1", "h2", "h2").unabsorbedHosts()).containsExactly("h2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0", "2,2"})
+    void aSpareThatStoresAStoppedVmIsNotEmpty(int spareCount, int expectedCount) {
+        String rows = "a,60,50,running,h1/b,60,50,running,h2/c,1,1,running,h3/s,1,90,stopped,h3";
+
+        assertThat(analyzeStorage(rows, spareCount, "h1", "h2", "h2").absorbedCount())
+                .isEqualTo(expectedCount);
+    }
+
     @Test
     void aSearchThatReachesItsLimitDecidesNothing() {
         // Each of 14 hosts has room for one of 15 VMs, and for half of another.
@@ -100,5 +133,7 @@ class HostFailuresTest {
 
         assertThat(failures).isEqualTo(new HostFailures(14, List.of(), List.of("full"), 14));
         assertThat(failures.countMissingSpares()).isEqualTo(1);
+        assertThat(keepPlacement(rows.toString(), 1).getHostFailures().absorbedCount())
+                .isEqualTo(15);
     }
 }
