@@ -15,7 +15,8 @@ public enum MigrationPhase {
     /** Returns the state after the last of {@code rounds}, which start with round 0. */
     public static MigrationPhase fromRounds(List<RoundReport> rounds) {
         RefinementRecord last = rounds.get(rounds.size() - 1).refinement();
-        if (!last.getFinished()) {
+        // A small gap also ends a phase whose rounds were all shortened.
+        if (!last.getFinished() || last.getCompletedRoundCount() == 0) {
             return last.getContent().getSize() == 0 ? NOT_RUN : INCOMPLETE;
         }
         // The count restarts with each incumbent. A round that does not raise it is repeated.

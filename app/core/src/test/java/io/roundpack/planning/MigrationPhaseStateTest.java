@@ -18,6 +18,8 @@ class MigrationPhaseStateTest {
         "'', NOT_RUN",
         "0ce, NOT_RUN",
         "0, INCOMPLETE",
+        "0 0f, INCOMPLETE",
+        "0 1f, COMPLETE",
         "1, INCOMPLETE",
         "1c 2f, INCOMPLETE",
         "1 2cf, INCOMPLETE",
