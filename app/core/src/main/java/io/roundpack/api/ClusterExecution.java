@@ -133,20 +133,23 @@ final class ClusterExecution implements Execution {
         }
     }
 
-    /** Does nothing if the store holds a round, or if another build would compute a different one. */
     private synchronized void commitInitialRound(RunFollower follower) {
         try {
-            if (closed || store.countCommits() > 0) {
-                return;
-            }
-            RunSpec spec = submission.freezeRunFile().getDefinition().getSpec();
-            if (spec.getCodeVersion().equals(TaskCode.getVersion())) {
-                LOGGER.warn("The cluster has delivered no round. Computing the initial placement here.");
-                follower.copyInitialRound(DryRun.computeInitialRound(TaskCode.createTaskFunction(), spec));
+            if (!closed && store.countCommits() == 0) {
+                computeInitialRound(
+                        follower, submission.freezeRunFile().getDefinition().getSpec());
             }
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             // The result then names the cluster's failure, which is the cause.
             LOGGER.error("Cannot compute the initial placement", e);
+        }
+    }
+
+    /** Adds round 0 to the empty store of {@code follower}, unless the build of {@code spec} would compute a different one. */
+    static void computeInitialRound(RunFollower follower, RunSpec spec) throws IOException {
+        if (spec.getCodeVersion().equals(TaskCode.getVersion())) {
+            LOGGER.warn("The cluster has delivered no round. Computing the initial placement here.");
+            follower.copyInitialRound(DryRun.computeInitialRound(TaskCode.createTaskFunction(), spec));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.roundpack.api;
 
 import io.roundpack.api.ClusterExecution.StartMode;
+import io.roundpack.engine.StopReason;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
@@ -56,7 +57,12 @@ final class RunFetcher {
                         null);
                 ResultWriter writer = new ResultWriter(setup, setup.createDeadlines());
                 RunFollower follower = new RunFollower(client, runId, directory.getStore(), () -> {});
-                return writer.writeResult(definition, Stop.fromStatus(follower.copyResult()));
+                Stop stop = Stop.fromStatus(follower.copyResult());
+                // A run has no round while it is queued, nor if it was cancelled then.
+                if (directory.getStore().countCommits() == 0 && stop.reason() != StopReason.FAILED) {
+                    ClusterExecution.computeInitialRound(follower, definition.getSpec());
+                }
+                return writer.writeResult(definition, stop);
             }
         }
     }
