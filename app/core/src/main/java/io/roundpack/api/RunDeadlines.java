@@ -27,6 +27,10 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     private static final int VMS_PER_REPLAY_MILLISECOND = 8;
     /** An entry is one demand or one group membership. */
     private static final int ENTRIES_PER_RESERVE_MILLISECOND = 80;
+    /** The output takes up to three times its estimate in a busy client. A short deadline cannot afford all of that. */
+    private static final int OUTPUT_SLACK_FACTOR = 2;
+
+    private static final int MAX_OUTPUT_SLACK_DIVISOR = 20;
     // A caller of the Java API has no start-up to measure, and its output code is still cold.
     private static final long ASSUMED_START_UP_MILLIS = 2500;
     private static final int ASSUMED_START_UP_DIVISOR = 6;
@@ -39,11 +43,13 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
         long startupOverheadMillis = Math.max(
                 Math.min(startUpTime.toMillis(), remainingMillis / 2),
                 Math.min(ASSUMED_START_UP_MILLIS, remainingMillis / ASSUMED_START_UP_DIVISOR));
+        long outputMillis = estimateOutputMillis(workload);
         long reserveMillis = Longs.constrainToRange(
                         Math.max(startupOverheadMillis, remainingMillis / RESERVE_DIVISOR),
                         MIN_RESERVE_MILLIS,
                         MAX_RESERVE_MILLIS)
-                + estimateOutputMillis(workload);
+                + outputMillis
+                + Math.min(OUTPUT_SLACK_FACTOR * outputMillis, Math.max(0, remainingMillis) / MAX_OUTPUT_SLACK_DIVISOR);
         Deadline result = Deadline.after(remainingMillis, MILLISECONDS);
         Deadline cutoff = result.offset(-reserveMillis * 3 / 4, MILLISECONDS);
         return new RunDeadlines(cutoff.offset(-reserveMillis / 4, MILLISECONDS), cutoff, result);
