@@ -120,3 +120,63 @@ the fewest moves for each host count. One input had no placement and was refused
 `check_run.py`, and no bound on hosts or moves, in any row of `trade_offs`, exceeded the optimum. In 36 a certificate exceeded the counting
 bound. The delivered plan's bound equalled the fewest moved VMs in all 121 inputs without rounding, and in 33 of the others. Fleets
 and unequal hosts were read, but were not among these inputs.
+
+# Third review: the opening's proof, follow-ups, unfinished count trees and the planner's claims
+
+This is again the review of a model that had written none of the code. No person has reviewed it.
+
+**Result:** no false bound, no unsafe plan, and no digest that depends on a fault. Two fields of `result.json` claimed too much.
+
+## What the third review read
+
+| Subject | Commits and code |
+|---|---|
+| The opening closes the root | cf90a38a: `PackingTask.closeRoot`, `RoundMerger`, `AuditedRun`, `ProofTasks` |
+| Follow-ups | 656d9b0c, 04283f23, 4c306ac3, b1be5195: `RoundLoop`, `RefinementRounds`, `SearchTaskFunction`, `RoundClock`, `SlotLimit` |
+| Count trees in the frontier | 6f283848, d5037c9b: `CountProver`, `CountRepair`, `CountTree`, `CountSearch`, `RootTreeTasks`, `ProofUpdate` |
+| Pool trees and the width of rounds | The diffs of 388ad968, 8c16f23f, 431a4395, eec64c1f, ed07dac1, 3e524054, and of 28976fef outside `simplex` |
+| Choice of a plan, and its claims | 62e5d7e0, 420e5822, 3e41f96e: `PlanGoal`, `SitePlans`, `TradeOffTable`, `TaskSelector`, `RestartSearch`, `FleetFiles`, `SiteReport`, `TreeForecast` |
+| Fractions | 5f64da7f: `ExactDemands.fitFractions` |
+
+Not read: the simplex code, the annealing and the column generation for moves, which only propose; the report's templates.
+
+## Faults of the third review
+
+Both were reproduced with `solve`.
+
+| Fault | Counterexample | Fix |
+|---|---|---|
+| `absorbed_failures` ignored stopped VMs, and took every spare host for empty | Disks of 100, two VMs of 50 that cannot share a host, and a spare with a stopped VM of 90: "2 of 2" | Spares are searched like other hosts, and stopped VMs keep their storage (6c3f898f) |
+| `migration_phase` was `complete` although every round had been shortened, because a small gap ends the phase | `services-spread.steady` with `--deadline 5s` on a busy machine: a bound of 5 moves instead of 10, and no warning | It is `incomplete` (bc4c8a17) |
+
+## Limits that the third review left
+
+- A phase that ends on shortened rounds with a small gap is final, so `resume` does not improve it.
+- A count prover also proposes a tree that it gave up at its depth limit of 400. The frontier's search has no such limit, so only
+  the limit on its rounds bounds its memory. No run showed that.
+- `fitFractions` argues for the usable capacity only. The load limit and a larger host could be exceeded by the rounding errors, but
+  only if that capacity lies within those errors below a multiple of the fraction.
+- `--fewest-moves` without `--max-hosts` still searches for the fewest hosts to the end, although the plan does not need them.
+
+## Suspicions of the third review that did not hold
+
+| Suspicion | Why not |
+|---|---|
+| An opening closes the root on prices that its heuristic has not finished | It searches the certificate's tree anew, and a refuted or split tree emits nothing |
+| A later build cannot verify such a run, since it cannot replay the task | The certificate is also a stored bound of the root, which any build proves |
+| A plan for an earlier incumbent survives a better one | A manifest inherits the refinement only with an equal incumbent |
+| The clock decides whether follow-ups run | Only in a round that is marked `shortened_for_deadline`. At 1,000 VMs that was so at a deadline of 20 s, and not at 60 s |
+| A false count certificate now reaches the frontier, where no earlier search protects it | A resumed path closes only by `ExactBound` or an empty range, and one refutation ends the tree before its empty frontier could prove it |
+| A site's total bound on moves ignores the hosts that a price keeps on | They are part of each cluster's gap, which `FleetMoveBound` spends |
+| `fitFractions` weakens a bound's argument | It only lowers integers, so d > r - 1 still holds |
+
+## Runs of the third review
+
+- 150 random inputs of 1 to 3 clusters with 5 to 7 VMs each had pins, groups, headroom, spares, `--power-off-price`, `--fewest-moves`,
+  `--max-hosts` and `--max-moves`. A separate enumeration contradicted no bound, answer, exit status or, without spares, count of absorbed
+  failures. 148 plans were the best of all placements under their options; two had one more row for a temporary host. All passed
+  `verify --full` and `check_run.py`.
+- One night of 1,000 VMs, with and without a price, had the same digest and moves with duplicate attempts, with a schedule that kills
+  workers, and after SIGINT or SIGKILL and a resume.
+- Five nights of 1,000 VMs ran with tasks of about 12 ms, so that provers failed and count trees went through the frontier, many without
+  proving their bound. Four ended with a proven tree, and `verify --full` accepted each. No proof at 10,000 VMs was verified.
