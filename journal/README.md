@@ -40,6 +40,8 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Making the root pricing tree small](pricing-tree-size.md)
 - [Count trees](count-tree.md)
 - [A packing tree that closes gaps](pool-tree.md)
+- [The remaining work of a pool tree](pool-tree-estimate.md)
+- [A faster pool tree, and one that fills a cluster](pool-tree-speed.md)
 
 ## The solver's strategy
 
@@ -88,6 +90,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Where drivers run](driver-placement.md)
 - [A run that exhausts a master's memory](driver-memory.md)
 - [Overload on the leader](admission.md)
+- [Midnight on 400 cores](midnight.md)
 - [Many runs on one cluster](many-runs.md)
 - [Short runs beside an open night](short-runs-first.md)
 
