@@ -163,7 +163,7 @@ Both were reproduced with `solve`.
 | Suspicion | Why not |
 |---|---|
 | An opening closes the root on prices that its heuristic has not finished | It searches the certificate's tree anew, and a refuted or split tree emits nothing |
-| A later build cannot verify such a run, since it cannot replay the task | The certificate is also a stored bound of the root, which any build proves |
+| A later build cannot verify such a run, since it cannot replay the task | The certificate is also a stored bound of the root, which any build proves. A run confirmed that |
 | A plan for an earlier incumbent survives a better one | A manifest inherits the refinement only with an equal incumbent |
 | The clock decides whether follow-ups run | Only in a round that is marked `shortened_for_deadline`. At 1,000 VMs that was so at a deadline of 20 s, and not at 60 s |
 | A false count certificate now reaches the frontier, where no earlier search protects it | A resumed path closes only by `ExactBound` or an empty range, and one refutation ends the tree before its empty frontier could prove it |
@@ -172,10 +172,10 @@ Both were reproduced with `solve`.
 
 ## Runs of the third review
 
-- 150 random inputs of 1 to 3 clusters with 5 to 7 VMs each had pins, groups, headroom, spares, `--power-off-price`, `--fewest-moves`,
+- 190 random inputs of 1 to 3 clusters with 5 to 7 VMs each had pins, groups, headroom, spares, `--power-off-price`, `--fewest-moves`,
   `--max-hosts` and `--max-moves`. A separate enumeration contradicted no bound, answer, exit status or, without spares, count of absorbed
-  failures. 148 plans were the best of all placements under their options; two had one more row for a temporary host. All passed
-  `verify --full` and `check_run.py`.
+  failures. Wherever the limits could be met they were, by the best of all placements, except that two plans had one more
+  row for a temporary host. All passed `verify --full` and `check_run.py`.
 - One night of 1,000 VMs, with and without a price, had the same digest and moves with duplicate attempts, with a schedule that kills
   workers, and after SIGINT or SIGKILL and a resume.
 - Five nights of 1,000 VMs ran with tasks of about 12 ms, so that provers failed and count trees went through the frontier, many without
