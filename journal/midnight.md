@@ -18,7 +18,7 @@ VMs for 2.1 times the worker time. 1,000 machines would shorten their waits, but
 
 | Option, none built yet | Expected effect |
 |---|---|
-| Scale the total budget with the square of the VM count, not linearly | 200 VMs get 24 s instead of 120. Their nights took up to 127 worker-seconds. It leaves the slow nights of 1,000 VMs |
+| Scale the total budget with the square of the VM count, not linearly | 200 VMs get 24 s instead of 120. One such night took 127 worker-seconds. It leaves the slow nights of 1,000 VMs |
 | An option for the effort, which a provider lowers | Meets the p99 by construction, and gives up most of the 10% |
 | Less effort on a busy cluster | Rejected: plans must not depend on the load |
 | Write each better plan as it is committed | The first result is early, and the final one is not |
