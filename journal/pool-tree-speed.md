@@ -89,3 +89,12 @@ Worker-seconds of the six nights in performance.md, on 8 workers, one run each:
 
 The target of half is missed. The heuristics take 25 to 100 s of work per night. At 500 VMs a second of work also costs 1.5 s, probably
 because eight cold threads compete with the JIT compiler.
+
+## On 400 real cores
+
+At 43f33162, with the defaults and seed 7. `new_class1_1000_5_04` closed, with the figures in [scaling.md](../docs/scaling.md#an-open-night). The five
+rounds before its tree and the last five, with 796 down to 15 tasks, are part of its 69%. After 26% of the tree the estimate was 36,000 further
+worker-seconds, and the whole run took 81,500.
+
+`new_class5_1000_5_24` was predicted to close and was stopped after 95 s. Its first round of the tree took 59 s for 743 nodes, and raised the estimate
+from 7,800 to 81,000 worker-seconds. Its nodes are too long for the tasks' budgets.
