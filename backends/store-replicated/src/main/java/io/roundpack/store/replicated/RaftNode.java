@@ -168,8 +168,16 @@ final class RaftNode implements Closeable {
     /**
      * Returns whether this log excludes a master whose own log is newer and has it as a member. That log holds every
      * commit of this one, and Ratis would refuse the vote that the peer may need.
+     *
+     * <p>No vote is needed while a peer leads. This log then passes through past exclusions as it catches up, and
+     * replacing it would stall its readmission.
      */
     boolean hasObsoleteMembers(List<Peer> peers) {
+        if (peers.stream()
+                .flatMap(peer -> peer.findRecentReply().stream())
+                .anyMatch(reply -> reply.getLog().getLeader())) {
+            return false;
+        }
         List<ProbeReply> replies = listRepliesSinceStart(peers);
         LogState ownLog = describeLog();
         return replies.stream()

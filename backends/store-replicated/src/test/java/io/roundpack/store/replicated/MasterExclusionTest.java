@@ -91,6 +91,35 @@ class MasterExclusionTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    @Test
+    void logWithAPastExclusionCatchesUpFromALeaderWithoutBeingReplaced() throws IOException {
+        int firstLeader = startCluster(3);
+        int restored = (firstLeader + 1) % 3;
+        int readmitted = (firstLeader + 2) % 3;
+        cluster.stopMaster(readmitted);
+        cluster.waitForExclusion(readmitted);
+        cluster.stopMaster(restored);
+        copyDirectory(cluster.getDirectory(restored), root.resolve("backup"));
+        cluster.startMaster(restored, StartMode.JOIN);
+        cluster.startMaster(readmitted, StartMode.JOIN);
+        // The old log does not even have this leader as a member.
+        for (int leader = cluster.waitForRecovery(); leader != readmitted; leader = cluster.waitForRecovery()) {
+            cluster.stopMaster(leader);
+            commitRounds(1);
+            cluster.startMaster(leader, StartMode.JOIN);
+        }
+
+        restoreDisk(restored);
+        cluster.cutCalls(readmitted, restored);
+        cluster.startMaster(restored, StartMode.JOIN);
+        assertNeverLeader(restored);
+        cluster.healNetwork();
+
+        cluster.waitForRecovery();
+        assertThat(cluster.getDirectory(restored)).isDirectoryNotContaining("glob:**/raft-damaged-*");
+        assertNoCommitIsLost();
+    }
+
     /** The old disk says that the absent master is excluded, although it has since been part of a quorum. */
     @Test
     void exclusionOnAnOldDiskHasNoEffectAfterAReadmission() throws IOException {
