@@ -37,3 +37,8 @@ in [cold-start.md](cold-start.md) loads the writers early. The test was not repe
 
 With no committed round there is nothing to write, so the command waits up to 20 s more for round 0. A deadline shorter than
 the start-up is therefore exceeded.
+
+## A busy client
+
+Under a provider's load, the output of 10,000 VMs with current hosts missed the deadline. The fallback plan therefore has a timeout beside its
+work budget, and the reserve has slack of up to twice the output's estimate. [promise-check.md](promise-check.md) has the numbers.

@@ -167,3 +167,72 @@ and output together, which commands.md now says. The standard scripts then passe
 
 The runs with many groups now end optimal, so this check no longer exercises a run that exhausts a master's memory. `check_run.py` accepts a false
 `migrations_lower_bound` and `temporary_hosts`, which `verify` rejects.
+
+## Check under a provider's load, at e84c01e2, d87af9d9 and e0472748
+
+This is a model's check. The model had written none of the code before the first pass. It then fixed findings 1, 2 and 4 itself, so
+the later passes are not independent for those four commits.
+
+Beyond the promises above, it checked these:
+
+| Source | Promise |
+|---|---|
+| operations.md | Overload fails no run. A queued run says so in `status`, and ends by its deadline with at least the initial placement |
+| commands.md | The exit status follows `outcome`, and 0 means executable. A `--detach` that exits with 0 has stored the run. `fetch` writes the best result so far, as does Ctrl-C |
+| durability.md | No confirmed submission or announced round is lost. Two live masters elect a leader. Masters' data of 0.1.0 and 0.2.0 opens |
+| commands.md | Digests equal those of a fault-free run, up to the first round that is cut short or shortened |
+
+### Method
+
+Separate virtual machines: three masters of 4 cores, 32 worker cores in 12 processes, and two clients of 8 cores. Every 25 or 30 s,
+`bench/many-sites` submitted 170 of midnight's nights with a deadline of 90 s, 320 easy nights with 60 s and 40 with 8 s. That is more
+than the workers can solve, so the leader held 170 to 1,000 queued runs at the faults. The clients' JVMs had no optimizing compiler, like
+`solve`. Beside them ran one open night, and loops of `solve`, `--detach`, `status`, `fetch`, `cancel`, `resume`, `list`, SIGKILL and, from the second
+pass on, Ctrl-C.
+
+The faults: the leader killed, paused for 12 s, without power, returning with an empty and with an old disk, and cut off for 13 s in both
+directions and in each one; a follower paused for 7 s and then the leader killed; the leader killed with 3 of 32 slots; and all masters without power.
+The second pass had only the kill, the pause and the paused follower.
+
+The scripts record every command and reply. Each result was checked against the original input by the model's own code, by `check_run.py` and by `verify`.
+Each confirmed run was then fetched into a new directory, and its rounds compared with those that the client had received. The reference
+digests come from the same build and `--workers`: on the same cluster before the first fault, and locally for the open night.
+
+| | e84c01e2 | d87af9d9 | e0472748 |
+|---|---|---|---|
+| Faults of masters | 11 | 3 | 11 |
+| Results checked; of these with `verify --full` | 8,028; 168 | 3,691; 168 | 9,642; 168 |
+| Failed checks of a placement, plan or bound | 0 | 0 | 0 |
+| Confirmed submissions; lost ones | 7,976; 0 | 3,691; 0 | 9,058; 0 |
+| Rounds compared with `fetch`; lost commits | 17,653; 0 | 8,104; 0 | 18,280; 0 |
+| Digests compared, counting round 0; unequal ones | 15,966; 0 | 6,658; 0 | 17,070; 1 |
+| Of these, later rounds of the open night | 119 | Not compared | 56 |
+| Late results | 5 | 1 | 1 |
+
+Three masters of each release stored four finished runs, a cancelled one and an open one, and were killed. e84c01e2 and e0472748 opened their data with
+all rounds, continued both unfinished runs and verified all twelve. For a run of 0.1.0, `fetch` now writes another placement on the same number of hosts.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | **A missed deadline.** A night of 10,000 VMs was 1.3 to 3.4 s late in 5 of 7 submissions. No migration round had finished, so the client computed the fallback plan. Its work budget assumed 10 ns per unit, and the busy client needed about 40 | b1be5195 adds a timeout, which alone left 1 of 4 late by 0.5 s. 127f6180 adds slack to the reserve. At e0472748 all 9 were on time, the closest by 0.25 s |
+| 2 | `fetch` of a run that is queued, or was cancelled in the queue, failed with "holds no committed round" | Fixed by c145336c: it writes the initial placement, with exit status 5 or 6 |
+| 3 | The late result of finding 1 was executable, but had 9,741 moves and 73 temporary hosts, where a local run of 22 s found 122 moves. Only a warning says that the migration phase did not run | Open. No promise limits the moves |
+| 4 | **A master with an empty or old disk did not catch up under load**, in both full passes, until the leader changed. Its log passed through a past exclusion and was replaced for its "obsolete members" during the readmission. The leader then had no appender for it, and waited in `setMembers` | b82cefe9 keeps the log while a peer leads. With that change on e0472748, under the same load, an empty disk caught up in 27 s and an old one in 9 s; those results were not audited. **Open:** that wait has no timeout, so a readmission that fails for another reason may stall in the same way |
+| 5 | **An unequal digest** in a round that is marked neither `cut_short` nor `shortened_for_deadline`. After an outage, the deadline ended the search of one night early, so its round 2 was a migration round with a whole budget. The result was correct | Open at e0472748. That round needs the mark |
+| 6 | **A deadline of 8 s was missed by 0.03 s**, without a leader and in a saturated client. The other 1,431 results with `cluster_unreachable` were on time | Open |
+
+Not violations:
+
+- The comparison of files reports runs that Ctrl-C or an outage ended at an optimal round 0, because the reference has a round more. Their digests and their numbers of moves are equal.
+- A SIGINT within the first 6 s of a `solve` on a busy client ended 20 of them with status 130, before they had created their directories.
+- A few results lack the cluster's last round, which committed after the client's cutoff or during an outage. `fetch` returned it.
+- In the first pass one master refused to start after its power loss, with an empty `format` file. The script had restored its old disk
+  without `fsync`. The remedy in durability.md worked.
+- Because of finding 4, the second disk fault of both full passes hit while the first disk was still being restored, which is beyond the failure model.
+  At e0472748 the cluster then had no leader for 76 s, and named the remedy of durability.md, which lost nothing. Commands failed with that cause
+  meanwhile, and one `status` at the end of the outage showed a run as `running` after its deadline.
+- Two results have the `stop_reason` `optimal` and the outcome `not_searched`: the client's fallback had reached the bound, and round 0 had not.
+
+Not covered: commits after e0472748, more than 32 worker cores, slow or full disks, clock skew, Slurm, several clusters in one command, and a rolling upgrade.
