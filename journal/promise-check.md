@@ -220,7 +220,7 @@ all rounds, continued both unfinished runs and verified all twelve. For a run of
 | 2 | `fetch` of a run that is queued, or was cancelled in the queue, failed with "holds no committed round" | Fixed by c145336c: it writes the initial placement, with exit status 5 or 6 |
 | 3 | The late result of finding 1 was executable, but had 9,741 moves and 73 temporary hosts, where a local run of 22 s found 122 moves. Only a warning says that the migration phase did not run | Open. No promise limits the moves |
 | 4 | **A master with an empty or old disk did not catch up under load**, in both full passes, until the leader changed. Its log passed through a past exclusion and was replaced for its "obsolete members" during the readmission. The leader then had no appender for it, and waited in `setMembers` | b82cefe9 keeps the log while a peer leads. With that change on e0472748, under the same load, an empty disk caught up in 27 s and an old one in 9 s; those results were not audited. **Open:** that wait has no timeout, so a readmission that fails for another reason may stall in the same way |
-| 5 | **An unequal digest** in a round that is marked neither `cut_short` nor `shortened_for_deadline`. After an outage, the deadline ended the search of one night early, so its round 2 was a migration round with a whole budget. The result was correct | Open at e0472748. That round needs the mark |
+| 5 | **An unequal digest** in a round that is marked neither `cut_short` nor `shortened_for_deadline`. After an outage, the deadline ended the search of one night early, so its round 2 was a migration round with a whole budget. The result was correct | Open at e0472748. That round has the mark now; no pass covers the change |
 | 6 | **A deadline of 8 s was missed by 0.03 s**, without a leader and in a saturated client. The other 1,431 results with `cluster_unreachable` were on time | Open |
 
 Not violations:

@@ -43,7 +43,8 @@ final class RoundExecutor {
     }
 
     /** A round whose job has not ended. */
-    record RunningRound(RoundSchedule schedule, Job job, RoundTimings.Builder timings, ResultMerger merger) {}
+    record RunningRound(
+            RoundSchedule schedule, Job job, RoundTimings.Builder timings, boolean shortened, ResultMerger merger) {}
 
     RoundExecutor(
             DriverEnvironment environment,
@@ -96,7 +97,12 @@ final class RoundExecutor {
                 .setTotalWorkerNanos(log.getLastManifest().getTimings().getTotalWorkerNanos());
         RoundSchedule schedule = scheduler.apply(shortenRequest(request, timings));
         Job job = createJob(schedule, new SlotLimit(slotCount, state.feedback()));
-        return new RunningRound(schedule, job, timings.setPlanNanos(clock.measureElapsedNanos()), merger);
+        return new RunningRound(
+                schedule,
+                job,
+                timings.setPlanNanos(clock.measureElapsedNanos()),
+                timings.getShortenedForDeadline(),
+                merger);
     }
 
     /** Merges {@code result} once {@code state} is durable, starts the commit, and returns the state after it. */
@@ -114,8 +120,7 @@ final class RoundExecutor {
         SlotLimit slotLimit = new SlotLimit(slotCount, state.feedback());
         boolean lacksWorkers = slotLimit.lacksWorkers(
                 schedule.request().countSlots(), workerCount, result.status() != JobResult.Status.COMPLETE);
-        MergedRound round =
-                running.merger().mergeResults(schedule, result, timings.getShortenedForDeadline() || lacksWorkers);
+        MergedRound round = running.merger().mergeResults(schedule, result, running.shortened() || lacksWorkers);
         round = round.withFeedback(slotLimit.updateFeedback(round.state().feedback(), workerCount, lacksWorkers));
         timings.setWorkUnits(round.getWorkUnits()).setMergeNanos(clock.measureElapsedNanos());
         timings.setTotalWallNanos(previous.getTotalWallNanos()

@@ -124,6 +124,8 @@ public final class RoundLoop implements Closeable {
         reserveRefinementTime();
         Optional<StopReason> stopReason = findStopReason();
         boolean refines = isUnfinished && (last.getRefinement().getOwnRound() || stopReason.isPresent());
+        boolean replacesSearchRound =
+                refines && !last.getRefinement().getOwnRound() && stopReason.equals(findExhaustedLimit());
         if (refines) {
             clock.releaseReserve();
             stopReason = findExhaustedLimit();
@@ -142,6 +144,10 @@ public final class RoundLoop implements Closeable {
             return planStep();
         }
         runningRound = refines ? startRefinementRound(refinementRounds.orElseThrow()) : startSearchRound();
+        if (replacesSearchRound) {
+            // A run with more time has another round here, although this one may have its whole budget.
+            runningRound.timings().setShortenedForDeadline(true);
+        }
         return new DriverStep.RunJob(runningRound.job());
     }
 

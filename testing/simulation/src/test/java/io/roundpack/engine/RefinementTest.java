@@ -142,9 +142,14 @@ class RefinementTest {
     void searchLeavesTimeForTheRefinementBeforeTheDeadline() throws Exception {
         Duration timeLimit = Duration.ofSeconds(20);
 
-        RunOutcome outcome =
-                createRun(1L << 50).runRounds(InProcessBackend.Faults.NONE, RunLimits.NONE.withTimeLimit(timeLimit));
+        TestRun run = createRun(1L << 50);
 
+        RunOutcome outcome = run.runRounds(InProcessBackend.Faults.NONE, RunLimits.NONE.withTimeLimit(timeLimit));
+
+        assertThat(run.readReports().stream()
+                        .filter(report -> report.refinement().getOwnRound()))
+                .first()
+                .matches(RoundReport::shortenedForDeadline, "is marked, because a longer run searches in that round");
         assertThat(outcome.stopReason()).isEqualTo(StopReason.DEADLINE);
         assertThat(outcome.lastRound().refinement().getFinished()).isTrue();
         assertThat(outcome.lastRound().totalWallTime()).isBetween(timeLimit.minusSeconds(2), timeLimit);
