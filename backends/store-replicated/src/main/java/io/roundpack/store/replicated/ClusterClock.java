@@ -3,17 +3,20 @@ package io.roundpack.store.replicated;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.roundpack.store.replicated.proto.ProbeReply;
+import io.roundpack.store.replicated.proto.RaftMessage;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The time in which deadlines are stored. It advances with the monotonic clock and passes from master to master in
- * probes, so it ignores wall clocks as long as one master stays up. After a restart of all masters it resumes from their
+ * probes and Raft requests, so it ignores wall clocks as long as one master stays up. A master receives it no later than
+ * the first log entry that depends on it. After a restart of all masters it resumes from their
  * median wall clock plus the skew that the log last recorded (journal/cluster-clock.md).
  */
 final class ClusterClock {
@@ -43,11 +46,21 @@ final class ClusterClock {
         }
     }
 
+    /** The delay of a request is unknown, so it only sets a missing clock. The next probe of the leader corrects it. */
+    synchronized void observeRequest(RaftMessage request) {
+        if (clusterOffset == null && request.hasClusterClockMillis()) {
+            clusterOffset = request.getClusterClockMillis() - readMonotonicMillis();
+        }
+    }
+
     synchronized void describeClocks(ProbeReply.Builder reply) {
         reply.setWallClockMillis(wallClock.millis());
-        if (clusterOffset != null) {
-            reply.setClusterClockMillis(readMonotonicMillis() + clusterOffset);
-        }
+        findMillis().ifPresent(reply::setClusterClockMillis);
+    }
+
+    /** Returns empty until this master has received the clock, or has read it as the leader. */
+    synchronized OptionalLong findMillis() {
+        return clusterOffset == null ? OptionalLong.empty() : OptionalLong.of(readMonotonicMillis() + clusterOffset);
     }
 
     /** Only the leader reads the clock, since only its {@code recordedSkewMillis} is known to be current. */

@@ -69,6 +69,7 @@ final class Peer implements AutoCloseable {
 
     private final ManagedChannel controlChannel;
     private final Predicate<HostAndPort> isListening;
+    private final ClusterClock clock;
     /** A failed probe cancels these, so that nobody waits for a silent peer until the long pack timeout. */
     private final Set<Future<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
 
@@ -78,7 +79,13 @@ final class Peer implements AutoCloseable {
     private long lastLogNanos = System.nanoTime();
     private int timeoutCount;
 
-    Peer(ReplicaOptions options, int masterIndex, Credentials credentials, Predicate<HostAndPort> isListening) {
+    Peer(
+            ReplicaOptions options,
+            int masterIndex,
+            Credentials credentials,
+            Predicate<HostAndPort> isListening,
+            ClusterClock clock) {
+        this.clock = clock;
         this.isListening = isListening;
         this.masterIndex = masterIndex;
         this.masterCount = options.getMasterCount();
@@ -145,7 +152,10 @@ final class Peer implements AutoCloseable {
                                 .formatted(reply.getMasterIndex(), reply.getMasterCount(), masterIndex, masterCount))
                         .asRuntimeException();
             }
-            lastProbe = new Probe(reply, sentNanos, System.nanoTime());
+            Probe probe = new Probe(reply, sentNanos, System.nanoTime());
+            // Publishing the probe can end this master's recovery, by which time it must have the peer's clocks.
+            clock.observeProbe(probe);
+            lastProbe = probe;
             probeError = "";
             timeoutCount = 0;
             if (reply.hasLog()) {
@@ -193,13 +203,13 @@ final class Peer implements AutoCloseable {
     /** Runs {@code whileWaiting} at intervals until the peer replies. */
     byte[] callRaft(MethodDescriptor<RaftMessage, RaftMessage> method, byte[] request, Waiting.Check whileWaiting)
             throws IOException {
-        RaftMessage message = RaftMessage.newBuilder()
-                .setRequest(UnsafeByteOperations.unsafeWrap(request))
-                .build();
+        RaftMessage.Builder message = RaftMessage.newBuilder().setRequest(UnsafeByteOperations.unsafeWrap(request));
+        clock.findMillis().ifPresent(message::setClusterClockMillis);
         CallOptions callOptions = CallOptions.DEFAULT
                 .withExecutor(MoreExecutors.directExecutor())
                 .withDeadlineAfter(RAFT_TIMEOUT_SECONDS, SECONDS);
-        Future<RaftMessage> reply = ClientCalls.futureUnaryCall(controlChannel.newCall(method, callOptions), message);
+        Future<RaftMessage> reply =
+                ClientCalls.futureUnaryCall(controlChannel.newCall(method, callOptions), message.build());
         try {
             return Waiting.awaitResult(reply, Waiting.CHECK_INTERVAL, whileWaiting)
                     .getPayload()

@@ -79,11 +79,11 @@ public final class Replica implements Closeable {
             directory.close();
             throw e;
         }
+        clock = new ClusterClock(wallClock);
         peers = IntStream.range(0, options.getMasterCount())
                 .filter(index -> index != options.masterIndex())
-                .mapToObj(index -> new Peer(options, index, credentials, isListening))
+                .mapToObj(index -> new Peer(options, index, credentials, isListening, clock))
                 .toList();
-        clock = new ClusterClock(wallClock);
         supervisor = new RaftSupervisor(options, directory, peers, snapshotInterval);
         catalogLog = new CatalogLog(supervisor, peers, threads);
         membership = new Membership(peers);
@@ -188,7 +188,6 @@ public final class Replica implements Closeable {
 
     private Duration probePeer(Peer peer) {
         peer.refreshProbe();
-        peer.getLastProbe().ifPresent(clock::observeProbe);
         return PROBE_INTERVAL;
     }
 

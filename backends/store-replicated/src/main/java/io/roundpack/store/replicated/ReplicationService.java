@@ -136,6 +136,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
         sendReply(observer, () -> {
+            clock.observeRequest(message);
             RaftNode node = supervisor.findNode().orElseThrow(() -> new IOException(supervisor.getFailure()));
             ByteString request = message.getRequest().isEmpty() ? message.getPayload() : message.getRequest();
             byte[] reply = handler.handleRequest(node, request.toByteArray());

@@ -22,6 +22,17 @@ class DeadlineTest extends ReplicaFixture {
     }
 
     @Test
+    void failoverBeforeTheNextProbeIgnoresWallClocks() throws IOException {
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+        cluster.omitClusterClockFromProbes();
+        cluster.stopMaster(startMasters());
+
+        setClockOffsets(20, 20, 20);
+
+        assertThat(readRemainingTime()).isCloseTo(TIME_LIMIT, TOLERANCE);
+    }
+
+    @Test
     void outageCountsByTheMedianClock() throws IOException {
         startCluster(3);
         cluster.stopAll();

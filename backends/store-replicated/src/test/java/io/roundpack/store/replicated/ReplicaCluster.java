@@ -19,6 +19,7 @@ import io.grpc.Status;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +55,8 @@ final class ReplicaCluster implements AutoCloseable {
     private final Map<MethodDescriptor<?, ?>, Duration> replyDelays = new ConcurrentHashMap<>();
     private final Set<MethodDescriptor<?, ?>> failingMethods = ConcurrentHashMap.newKeySet();
     private final Multiset<MethodDescriptor<?, ?>> calledMethods = ConcurrentHashMultiset.create();
+
+    private volatile boolean probesOmitClusterClock;
 
     private record Link(int caller, int callee) {}
 
@@ -173,6 +176,11 @@ final class ReplicaCluster implements AutoCloseable {
         failingMethods.add(method);
     }
 
+    /** No probe reply has the cluster clock, as if the leader that set it had failed before the next probe. */
+    void omitClusterClockFromProbes() {
+        probesOmitClusterClock = true;
+    }
+
     int countCalls(MethodDescriptor<?, ?> method) {
         return calledMethods.count(method);
     }
@@ -270,6 +278,16 @@ final class ReplicaCluster implements AutoCloseable {
                         .getMethod(method.getFullMethodName())
                         .getServerCallHandler();
                 ServerCall<Q, R> delayedCall = new SimpleForwardingServerCall<>(call) {
+                    @Override
+                    public void sendMessage(R message) {
+                        super.sendMessage(
+                                probesOmitClusterClock && message instanceof ProbeReply reply
+                                        ? (R) reply.toBuilder()
+                                                .clearClusterClockMillis()
+                                                .build()
+                                        : message);
+                    }
+
                     @Override
                     public void close(Status status, Metadata trailers) {
                         Uninterruptibles.sleepUninterruptibly(replyDelays.getOrDefault(method, Duration.ZERO));

@@ -52,6 +52,11 @@ abstract class ReplicaFixture {
     /** Returns the leader's index after round 0 is committed. */
     int startCluster(int masterCount) throws IOException {
         cluster = new ReplicaCluster(root, masterCount, SNAPSHOT_INTERVAL);
+        return startMasters();
+    }
+
+    /** Like {@link #startCluster}, for a {@link #cluster} that the test has created. */
+    int startMasters() throws IOException {
         cluster.startAll(StartMode.CREATE);
         cluster.getCatalog(cluster.waitForRecovery()).createRun(RUN_ID, ByteString.EMPTY, List.of(), TIME_LIMIT);
         commitRounds(1);
