@@ -15,6 +15,7 @@ import java.util.List;
  * @param sharedInputs blobs that every task may read; workers cache them by id across jobs
  * @param combineInput passed to every {@link TaskFunction#combineSummaries} call
  * @param timeLimit the time from submission, launch delay included, after which unfinished tasks are abandoned
+ * @param maxSlotWait a backend may extend {@code timeLimit} by up to this while tasks wait for other owners' slots
  * @param stalledWork the worker time that the owner has used since it last made progress; guides only scheduling
  * @param minWorkerCount a backend that cannot run this many tasks at once may abandon those that have not started
  */
@@ -26,6 +27,7 @@ public record Job(
         List<Blob> sharedInputs,
         ByteString combineInput,
         Duration timeLimit,
+        Duration maxSlotWait,
         Duration stalledWork,
         int minWorkerCount) {
     /** Creates a job of a new owner. */
@@ -37,7 +39,7 @@ public record Job(
             List<Blob> sharedInputs,
             ByteString combineInput,
             Duration timeLimit) {
-        this(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, Duration.ZERO, 0);
+        this(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, Duration.ZERO, Duration.ZERO, 0);
     }
 
     public Job {
@@ -50,10 +52,43 @@ public record Job(
 
     public Job withTimeLimit(Duration limit) {
         return new Job(
-                owner, epoch, codeVersion, tasks, sharedInputs, combineInput, limit, stalledWork, minWorkerCount);
+                owner,
+                epoch,
+                codeVersion,
+                tasks,
+                sharedInputs,
+                combineInput,
+                limit,
+                maxSlotWait,
+                stalledWork,
+                minWorkerCount);
+    }
+
+    public Job withMaxSlotWait(Duration wait) {
+        return new Job(
+                owner,
+                epoch,
+                codeVersion,
+                tasks,
+                sharedInputs,
+                combineInput,
+                timeLimit,
+                wait,
+                stalledWork,
+                minWorkerCount);
     }
 
     public Job withStalledWork(Duration work) {
-        return new Job(owner, epoch, codeVersion, tasks, sharedInputs, combineInput, timeLimit, work, minWorkerCount);
+        return new Job(
+                owner,
+                epoch,
+                codeVersion,
+                tasks,
+                sharedInputs,
+                combineInput,
+                timeLimit,
+                maxSlotWait,
+                work,
+                minWorkerCount);
     }
 }

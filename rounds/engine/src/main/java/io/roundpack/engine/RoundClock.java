@@ -122,6 +122,11 @@ final class RoundClock {
         return Duration.ofNanos(Math.max(1, Math.min(getRemainingNanos(), (long) limitNanos)));
     }
 
+    /** Returns by how much a job could exceed {@code timeLimit} and still be committed before the deadline. */
+    Duration getTimeAfter(Duration timeLimit) {
+        return Duration.ofNanos(Math.max(0, getRemainingNanos() - timeLimit.toNanos()));
+    }
+
     private double predictNanos(long budget, int slotCount, int workerCount) {
         return nanosPerUnit * budget * Math.ceil((double) Math.max(1, slotCount) / Math.max(1, workerCount));
     }

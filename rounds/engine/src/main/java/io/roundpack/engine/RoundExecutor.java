@@ -158,6 +158,10 @@ final class RoundExecutor {
     }
 
     private Job createJob(RoundSchedule schedule, SlotLimit slotLimit) {
+        Duration timeLimit = clock.getJobTimeLimit(
+                schedule.request().getLength(),
+                schedule.request().countSlots(),
+                environment.workerCount().getAsInt());
         return new Job(
                 environment.runId(),
                 log.getEpoch(),
@@ -165,10 +169,8 @@ final class RoundExecutor {
                 Lists.transform(schedule.tasks(), task -> new Task(task.input(), Duration.ofNanos(task.budget()))),
                 schedule.sharedInputs(),
                 spec.id().bytes(),
-                clock.getJobTimeLimit(
-                        schedule.request().getLength(),
-                        schedule.request().countSlots(),
-                        environment.workerCount().getAsInt()),
+                timeLimit,
+                clock.getTimeAfter(timeLimit),
                 Duration.ofNanos(log.getLastManifest().getTimings().getStalledWorkerNanos()),
                 slotLimit.getMinWorkerCount(schedule.request().countSlots()));
     }

@@ -98,6 +98,7 @@ class SlurmBackendTest {
                 ByteString.EMPTY,
                 Duration.ofMinutes(20),
                 Duration.ZERO,
+                Duration.ZERO,
                 minWorkerCount);
     }
 

@@ -85,10 +85,14 @@ final class DriverPool {
         return queue.reserveMemory(driver, driver.getByteCount());
     }
 
-    /** Records a step of {@code driver}, and returns whether it must give its memory to a queued run. */
-    synchronized boolean recordStep(HostedDriver driver, long byteCount) {
+    /** Records that {@code driver} has loaded its run or committed a round, and now holds {@code byteCount} bytes. */
+    synchronized void recordStep(HostedDriver driver, long byteCount) {
         queue.updateDriver(driver, driver.getCommitCount(), byteCount);
         admitDrivers();
+    }
+
+    /** Returns whether {@code driver} must give its memory to a queued run. */
+    synchronized boolean shouldYield(HostedDriver driver) {
         return queue.shouldYield(driver.getCommitCount());
     }
 

@@ -3,6 +3,7 @@ package io.roundpack.service.master;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.engine.DriverEnvironment;
 import io.roundpack.engine.DriverStep;
@@ -10,6 +11,7 @@ import io.roundpack.engine.RoundLoop;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.StopReason;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.rpc.Backoff;
 import io.roundpack.service.proto.RunMetadata;
@@ -44,6 +46,8 @@ final class HostedDriver {
             "Give the masters more memory and resume it, or solve it without a cluster.";
     private static final CloseReason HEAP_EXHAUSTED =
             CloseReason.forFailure("The run exhausted the leader's heap. " + MEMORY_ADVICE);
+    private static final CloseReason TRIAL_TIMED_OUT = CloseReason.forFailure(
+            "The deadline passed before the leader had checked that the run fits its heap. " + MEMORY_ADVICE);
 
     private final DriverContext context;
     private final DriverPool pool;
@@ -164,9 +168,10 @@ final class HostedDriver {
         byteCount = (long) HEAP_BYTES_PER_SPEC_BYTE * spec.getSerializedSize();
         if (!passedTrial && context.trial().isRequired(spec, suspected)) {
             // A run that waits for its trial must not keep others from loading.
-            var unused = pool.recordStep(this, spec.getSerializedSize());
-            CompletableFuture<Boolean> exhaustsHeap = context.trial().startTrial(spec);
-            continueAfter(exhaustsHeap, () -> finishTrial(exhaustsHeap.get(), searches));
+            pool.recordStep(this, spec.getSerializedSize());
+            CompletableFuture<Boolean> exhaustsHeap = context.trial()
+                    .startTrial(spec, deadlineNanos - context.ticker().read());
+            continueAfter(exhaustsHeap, () -> finishTrial(exhaustsHeap, searches));
             return;
         }
         if (!pool.reserveMemory(this)) {
@@ -193,12 +198,14 @@ final class HostedDriver {
         startRound(loop);
     }
 
-    private void finishTrial(boolean exhaustsHeap, boolean searches) throws IOException {
-        passedTrial = !exhaustsHeap;
-        if (exhaustsHeap) {
+    private void finishTrial(CompletableFuture<Boolean> exhaustsHeap, boolean searches) throws IOException {
+        if (exhaustsHeap.isCompletedExceptionally()) {
+            finishRun(commitCount > 0 ? new CloseReason(StopReason.DEADLINE, "") : TRIAL_TIMED_OUT);
+        } else if (exhaustsHeap.join()) {
             finishRun(CloseReason.forFailure("The run needs more than %d MiB, which is half of the leader's heap. %s"
                     .formatted(context.trial().getHeapBytes() >> 20, MEMORY_ADVICE)));
         } else {
+            passedTrial = true;
             loadRun(searches);
         }
     }
@@ -209,9 +216,7 @@ final class HostedDriver {
         // Closing writes the last commit, after the job has started and even if planning fails.
         try (loop) {
             step = loop.planStep();
-            result = step instanceof DriverStep.RunJob next && !pool.recordStep(this, byteCount)
-                    ? context.host().submitJob(next.job())
-                    : null;
+            result = step instanceof DriverStep.RunJob next ? submitOrYield(next.job()) : null;
             pendingResult = result;
         }
         if (result != null) {
@@ -225,6 +230,12 @@ final class HostedDriver {
         } else {
             requeueRun(Duration.ZERO);
         }
+    }
+
+    /** Returns null without submitting {@code job} if a queued run needs this driver's memory. */
+    private @Nullable CompletableFuture<JobResult> submitOrYield(Job job) throws IOException {
+        pool.recordStep(this, byteCount);
+        return pool.shouldYield(this) ? null : context.host().submitJob(job);
     }
 
     private void continueAfter(CompletableFuture<?> result, Step step) {

@@ -1,12 +1,14 @@
 package io.roundpack.service.master;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.rpc.DaemonThreads;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,8 @@ final class TrialProcess {
     private static final Set<Integer> OUT_OF_MEMORY_STATUSES = Set.of(3, 137);
 
     private static final long POLL_MILLIS = 50;
+    /** Lets a run whose deadline has passed still get its round 0. */
+    private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final List<String> command;
     private final long heapBytes;
@@ -50,14 +54,19 @@ final class TrialProcess {
         return !command.isEmpty() && (suspected || !small);
     }
 
-    /** Returns whether the run exhausts the heap: false if the trial fails otherwise. Cancelling the future ends the trial. */
-    CompletableFuture<Boolean> startTrial(RunSpec spec) {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        // Does not call the supplier once the result is cancelled.
+    /**
+     * Returns whether the run exhausts the heap: false if the trial fails otherwise. Cancelling the future ends the trial.
+     *
+     * @param timeoutNanos the time after which the future fails, the wait for other runs' trials included
+     */
+    CompletableFuture<Boolean> startTrial(RunSpec spec, long timeoutNanos) {
+        CompletableFuture<Boolean> result =
+                new CompletableFuture<Boolean>().orTimeout(Math.max(MIN_TIMEOUT_NANOS, timeoutNanos), NANOSECONDS);
+        // Does not call the supplier once the result is done.
         return result.completeAsync(
                 () -> {
                     try {
-                        return runTrial(spec, result::isCancelled);
+                        return runTrial(spec, result::isDone);
                     } catch (IOException | InterruptedException e) {
                         LOGGER.warn("Cannot run the trial process: {}", e.toString());
                         return false;

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
 import io.roundpack.engine.StopReason;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,9 @@ class RunMemoryTest extends MasterFixture {
     private static final int HEAP_BYTES = 64 << 20;
     private static final int LARGE_SPEC_BYTES = 100_000;
 
+    /** The size of a problem whose trial does not end. */
+    private static final int HANGING_SPEC_BYTES = LARGE_SPEC_BYTES + 1;
+
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing an allocation.
     private static volatile byte[] allocation;
 
@@ -29,8 +35,11 @@ class RunMemoryTest extends MasterFixture {
     static final class Trial {
         private Trial() {}
 
-        public static void main(String[] arguments) throws IOException {
+        public static void main(String[] arguments) throws IOException, InterruptedException {
             RunSpec spec = RunSpec.parseFrom(System.in);
+            if (spec.getProblem().size() == HANGING_SPEC_BYTES) {
+                Thread.sleep(Duration.ofMinutes(10).toMillis());
+            }
             boolean runaway = spec.getProblem().toStringUtf8().equals("runaway");
             System.out.println(new byte[runaway ? HEAP_BYTES : 1000 * spec.getSerializedSize()].length);
         }
@@ -49,6 +58,20 @@ class RunMemoryTest extends MasterFixture {
         assertThat(status.getCause()).contains("needs more than 32 MiB");
         assertThat(loadCount).hasValue(0);
 
+        submitRun(createLargeDefinition("fitting", LARGE_SPEC_BYTES / 6), 1);
+        assertThat(waitForStop("fitting").getStop().getReason()).isEqualTo(StopReason.MAX_ROUNDS);
+    }
+
+    @Test
+    void aRunWhoseTrialOutlastsItsDeadlineEndsAndReleasesTheNextTrial() throws IOException {
+        restartMaster(createPolicy());
+
+        client.submitRun(
+                createLargeDefinition("hanging", HANGING_SPEC_BYTES).build(),
+                Deadline.after(1, TimeUnit.SECONDS),
+                createLimits(1));
+
+        assertThat(waitForStop("hanging").getCause()).contains("The deadline passed before the leader had checked");
         submitRun(createLargeDefinition("fitting", LARGE_SPEC_BYTES / 6), 1);
         assertThat(waitForStop("fitting").getStop().getReason()).isEqualTo(StopReason.MAX_ROUNDS);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.JobResult.Status;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus;
@@ -201,6 +202,34 @@ class SchedulingPolicyTest {
         assertThat(countAttemptsBesideStalledOwner(DEFAULT)).containsExactly(2, 34);
         assertThat(countAttemptsBesideStalledOwner(DEFAULT.withFeature(Feature.PROGRESS_PRIORITY, false)))
                 .containsExactly(18, 18);
+    }
+
+    @Test
+    void theWaitForOtherOwnersSlotsExtendsATimeLimitUpToItsMaximum() {
+        // Alone, the job would take about 5 s. Beside seven other owners it takes eight times as long.
+        Job job = ECHO.createJob("owner", 1, 40, Duration.ofSeconds(15));
+
+        assertThat(runBesideOwners(job.withMaxSlotWait(ONE_HOUR), 7).status()).isEqualTo(JobResult.Status.COMPLETE);
+        JobResult limited = runBesideOwners(job.withMaxSlotWait(Duration.ofSeconds(5)), 7);
+        assertThat(limited.status()).isEqualTo(JobResult.Status.INCOMPLETE);
+        assertThat(limited.elapsed()).isBetween(Duration.ofSeconds(18), Duration.ofMillis(20_100));
+    }
+
+    @Test
+    void theWaitForItsOwnTasksDoesNotExtendATimeLimit() {
+        JobResult result = runBesideOwners(
+                ECHO.createJob("owner", 1, 1000, Duration.ofSeconds(15)).withMaxSlotWait(ONE_HOUR), 0);
+
+        assertThat(result.status()).isEqualTo(JobResult.Status.INCOMPLETE);
+        assertThat(result.elapsed()).isLessThan(Duration.ofMillis(15_100));
+    }
+
+    private static JobResult runBesideOwners(Job job, int otherOwnerCount) {
+        SimulatedCluster cluster = createCluster(ECHO, DEFAULT, 8);
+        for (int index = 0; index < otherOwnerCount; index++) {
+            cluster.submitJob(ECHO.createJob("other-" + index, 1, 100, ONE_HOUR), result -> {});
+        }
+        return cluster.runJob(job);
     }
 
     private static List<Integer> countAttemptsBesideStalledOwner(SchedulerOptions options) {

@@ -41,10 +41,11 @@ final class JobState {
     private final TaskGraph graph;
     private final SummaryReplicator replicator;
     private final long launchNanos;
-    private final long deadlineNanos;
-    /** Precedes the deadline by the time reserved for combining the summaries of the finished tasks. */
-    private final long taskDeadlineNanos;
+    private final long maxDeadlineNanos;
+    /** The last part of the time limit, in which only the summaries of the finished tasks are combined. */
+    private final long combinationReserveNanos;
 
+    private long deadlineNanos;
     private boolean hasAbandonedNode;
     private @Nullable Status abortStatus;
 
@@ -63,8 +64,9 @@ final class JobState {
         long limitNanos = TimeUnit.NANOSECONDS.convert(job.timeLimit());
         launchNanos = nowNanos + context.options.launchDelay().toNanos();
         deadlineNanos = LongMath.saturatedAdd(nowNanos, limitNanos);
-        taskDeadlineNanos = deadlineNanos
-                - (graph.hasCombinations() ? Math.min(MAX_COMBINATION_RESERVE_NANOS, limitNanos / 10) : 0);
+        maxDeadlineNanos = LongMath.saturatedAdd(deadlineNanos, TimeUnit.NANOSECONDS.convert(job.maxSlotWait()));
+        combinationReserveNanos =
+                graph.hasCombinations() ? Math.min(MAX_COMBINATION_RESERVE_NANOS, limitNanos / 10) : 0;
     }
 
     boolean isLaunched() {
@@ -251,11 +253,17 @@ final class JobState {
         }
     }
 
+    /** Called at each tick. While tasks wait for slots, a tick counts only by the job's share of all slots. */
     void enforceTimeLimit() {
+        int slotCount = group.getAvailableSlotCount();
+        if (queue.size() > 0 && !group.hasIdleWorker() && attempts.active.size() < slotCount) {
+            long waitNanos = Scheduler.TICK_INTERVAL.toNanos() * (slotCount - attempts.active.size()) / slotCount;
+            deadlineNanos += Math.min(waitNanos, maxDeadlineNanos - deadlineNanos);
+        }
         long nowNanos = context.getNowNanos();
         if (nowNanos >= deadlineNanos) {
             abortJob(Status.INCOMPLETE);
-        } else if (nowNanos >= taskDeadlineNanos) {
+        } else if (nowNanos >= deadlineNanos - combinationReserveNanos) {
             graph.tasks.stream().filter(TaskState::isRunnable).forEach(this::abandonNode);
         }
     }
