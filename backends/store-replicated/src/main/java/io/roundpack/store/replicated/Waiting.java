@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.rpc.Backoff;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -23,7 +24,8 @@ final class Waiting {
 
     static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
-    private static final int MAX_BACKOFF_EXPONENT = 8;
+    private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(4);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);
 
     /** Ends a wait by throwing. */
     @FunctionalInterface
@@ -71,11 +73,11 @@ final class Waiting {
         return anyResult;
     }
 
-    /** Sleeps for a random time whose limit doubles with each failure, so that callers do not retry in step. */
     static void sleepBeforeRetry(int failureCount) throws InterruptedIOException {
         try {
-            Thread.sleep(
-                    1 + ThreadLocalRandom.current().nextInt(1 << Math.min(failureCount + 2, MAX_BACKOFF_EXPONENT)));
+            Thread.sleep(Backoff.computeDelay(
+                            INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, failureCount, ThreadLocalRandom.current())
+                    .toMillis());
         } catch (InterruptedException e) {
             throw restoreInterrupt();
         }
