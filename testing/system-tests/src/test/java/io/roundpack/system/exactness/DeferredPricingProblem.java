@@ -2,6 +2,8 @@ package io.roundpack.system.exactness;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.roundpack.engine.testing.ForwardingProblem;
+import io.roundpack.engine.testing.ForwardingTask;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.BoundTreeResult;

@@ -1,6 +1,8 @@
 package io.roundpack.system.exactness;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.engine.testing.ForwardingProblem;
+import io.roundpack.engine.testing.ForwardingTask;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.records.packing.BoundCertificate;

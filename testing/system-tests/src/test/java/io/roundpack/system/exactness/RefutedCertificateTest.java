@@ -9,6 +9,8 @@ import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.RunOutcome;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.testing.ForwardingProblem;
+import io.roundpack.engine.testing.ForwardingTask;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.model.Instance;
 import io.roundpack.model.PackingRecords;
@@ -28,18 +30,12 @@ import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.SolverCountTree;
 import io.roundpack.runtime.SolverHostTrees;
 import io.roundpack.runtime.VerifierChecks;
-import io.roundpack.search.BoundTree;
-import io.roundpack.search.BoundTreeResult;
-import io.roundpack.search.CertificateSink;
 import io.roundpack.search.FrontierSummary;
-import io.roundpack.search.MainTreeResult;
-import io.roundpack.search.OpenSubtree;
 import io.roundpack.search.RoundConclusion;
 import io.roundpack.search.RoundLimits;
 import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.SearchTask;
-import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.AuditedRun;
@@ -181,18 +177,7 @@ class RefutedCertificateTest {
         /** A forwarding task does not close the root with the opening's own proposal. */
         @Override
         public SearchTask createTask(SearchState state, long seed) {
-            return new ForwardingTask(super.createTask(state, seed)) {
-                @Override
-                public MainTreeResult searchMainTree(
-                        OpenSubtree subtree, WorkBudget budget, CertificateSink certificates) {
-                    return task.searchMainTree(subtree, budget, certificates);
-                }
-
-                @Override
-                public BoundTreeResult searchBoundTree(BoundTree tree, Subtree subtree, WorkBudget budget) {
-                    return task.searchBoundTree(tree, subtree, budget);
-                }
-            };
+            return new ForwardingTask(super.createTask(state, seed)) {};
         }
 
         @Override

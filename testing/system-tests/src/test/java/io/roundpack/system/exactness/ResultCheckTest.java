@@ -16,6 +16,7 @@ import io.roundpack.check.JobRunner;
 import io.roundpack.check.ProofBudget;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.StopReason;
+import io.roundpack.engine.testing.ForwardingProblem;
 import io.roundpack.migration.MigrationProblem;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.model.PackingRecords;

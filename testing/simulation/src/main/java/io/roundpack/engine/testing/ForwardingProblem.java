@@ -1,4 +1,4 @@
-package io.roundpack.system.exactness;
+package io.roundpack.engine.testing;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.search.FrontierSummary;
@@ -12,11 +12,11 @@ import io.roundpack.search.SearchTask;
 import io.roundpack.search.Solution;
 import java.util.List;
 
-/** Forwards every call to the real solver, so that a test overrides only the one that it changes. */
-abstract class ForwardingProblem implements SearchProblem {
+/** Forwards every call to the real solver, so that a test or a benchmark overrides only the one that it changes. */
+public abstract class ForwardingProblem implements SearchProblem {
     private final SearchProblem solver;
 
-    ForwardingProblem(SearchProblem solver) {
+    protected ForwardingProblem(SearchProblem solver) {
         this.solver = solver;
     }
 
