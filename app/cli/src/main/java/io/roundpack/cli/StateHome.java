@@ -1,5 +1,6 @@
 package io.roundpack.cli;
 
+import com.google.common.base.Strings;
 import com.google.common.net.HostAndPort;
 import io.roundpack.rpc.Credentials;
 import java.io.IOException;
@@ -8,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 
-/** The default locations under ROUNDPACK_HOME, which is ~/.roundpack unless it is set. */
+/** The default locations under ROUNDPACK_HOME, which is ~/.roundpack if it is unset or empty. */
 public final class StateHome {
     public static final HostAndPort DEFAULT_ADDRESS = HostAndPort.fromParts("127.0.0.1", 7400);
     public static final String CREDENTIALS_DESCRIPTION =
@@ -19,7 +20,8 @@ public final class StateHome {
     public static Path getDirectory() {
         String directory = System.getenv("ROUNDPACK_HOME");
         String userHome = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
-        return (directory == null ? Path.of(userHome, ".roundpack") : Path.of(directory)).toAbsolutePath();
+        return (Strings.isNullOrEmpty(directory) ? Path.of(userHome, ".roundpack") : Path.of(directory))
+                .toAbsolutePath();
     }
 
     public static Path getCredentialsDirectory() {
