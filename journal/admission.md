@@ -77,6 +77,6 @@ Found sound, by reading:
 
 Left as it is:
 
-- Trials run one at a time and know no deadline, so dozens of runs that each need one can end late. With a heap of 16 GiB that takes specs above 4 MiB.
+- Trials run one at a time. With a heap of 16 GiB only specs above 4 MiB need one. Since 31cc1afb a trial ends at its run's deadline, or after 5 s if that is later.
 - Runs that expire in the queue load without a reservation, up to 128 at once.
 - While runs of level 0 wait for the limit on their number, no run of a higher level is admitted, although memory may be free.

@@ -23,12 +23,38 @@ VMs for 2.1 times the worker time. 1,000 machines would shorten their waits, but
 | Less effort on a busy cluster | Rejected: plans must not depend on the load |
 | Write each better plan as it is committed | The first result is early, and the final one is not |
 
+## How much an ordinary night may cost
+
+A burst that shares the slots equally serves the smallest nights first by itself. A night of x worker-seconds ends when every night has had x or
+its own total, so no other order of the slots helps unless it knows the totals in advance. From the run with faults:
+
+| x, in worker-seconds | 10 | 20 | 40 | 60 | 100 | 200 |
+|---|---|---|---|---|---|---|
+| All nights' work up to x, in seconds of 1,000 cores | 7 | 12 | 20 | 26 | 37 | 58 |
+
+A p99 of 30 s therefore needs 99% of the ordinary nights below about 55 worker-seconds. In that run their p99 was 345.
+
+## Overload against the peak
+
+The leader finished 305 to 480 nights per second while 2,000 per second were offered, and 913 once the submissions had ended. We took that for a loss
+under overload, and suspected the reconciliation and the watches. A second run used clients that only submit and follow, 400 one-slot workers in two
+processes, and a leader on a slower host that withheld 22% of its CPU time. Its machine was saturated: 4 cores of Java and 2.2 of network tunnels and kernel.
+
+| Offered per second | Accepted | Finished meanwhile | Finished while the backlog drained | Whole burst |
+|---|---|---|---|---|
+| 600 for 15 s | 470 | 305 | 480 | About 340 |
+| 800 for 15 s | 465 | 310 | 540 | About 375 |
+| 1,800 for 20 s | 460 | 310, with up to 11,400 open runs | Not measured | |
+
+Neither rate falls with the offered load or with the backlog, so nothing is lost to overload. Accepting a night takes 0.9 ms of this leader and
+running it 1.8 ms, which makes a capacity of 365 per second. A backlog drains faster only because its submissions are already paid for, so its rate
+is no peak that the leader could sustain. Refusing submissions while a backlog exists would move that third of the work later and end the burst no sooner.
+It would also hide the waiting runs from `status` and from the order of deadlines, so it was not built.
+
 ## Other findings
 
-- **Overload is slower than a backlog.** The leader finished 305 to 480 nights per second while 2,000 per second were offered, and 913 once the
-  submissions had ended. It never used more than 5 of 8 cores. The cause was not isolated. Storing a submission is a large part of a night's
-  cost, and the reconciliation also lists all open runs twice a second.
-- **A job's time limit ignores the queue.** A round of 145 tasks was cut short after 67 s, with 33 of them never started. Its prediction assumes
-  that the run has all workers. That costs work and equal digests, never an answer.
+- **A job's time limit ignored the queue.** A round of 145 tasks was cut short after 67 s, with 33 of them never started, because its prediction
+  assumes that the run has all workers. Predicting from the run's share was rejected: at midnight that is one slot, so the budgets before a deadline
+  would shrink too, and load can arrive after the job. The scheduler now counts a tick only by the job's share of the slots while its tasks wait (31cc1afb).
 - **The ten open nights used 5,067 worker-seconds,** so the weights and the narrowing keep them out of the way.
 - **Cold clients are most of the p99 on easy nights.** The 1,008 nights need 24 worker-seconds. In a cold JVM the first result takes 3 s.
