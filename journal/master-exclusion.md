@@ -125,3 +125,25 @@ A model that did not write the provisional exclusion checked its argument, by re
 readmission, with either disk old. It found no history that loses a commit. In each one the final {A, B} follows a provisional entry that both hold,
 and so does the readmission. A log that is set aside for its obsolete members holds no commit that the newer log lacks. The argument relies on Ratis
 treating a change of priorities as a change of configuration, and on its refusing a change while the last one is uncommitted.
+
+## A readmission that never ends
+
+The leader waited in `setMembers` without a limit once ([promise-check.md](promise-check.md)). A timeout around that wait was the first idea, and
+was not built: Ratis cannot cancel a change, and restarting the leader's log during a provisional exclusion needs the very master that is missing.
+The source of Ratis shows two causes instead. Each has a test in `MasterExclusionTest` that timed out after 60 s before its remedy.
+
+| Cause | Effect | Remedy |
+|---|---|---|
+| We restarted the appender of a follower that had lost entries. Ratis restarts only the appenders of members, and drops any other | An idle leader readmitted the master without an appender, so it never caught up. A busy one waited | Reset the match index of the existing appender |
+| Ratis checks its own timeout of 3.6 s only after a reply of the new member, or after 1.2 s without any commit | Under load, a master that died during its readmission left the exclusion provisional, so neither other one could restart | Each failed call to it triggers that check |
+
+## Found by repeating the tests under load
+
+Two copies of this module's tests ran on 8 cores beside 16 busy threads and the system tests.
+
+| Finding | Remedy |
+|---|---|
+| `oneFullDiskStopsNothingEvenIfAnotherMasterRestarts` failed in 2 of 9 runs. A returning master had received its own exclusion when the leader stopped. Ratis shuts down if an election is due in that state. The master reported a storage failure instead of its full disk, and stayed down for 3 s | It reloads its log at once, and the status names a full disk in every state |
+| Ratis repeats a failed snapshot without a delay: about 10 calls and 20 log lines per millisecond to a master that is down | A delay of 100 to 200 ms |
+| A data directory that was copied without its empty `sm` directory failed every snapshot, so its log grew without a limit | The directory is created at the start |
+| By reading: the check for obsolete members looked for a leader only in probes of the last 500 ms, and read the probes twice. A slow probe could still replace a log that was catching up | Both conditions use one list of replies |

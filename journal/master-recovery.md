@@ -39,7 +39,7 @@ masters' own gRPC service instead. The default log appender does not pipeline, w
 
 | Finding | How it was found | Remedy |
 |---|---|---|
-| A leader never lowers a follower's match index | Reading the source. Without the remedy, an emptied follower had not caught up after 60 s | Restart its log appender |
+| A leader never lowers a follower's match index | Reading the source. Without the remedy, an emptied follower had not caught up after 60 s | Reset the match index ([master-exclusion.md](master-exclusion.md)) |
 | The read index skips the heartbeats if that index was acknowledged before, so a paused leader can answer a stale read | Reading the source; not reproduced | Each read probes the peers for their term |
 | A truncated log, or one without its snapshot, is not refused at start | Reading the source | A check at start; a single master also records its applied entry in a second file |
 | A received snapshot is never fsynced | On real machines, see below | Fsync it in `pause()`, just before it replaces the log |

@@ -73,6 +73,9 @@ final class CatalogStateMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
+        // Ratis creates it only with a new log, and a backup may omit an empty directory.
+        AtomicFiles.createDirectories(
+                storage.getStorageDir().getStateMachineDir().toPath());
         snapshots.init(storage);
         directory = storage.getStorageDir();
         reinitialize();

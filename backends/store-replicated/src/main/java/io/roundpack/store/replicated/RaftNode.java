@@ -173,12 +173,10 @@ final class RaftNode implements Closeable {
      * replacing it would stall its readmission.
      */
     boolean hasObsoleteMembers(List<Peer> peers) {
-        if (peers.stream()
-                .flatMap(peer -> peer.findRecentReply().stream())
-                .anyMatch(reply -> reply.getLog().getLeader())) {
+        List<ProbeReply> replies = listRepliesSinceStart(peers);
+        if (replies.stream().anyMatch(reply -> reply.getLog().getLeader())) {
             return false;
         }
-        List<ProbeReply> replies = listRepliesSinceStart(peers);
         LogState ownLog = describeLog();
         return replies.stream()
                 .anyMatch(reply -> Membership.excludesMaster(ownLog, reply.getMasterIndex())
@@ -199,7 +197,10 @@ final class RaftNode implements Closeable {
         return trustDisk ? reply : reply.toBuilder().clearLastEntry().build();
     }
 
-    /** Returns once the configuration without {@code excludedIndex}, or of all masters, is committed. */
+    /**
+     * Returns once the configuration without {@code excludedIndex}, or of all masters, is committed. Fails if this master
+     * stops leading, or if a new member has not replied for three election timeouts.
+     */
     void setMembers(OptionalInt excludedIndex, boolean provisional) throws IOException {
         SetConfigurationRequest request = new SetConfigurationRequest(
                 clientId,
@@ -252,6 +253,13 @@ final class RaftNode implements Closeable {
             return Optional.of(cause.toString());
         }
         return division.getInfo().isAlive() ? Optional.empty() : Optional.of("Ratis has stopped");
+    }
+
+    /** Ratis stops if an election is due while the log excludes this master, as that of a readmission does for a while. */
+    boolean hasStoppedForExclusion() {
+        return failure.get() == null
+                && !division.getInfo().isAlive()
+                && division.getRaftConf().getPeer(server.getId()) == null;
     }
 
     @Override

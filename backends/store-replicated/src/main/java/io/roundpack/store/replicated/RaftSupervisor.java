@@ -69,7 +69,11 @@ final class RaftSupervisor implements Closeable {
             }
             Optional<String> nodeFailure = current.findFailure();
             if (nodeFailure.isPresent()) {
-                recordFailure("The storage in " + directory + " has failed: " + nodeFailure.get());
+                if (current.hasStoppedForExclusion()) {
+                    failure = "Reloading the log to wait for a readmission to the quorum";
+                } else {
+                    recordFailure("The storage in " + directory + " has failed: " + nodeFailure.get());
+                }
                 node = null;
                 current.close();
             } else if (!current.getGuard().isCaughtUp() && current.hasObsoleteMembers(peers)) {

@@ -2,6 +2,8 @@ package io.roundpack.store.replicated;
 
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
+import io.grpc.MethodDescriptor;
+import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,6 +32,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
  * Sends the messages of Ratis through the masters' own gRPC channels. They get the same port, authentication and TLS
@@ -73,28 +76,30 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         Peer peer = getPeer(request.getServerRequest());
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(peer.callRaft(
-                ReplicationGrpc.getAppendEntriesMethod(),
-                request.toByteArray(),
-                () -> extendLeadership(peer, request.getLeaderTerm())));
-        LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
-        if (appender != null
-                && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
-                && reply.getNextIndex() <= appender.getFollower().getMatchIndex()) {
-            // Ratis never lowers a match index, so it would not resend these entries. A new appender starts from none.
-            appender.getLeaderState().restart(appender);
-            throw new IOException(peer + " has lost its log entries from index " + reply.getNextIndex());
+        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(callFollower(
+                peer, ReplicationGrpc.getAppendEntriesMethod(), request.toByteArray(), request.getLeaderTerm()));
+        FollowerInfo follower = getAppender(peer).getFollower();
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && reply.getNextIndex() <= follower.getMatchIndex()) {
+            // The follower has lost entries, which Ratis would not resend. Only this setter can lower a match index.
+            follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
         }
         return reply;
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        Peer peer = getPeer(request.getServerRequest());
-        return InstallSnapshotReplyProto.parseFrom(peer.callRaft(
-                ReplicationGrpc.getInstallSnapshotMethod(),
-                request.toByteArray(),
-                () -> extendLeadership(peer, request.getLeaderTerm())));
+        try {
+            return InstallSnapshotReplyProto.parseFrom(callFollower(
+                    getPeer(request.getServerRequest()),
+                    ReplicationGrpc.getInstallSnapshotMethod(),
+                    request.toByteArray(),
+                    request.getLeaderTerm()));
+        } catch (IOException e) {
+            // Ratis repeats a failed snapshot without any delay.
+            Waiting.sleepBeforeRetry(/* failureCount= */ Integer.MAX_VALUE);
+            throw e;
+        }
     }
 
     @Override
@@ -139,18 +144,34 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
 
+    private byte[] callFollower(Peer peer, MethodDescriptor<RaftMessage, RaftMessage> method, byte[] request, long term)
+            throws IOException {
+        LogAppender appender = getAppender(peer);
+        try {
+            return peer.callRaft(method, request, () -> extendLeadership(peer, appender.getFollower(), term));
+        } catch (IOException e) {
+            // Ratis applies the timeout of a readmission only on this event, or when the leader is idle.
+            if (appender.getLeaderState().isFollowerBootstrapping(appender.getFollower())) {
+                appender.getLeaderState().onFollowerSuccessAppendEntries(appender.getFollower());
+            }
+            throw e;
+        }
+    }
+
     /**
      * Ratis sends no heartbeat while it waits for a follower's disk, and steps down if no majority has replied for an
      * election timeout. A follower that answers probes in this term counts as one that has replied.
      */
-    private void extendLeadership(Peer peer, long term) {
-        LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
-        if (appender != null
-                && peer.findRecentReply()
-                        .filter(reply -> Peer.acceptsTerm(reply, term))
-                        .isPresent()) {
-            appender.getFollower().updateLastRpcResponseTime();
+    private static void extendLeadership(Peer peer, FollowerInfo follower, long term) {
+        if (peer.findRecentReply()
+                .filter(reply -> Peer.acceptsTerm(reply, term))
+                .isPresent()) {
+            follower.updateLastRpcResponseTime();
         }
+    }
+
+    private LogAppender getAppender(Peer peer) {
+        return Objects.requireNonNull(appenders.get(RaftSettings.getPeerId(peer.getMasterIndex())));
     }
 
     private Peer getPeer(RaftRpcRequestProto request) {

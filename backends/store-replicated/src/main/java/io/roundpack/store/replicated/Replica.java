@@ -146,16 +146,14 @@ public final class Replica implements Closeable {
         }
         Role role = log.getLeader() ? Role.LEADER : Role.FOLLOWER;
         List<String> problems = new ArrayList<>();
+        spaceProblem.ifPresent(problems::add);
         if (node == null) {
             role = Role.FAILED;
             problems.add(supervisor.getFailure());
-        } else {
-            spaceProblem.ifPresent(problems::add);
-            if (!log.getCaughtUp()) {
-                role = Role.RECOVERING;
-                problems.add(node.getGuard().getProblem());
-                peers.forEach(peer -> problems.add(peer.getProbeError()));
-            }
+        } else if (!log.getCaughtUp()) {
+            role = Role.RECOVERING;
+            problems.add(node.getGuard().getProblem());
+            peers.forEach(peer -> problems.add(peer.getProbeError()));
         }
         if (preparingExclusion || log.getChangingMembers()) {
             problems.add("The members of the quorum are changing");

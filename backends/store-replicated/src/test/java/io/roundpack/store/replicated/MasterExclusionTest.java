@@ -1,6 +1,7 @@
 package io.roundpack.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
@@ -96,12 +97,7 @@ class MasterExclusionTest extends ReplicaFixture {
         int firstLeader = startCluster(3);
         int restored = (firstLeader + 1) % 3;
         int readmitted = (firstLeader + 2) % 3;
-        cluster.stopMaster(readmitted);
-        cluster.waitForExclusion(readmitted);
-        cluster.stopMaster(restored);
-        copyDirectory(cluster.getDirectory(restored), root.resolve("backup"));
-        cluster.startMaster(restored, StartMode.JOIN);
-        cluster.startMaster(readmitted, StartMode.JOIN);
+        saveDiskDuringExclusion(restored, readmitted);
         // The old log does not even have this leader as a member.
         for (int leader = cluster.waitForRecovery(); leader != readmitted; leader = cluster.waitForRecovery()) {
             cluster.stopMaster(leader);
@@ -126,12 +122,7 @@ class MasterExclusionTest extends ReplicaFixture {
         int leader = startCluster(3);
         int restored = (leader + 1) % 3;
         int readmitted = (leader + 2) % 3;
-        cluster.stopMaster(readmitted);
-        cluster.waitForExclusion(readmitted);
-        cluster.stopMaster(restored);
-        copyDirectory(cluster.getDirectory(restored), root.resolve("backup"));
-        cluster.startMaster(restored, StartMode.JOIN);
-        cluster.startMaster(readmitted, StartMode.JOIN);
+        saveDiskDuringExclusion(restored, readmitted);
         cluster.waitForRecovery();
         cluster.stopMaster(leader);
         commitRounds(1);
@@ -194,5 +185,75 @@ class MasterExclusionTest extends ReplicaFixture {
         commitRounds(1);
         assertNoCommitIsLost();
         assertThat(cluster.getStatus(failed).role()).isEqualTo(ReplicaStatus.Role.FAILED);
+    }
+
+    @Test
+    void masterThatLosesItsLogDuringItsReadmissionCatchesUp() throws IOException {
+        int returning = (startCluster(3) + 1) % 3;
+        stallReadmission(returning);
+
+        cluster.stopMaster(returning);
+        deleteDirectory(cluster.getDirectory(returning));
+        cluster.healNetwork();
+        cluster.startMaster(returning, StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        assertHoldsAllPacks(returning);
+    }
+
+    @Test
+    void masterThatStopsDuringItsReadmissionIsExcludedAgainUnderLoad() throws IOException {
+        int leader = startCluster(3);
+        int returning = (leader + 1) % 3;
+        stallReadmission(returning);
+
+        cluster.stopMaster(returning);
+
+        ReplicaCluster.waitUntil(() -> {
+            commitRounds(1);
+            return cluster.getStatus(leader).problem().contains("The quorum excludes");
+        });
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void masterThatIsCutOffDuringItsReadmissionReportsNoStorageFailure() throws IOException {
+        int returning = (startCluster(3) + 1) % 3;
+        cluster.stopMaster(returning);
+        cluster.waitForExclusion(returning);
+        cluster.delayReplies(ReplicationGrpc.getAppendEntriesMethod(), Duration.ofMillis(500));
+        cluster.startMaster(returning, StartMode.JOIN);
+        // Its own log now ends in the exclusion, unless the readmission has been faster than this thread.
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(returning).problem().matches("|.*quorum.*"));
+
+        cluster.isolateMaster(returning);
+
+        await().during(ELECTION_WINDOW)
+                .atMost(Duration.ofMinutes(1))
+                .failFast(() -> cluster.getStatus(returning).problem().contains("has failed"))
+                .until(() -> true);
+        cluster.healNetwork();
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    /** Returns once the master has installed the leader's snapshot. It receives no entry until the network heals. */
+    private void stallReadmission(int index) throws IOException {
+        cluster.stopMaster(index);
+        cluster.waitForExclusion(index);
+        commitRounds(2 * SNAPSHOT_INTERVAL);
+        cluster.failCalls(index, ReplicationGrpc.getAppendEntriesMethod());
+        cluster.startMaster(index, StartMode.JOIN);
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(index).appliedIndex() >= SNAPSHOT_INTERVAL);
+    }
+
+    /** Saves the disk of {@code restored} while {@code readmitted} is excluded, and starts both again. */
+    private void saveDiskDuringExclusion(int restored, int readmitted) throws IOException {
+        cluster.stopMaster(readmitted);
+        cluster.waitForExclusion(readmitted);
+        cluster.stopMaster(restored);
+        copyDirectory(cluster.getDirectory(restored), root.resolve("backup"));
+        cluster.startMaster(restored, StartMode.JOIN);
+        cluster.startMaster(readmitted, StartMode.JOIN);
     }
 }

@@ -53,12 +53,14 @@ final class ReplicaCluster implements AutoCloseable {
     private final Map<Integer, Long> termByLeader = new ConcurrentHashMap<>();
     private final Map<Integer, Duration> clockOffsets = new ConcurrentHashMap<>();
     private final Map<MethodDescriptor<?, ?>, Duration> replyDelays = new ConcurrentHashMap<>();
-    private final Set<MethodDescriptor<?, ?>> failingMethods = ConcurrentHashMap.newKeySet();
+    private final Set<Endpoint> failingEndpoints = ConcurrentHashMap.newKeySet();
     private final Multiset<MethodDescriptor<?, ?>> calledMethods = ConcurrentHashMultiset.create();
 
     private volatile boolean probesOmitClusterClock;
 
     private record Link(int caller, int callee) {}
+
+    private record Endpoint(int callee, MethodDescriptor<?, ?> method) {}
 
     /** Starts no master. */
     ReplicaCluster(Path root, int masterCount, int snapshotInterval) throws IOException {
@@ -173,7 +175,11 @@ final class ReplicaCluster implements AutoCloseable {
     }
 
     void failCalls(MethodDescriptor<?, ?> method) {
-        failingMethods.add(method);
+        IntStream.range(0, masterCount).forEach(callee -> failCalls(callee, method));
+    }
+
+    void failCalls(int callee, MethodDescriptor<?, ?> method) {
+        failingEndpoints.add(new Endpoint(callee, method));
     }
 
     /** No probe reply has the cluster clock, as if the leader that set it had failed before the next probe. */
@@ -189,7 +195,7 @@ final class ReplicaCluster implements AutoCloseable {
         cutLinks.clear();
         pausedMasters.clear();
         replyDelays.clear();
-        failingMethods.clear();
+        failingEndpoints.clear();
     }
 
     void setClockOffset(int index, Duration offset) {
@@ -269,7 +275,9 @@ final class ReplicaCluster implements AutoCloseable {
                 Replica callee = replicas.get(link.callee());
                 MethodDescriptor<Q, R> method = call.getMethodDescriptor();
                 calledMethods.add(method);
-                if (callee == null || cutLinks.contains(link) || failingMethods.contains(method)) {
+                if (callee == null
+                        || cutLinks.contains(link)
+                        || failingEndpoints.contains(new Endpoint(link.callee(), method))) {
                     call.close(cutLinks.contains(link) ? Status.DEADLINE_EXCEEDED : Status.UNAVAILABLE, new Metadata());
                     return new ServerCall.Listener<>() {};
                 }

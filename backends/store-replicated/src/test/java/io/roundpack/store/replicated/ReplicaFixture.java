@@ -41,7 +41,7 @@ abstract class ReplicaFixture {
     static final String SEGMENTS = ".*\\.segment";
 
     /** Longer than an election takes, so that one that must not happen would have happened. */
-    private static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
+    static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
 
     @TempDir
     Path root;
