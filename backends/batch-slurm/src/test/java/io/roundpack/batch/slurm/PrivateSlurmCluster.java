@@ -3,8 +3,8 @@ package io.roundpack.batch.slurm;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -55,6 +55,9 @@ public final class PrivateSlurmCluster implements AutoCloseable {
 
     private final Path directory;
     private final Deque<Process> daemons = new ArrayDeque<>();
+    // Bound without listening, so that no other process gets the ports before the daemons do.
+    private final Socket controllerPort = new Socket();
+    private final Socket nodePort = new Socket();
 
     private PrivateSlurmCluster(Path directory) {
         this.directory = directory;
@@ -79,17 +82,18 @@ public final class PrivateSlurmCluster implements AutoCloseable {
     private void startDaemons() throws Exception {
         // munged requires that every user can reach its socket.
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
-        try (ServerSocket controller = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Files.writeString(
-                    directory.resolve("slurm.conf"),
-                    CONFIGURATION.formatted(
-                            directory,
-                            System.getProperty("user.name"),
-                            controller.getLocalPort(),
-                            node.getLocalPort(),
-                            MAX_ARRAY_SIZE));
+        for (Socket reservation : List.of(controllerPort, nodePort)) {
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress("127.0.0.1", 0));
         }
+        Files.writeString(
+                directory.resolve("slurm.conf"),
+                CONFIGURATION.formatted(
+                        directory,
+                        System.getProperty("user.name"),
+                        controllerPort.getLocalPort(),
+                        nodePort.getLocalPort(),
+                        MAX_ARRAY_SIZE));
         String munge = directory + "/munge";
         runCommand(DAEMON_DIRECTORY + "/mungekey", "--keyfile=" + munge + ".key");
         startDaemon(
@@ -156,10 +160,12 @@ public final class PrivateSlurmCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         for (Process daemon : daemons) {
             daemon.descendants().forEach(ProcessHandle::destroyForcibly);
             daemon.destroyForcibly().onExit().join();
         }
+        controllerPort.close();
+        nodePort.close();
     }
 }

@@ -23,8 +23,8 @@ import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.store.replicated.ReplicaOptions;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +56,10 @@ abstract class MasterFixture {
 
     private final Credentials credentials = Credentials.createEphemeral();
 
+    /** Bound without listening, so that no other process gets the port while the master restarts. */
+    @AutoClose
+    private final Socket portReservation = new Socket();
+
     @TempDir
     private Path directory;
 
@@ -64,9 +69,9 @@ abstract class MasterFixture {
 
     @BeforeEach
     void startClientAndWorker() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = HostAndPort.fromParts("127.0.0.1", socket.getLocalPort());
-        }
+        portReservation.setReuseAddress(true);
+        portReservation.bind(new InetSocketAddress("127.0.0.1", 0));
+        address = HostAndPort.fromParts("127.0.0.1", portReservation.getLocalPort());
         startMaster(RunPolicy.DEFAULT, ReplicaOptions.DEFAULT_RESERVED_BYTES);
         client = new ClusterClient(List.of(address), credentials, TIMEOUT);
         worker = Worker.start(

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClusterRunTest extends CommandTestBase {
-    private final HostAndPort metricsAddress = TestCluster.findFreeAddress();
+    private final HostAndPort metricsAddress = TestCluster.reserveAddress();
 
     @AutoClose
     private TestCluster cluster;

@@ -24,7 +24,7 @@ class LocalClusterCommandTest extends CommandTestBase {
                         "start",
                         "--workers=2",
                         "--port",
-                        TestCluster.findFreeAddress().getPort(),
+                        TestCluster.reserveAddress().getPort(),
                         "--duplicate-attempts")
                 .readStdout();
         Matcher address = Pattern.compile("127\\.0\\.0\\.1:\\d+").matcher(startText);

@@ -7,22 +7,23 @@ import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterSnapshot;
 import io.roundpack.service.proto.WorkerGroup;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Masters and workers as separate processes on loopback. The {@link ProcessHarness} kills them. */
 public final class TestCluster implements AutoCloseable {
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped master. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 30_000));
+    /** Open until this process exits. */
+    private static final Queue<Socket> PORT_RESERVATIONS = new ConcurrentLinkedQueue<>();
 
     private final ProcessHarness harness;
     private final Backend.Cluster backend;
@@ -34,20 +35,27 @@ public final class TestCluster implements AutoCloseable {
         this.harness = harness;
         List<HostAndPort> addresses = new ArrayList<>();
         while (addresses.size() < masterCount) {
-            addresses.add(findFreeAddress());
+            addresses.add(reserveAddress());
         }
         backend = new Backend.Cluster(addresses, harness.resolvePath("home/credentials"));
         Credentials.generateFiles(backend.credentialsDirectory());
         client = backend.openClient();
     }
 
-    public static HostAndPort findFreeAddress() {
-        int port = NEXT_PORT.getAndIncrement();
-        try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return HostAndPort.fromParts("127.0.0.1", port);
+    /**
+     * Binds a socket that does not listen. A server can still use its port, and can restart on it, but the kernel assigns
+     * it to no other process.
+     */
+    public static HostAndPort reserveAddress() {
+        Socket reservation = new Socket();
+        PORT_RESERVATIONS.add(reservation);
+        try {
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress("127.0.0.1", 0));
         } catch (IOException e) {
-            return findFreeAddress();
+            throw new UncheckedIOException(e);
         }
+        return HostAndPort.fromParts("127.0.0.1", reservation.getLocalPort());
     }
 
     /** Starts every master with additional {@code arguments}. */
