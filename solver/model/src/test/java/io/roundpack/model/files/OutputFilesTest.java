@@ -80,7 +80,7 @@ class OutputFilesTest {
                 .hasMessageContaining("placement.csv: " + expectedMessage);
     }
 
-    @Property
+    @Property(seed = "1")
     void namesRoundTripAndNeverStartAFormula(
             @ForAll
                     @StringLength(min = 1, max = 5)

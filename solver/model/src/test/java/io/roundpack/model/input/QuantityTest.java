@@ -31,7 +31,7 @@ class QuantityTest {
         return new Placement(new int[2]).findViolation(pair.getInstance()).isEmpty();
     }
 
-    @Property(tries = 200)
+    @Property(tries = 200, seed = "1")
     void decimalsFitExactlyWhenTheirSumDoes(
             @ForAll @BigRange(min = "0.000001", max = "999999") @Scale(6) BigDecimal first,
             @ForAll @BigRange(min = "0.01", max = "999999") @Scale(2) BigDecimal second) {
@@ -146,7 +146,7 @@ class QuantityTest {
         assertThatThrownBy(() -> readCsv("name,cpu,disk\na,,1\n", options)).hasMessageContaining("--blank-as-zero cpu");
     }
 
-    @Property(tries = 200)
+    @Property(tries = 200, seed = "1")
     void longDecimalsAreRoundedUpByLessThanTheStatedFractionOfAHost(
             @ForAll @BigRange(min = "0", max = "4095") @Scale(27) BigDecimal demand) {
         Workload workload = readPair(

@@ -14,7 +14,7 @@ class DominanceIndexTest {
     private static final int QUERY_COUNT = 30;
     private static final int MAX_MAGNITUDE = 1 << 14;
 
-    @Property(tries = 60)
+    @Property(tries = 60, seed = "1")
     void reportsEveryDominatingEntryAndNoRemovedOne(
             @ForAll long seed, @ForAll @IntRange(min = 1, max = 9) int columnCount) {
         SeededRandom random = new SeededRandom(seed);

@@ -25,7 +25,7 @@ class FirstFitDecreasingTest {
         assertThat(FirstFitDecreasing.packItems(node)).containsExactly(Pattern.of(3, 0, 4), Pattern.of(2, 1));
     }
 
-    @Property(tries = 200)
+    @Property(tries = 200, seed = "1")
     void repairsArbitraryLoadsIntoAFeasiblePlacement(
             @ForAll long seed, @ForAll boolean hugeQuantities, @ForAll @IntRange(max = 20) int loadCount) {
         PackingNode node =

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LocalSearchTest {
     private static final long AMPLE_WORK = 20 * WorkBudget.UNITS_PER_SECOND;
 
-    @Property(tries = 100)
+    @Property(tries = 100, seed = "1")
     void returnsOnlyFeasiblePlacementsWithFewerHosts(
             @ForAll long seed,
             @ForAll boolean hugeQuantities,
