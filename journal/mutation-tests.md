@@ -35,6 +35,7 @@ A star marks those whose tests came after the last column above. They were confi
 | `CompletionTable` | A saturated entry prunes | `PricingSubtreeTest` |
 | `LagrangianBound`, `PriceVector` | Negative or huge multipliers, or a bound of 1, are accepted | `PricingSubtreeTest` |
 | `Branching` | The wrong child is empty; a dropped column empties both* | `CountSubtreeTest` |
+| `CountSearch` | `branchOnColumn` closes a node whose LP has failed with every column fixed, although they form a counterexample* | `CountRefutationTest` |
 | `PackingTreeSearch` | A pool for another target closes nodes; the second of two siblings is lost | `PoolTreeSearchTest` |
 | `VolumeBound` | Any dimension, or none | `VolumeBoundTest` |
 | `BlockSearch` | The annealing loop never runs, or ignores the bound | `BlockSearchTest` |
@@ -64,7 +65,6 @@ rejects. The trees were tested from their roots, whereas the engine hands them r
 | A choice among valid searches | `SizeClasses`, `BranchingRule`, `NodeSolver`, warm starts in `TreeNode`, cuts and enumeration timing in `PoolSolver`, `splitRoot`, `SliceScheduler`, blocked nodes, block selection in `BlockSearch` |
 | The mutant throws, or the engine or verifier rejects its output | A null argument in `PoolSolver`, negative indexes, the first index of a closed range in `PricingTree`, `Incumbent` and `RootTypes` |
 | No bound rests on it | Error texts, counts in reports, `RootPrices`, the depth of the published root certificate, blob sizes, interruption, the verifier's memory limit |
-| **Not equivalent, and not killed** | The second `findCounterexample` in `CountSearch.branchOnColumn`. It matters only after an LP fails numerically with every column fixed, which no test provokes. The verifier would reject that proof |
 
 `PoolTreeSearchTest` also passes if the pool never branches, because pricing then closes the node. That costs speed only.
 
@@ -76,3 +76,50 @@ rejects. The trees were tested from their roots, whereas the engine hands them r
   Editing the source showed that `PoolCheckerTest` fails. Likewise, `ExactnessTest` kills the one survivor in `RoundCovers`.
 - For an operand of `||` other than the last, PIT's "replaced with false" makes the whole condition true. Several survivors
   that read as "prunes everything" prune nothing.
+
+## The code since 0.2.0
+
+**Method.** The conditions were listed by reading ce56af44, and each mutant was written by hand: one edit of one source file, compiled
+alone and put first on the class path of the nearest tests. That also covers what PIT's operators do not, such as `min` for `max`, a
+loop that ends early, or the wrong host count as an argument. It took under one core-hour. A test elsewhere in the suite may kill
+some of the survivors; two are known.
+
+| Group | Mutants | Survived before | After |
+|---|---|---|---|
+| Verifier: move certificates and the counting bound | 47 | 8 | 2 |
+| Rounded demands | 9 | 2 | 0 |
+| Verifier: ledger and output | 18 | 10 | 0 |
+| Checks before a result, and its claims | 39 | 20 | 1 |
+| Solver: move certificates | 21 | 5 | 3 |
+| Count trees in the frontier | 11 | 3 | 1 |
+| Closing the root in round 1 | 9 | 7 | 1 |
+| Pool tree | 21 | 4 | 1 |
+
+Brute force covered the trees and the move certificates well. The checks around them were not covered, for a reason that is by now familiar: a forged run
+meets several checks, and its test passed as long as one of them fired. A false bound, for example, failed the proof check, so nothing
+tested the comparison with the plan that guards a result whose proof is owed. And no test ran a proof check that ends without a verdict.
+
+| Class | Survivor that mattered | Test |
+|---|---|---|
+| `PackingTask` | A refuted or unfinished tree closes the root in round 1 | `RootClosingTest` |
+| `RoundMerger` | That certificate is malformed, below the incumbent or above it | `FalseRootClosingTest` |
+| `CountTree` | Only the first of two siblings is searched | `CountRefutationTest` |
+| `EnumeratedPool` | A pool that was cut to its size limit keeps the gap of its definition | `EnumeratedPoolTest` |
+| `RootNodes` | The hinted definition is trusted; the cached node of another record is used | `RootNodesTest` |
+| `ExactPricing` | Parts of a leaf are joined with the greatest prices, or with two stay prices | `PartialLeafTest` |
+| `MoveCertificateCheck` | Only the first 16 claims of a leaf are listed; a listed host is preferred to a better new one; one host too few; an overflow | `MoveCertificateCheckTest` |
+| `MoveBoundCheck`, `ArithmeticBound`, `ExactDemands` | A certificate of rounded demands is used; a group is counted too large; an item of several VMs is lowered by one unit only | `MoveProofTest`, `MoveBoundTest`, `ResultClaimTest`, `ExactDemandsTest` |
+| `BoundCheck`, `ProofJobs` | `passed` after a failed, stopped or empty job, for a subtree that another build closed, or with a malformed move certificate | `BoundCheckTest`, `MoveProofTest` |
+| `AuditedRun`, `ProofChecker` | A child's certificate stands for the root; closed subtrees, or those of round 1, need no proof; a closed bound is one too high | `BoundCheckTest`, `ForgedLedgerTest` |
+| `LedgerAudit`, `AuditedOutput`, `PlanAudit` | Each of several redundant comparisons of a bound with a placement or with `result.json` | `ResultCheckTest`, `ResultClaimTest`, `MoveProofTest` |
+| `ResultFiles`, `CheckedBound`, `PlanCheck` | An owed verdict, or one for a lower bound, is reused; a plan does not refute an owed bound; either check of the plans is missing; the stop is `optimal` before the moves are final | `ResultCheckTest`, `ResultClaimTest`, `MoveProofTest` |
+| `RunResult`, `FleetMoveBound` | Spare hosts do not count in the answer; a row of a cluster's table is skipped | `ResultClaimTest`, `FleetMoveBoundTest` |
+
+Of the nine that remain, five are equivalent on every input that the reader or the solver produces, and three give a weaker bound or
+a wasted tree. The last is the merge's refusal of a root that a heuristic closes after round 1, which no task attempts.
+
+`verify` derives the host failures and `next-hosts.csv` with the code that wrote them. `HostsAfterPlanTest` now derives both from its own
+rows by brute force, and killed ten of ten mutants. It found no fault in the code. Its first failure showed that the manual omitted that
+every host reserves the largest demand of one host's agents in a restart too.
+
+One mutant misled: replacing `if (findCounterexample())` by `if (false)` is killed, but only because it also drops the call's side effect.

@@ -93,4 +93,17 @@ class ExactDemandsTest {
         assertThat(workload.getInstance().getDemand(0, 0))
                 .isEqualTo(workload.getInstance().getCapacity(0));
     }
+
+    @Test
+    void relaxedItemHasAtMostTheExactDemandOfAllItsVms() {
+        Workload workload = readCsv(
+                "name,cpu,affinity_group\na,1.%1$s,g\nb,2.%1$s,g\nc,4.%1$s,g".formatted("0".repeat(26) + "1"),
+                "cpu=10");
+
+        assertThat(ExactDemands.relaxInstance(workload).getDemand(0, 0))
+                .isEqualTo(workload.getResources()
+                        .get(0)
+                        .scaleQuantity(BigDecimal.valueOf(7))
+                        .longValueExact());
+    }
 }

@@ -46,6 +46,16 @@ class EnumeratedPoolTest {
         assertThat(enumeratePool(6, AMPLE_BUDGET, List.of()).argument()).isNull();
     }
 
+    /** With 60 items of slightly lower prices, the definition covers the gap of 0.1 hosts but has 487,635 patterns. */
+    @Test
+    void poolThatIsCutToItsMaxSizeHasNoArgument() {
+        EnumeratedPool pool = enumeratePool(60, 900, 15, AMPLE_BUDGET, List.of());
+
+        assertThat(pool.patterns().size()).isBetween(1, EnumeratedPool.MAX_SIZE);
+        assertThat(pool.gap()).isLessThan(0.1);
+        assertThat(pool.argument()).isNull();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void decisionRemovesExactlyThePatternsThatViolateIt(boolean isTogether) {
@@ -68,15 +78,20 @@ class EnumeratedPoolTest {
     }
 
     private static EnumeratedPool enumeratePool(int target, long budget, List<PairDecision> decisions) {
-        long[][] demands = new long[TYPE_COUNT][];
+        return enumeratePool(TYPE_COUNT, 0, target, budget, decisions);
+    }
+
+    private static EnumeratedPool enumeratePool(
+            int typeCount, int priceStep, int target, long budget, List<PairDecision> decisions) {
+        long[][] demands = new long[typeCount][];
         Arrays.setAll(demands, type -> new long[] {2100 + type, 1});
         PackingNode root = new RootTypes(new Instance(new long[] {10_000, 10}, demands)).getNode();
         PriceArgument.Builder prices = PriceArgument.newBuilder();
-        IntStream.range(0, TYPE_COUNT)
-                .forEach(type ->
-                        prices.addPrices(PriceVector.HOST_DUAL_VALUE / 4).addOrder(type));
+        IntStream.range(0, typeCount)
+                .forEach(type -> prices.addPrices(PriceVector.HOST_DUAL_VALUE / 4 - priceStep * type)
+                        .addOrder(type));
         LpStart start = new LpStart(
-                new PatternPool(root.copyCounts(), List.of()), new int[0], Basis.createInitial(new long[TYPE_COUNT]));
+                new PatternPool(root.copyCounts(), List.of()), new int[0], Basis.createInitial(new long[typeCount]));
         return EnumeratedPool.enumeratePool(
                 root,
                 EnumeratedPool.createDefinition(prices.build(), 0.1),

@@ -11,11 +11,15 @@ import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.records.moves.MoveCertificates;
+import io.roundpack.records.moves.MovePrices;
 import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.CountProofStep;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.proto.HostClaim;
+import io.roundpack.verifier.proto.HostClaims;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -108,6 +112,7 @@ class MoveCertificateCheckTest {
             prices {stay_price:MAX item_prices:[0,0,0,0] host_values:[2,2]}                        | overflow
             prices {stay_price:1 item_prices:[MAX,0,0,0] host_values:[2,2]}                        | overflow
             prices {stay_price:1 item_prices:[MAX,-MAX,MAX,-MAX] host_values:[2,2]}                | overflow
+            prices {stay_price:1 item_prices:[-9,-9,-9,MAX] host_values:[2,2]}                     | overflow
             prices {stay_price:1 item_prices:[-MAX,-MAX,0,0] host_values:[2,2]}                    | overflow
             prices {stay_price:1 item_prices:[0,0,0,0] host_values:[MAX,MAX]}                      | overflow
             prices {stay_price:1 item_prices:[0,0,0,0] host_values:[2,2] new_host_value:MAX}       | overflow
@@ -187,5 +192,35 @@ class MoveCertificateCheckTest {
             }
         }
         assertThat(tightCount).isGreaterThan(300);
+    }
+
+    @Test
+    void aNewHostReplacesAListedOneOfLowerValueUpToOneHostForEachItem() throws IOException {
+        MoveCertificateCheck check =
+                parseCertificates("prices {stay_price:1 item_prices:[3,3,3,3] host_values:[2,2] new_host_value:3}");
+
+        assertThat(IntStream.of(3, 4, 5).map(check::computeBound)).containsExactly(7, 4, 4);
+    }
+
+    @Test
+    void everyClaimOfALargeFleetIsInOneTask() {
+        int hostCount = 40;
+        Workload workload = SmallFleets.createWorkload(
+                IntStream.range(0, hostCount)
+                        .mapToObj(index -> new Vm("vm" + index, index + 1, List.of(6L), null, List.of(), "h" + index))
+                        .toList(),
+                List.of());
+        MovePrices.Builder leaf = MovePrices.newBuilder()
+                .setStayPrice(1)
+                .addAllItemPrices(Collections.nCopies(hostCount, 0L))
+                .addAllHostValues(Collections.nCopies(hostCount, 0L));
+
+        assertThat(readCertificate(
+                                workload,
+                                MoveCertificate.newBuilder().setPrices(leaf).build())
+                        .listClaims())
+                .flatExtracting(HostClaims::getClaimsList)
+                .extracting(HostClaim::getHost)
+                .isEqualTo(IntStream.range(0, hostCount).boxed().toList());
     }
 }

@@ -165,7 +165,7 @@ enum LedgerDefect {
             }
             case BOUND_OF_ONE_SUBTREE_TAKEN_FOR_ALL -> reopenPrunedNode(run);
             case RAISED_CLOSED_BOUND ->
-                editFirst(streamClosingTasks(round), task -> task.setClosedBounds(0, FALSE_BOUND));
+                editFirst(streamClosingTasks(round), task -> task.setClosedBounds(0, task.getClosedBounds(0) + 1));
             case RAISED_PRICING_TREE_BOUND -> raisePruningTree(run);
             case UNSEARCHED_SUBTREES_DECLARED_CLOSED ->
                 manifest.getLowerBound() < manifest.getIncumbentObjective()

@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.engine.StopReason;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultAudit;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunReader;
 import io.roundpack.system.harness.RunOutput;
@@ -24,13 +28,18 @@ import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 
 /** A run of a small CSV file through the Java API. */
 record LocalRun(Workload workload, Path directory) {
     static LocalRun readInput(Path parent, String table, Map<String, String> host) throws IOException {
+        return readInput(parent, table, InputOptions.forHost(host));
+    }
+
+    static LocalRun readInput(Path parent, String table, InputOptions options) throws IOException {
         Path file = Files.writeString(Files.createTempFile(parent, "vms", ".csv"), table);
-        return new LocalRun(WorkloadReader.readWorkload(file, InputOptions.forHost(host)), Path.of(file + ".run"));
+        return new LocalRun(WorkloadReader.readWorkload(file, options), Path.of(file + ".run"));
     }
 
     RunResult solveRun(SolveOptions options) throws IOException, InterruptedException {
@@ -53,6 +62,19 @@ record LocalRun(Workload workload, Path directory) {
         new InProcessBackend(function, 1, InProcessBackend.Faults.NONE)
                 .createDriver(DirectoryRunStore.open(directory.resolve(OutputDirectory.STORE_NAME)))
                 .startRun(options, RunLimits.NONE.withMaxRound(maxRound), report -> {});
+    }
+
+    /** Writes the result of the last round, as a command does whose proof check had the verdict {@code bound}. */
+    RunResult writeResult(CheckedBound bound) throws IOException {
+        try (OutputDirectory output = openDirectory()) {
+            ResultFiles files = new ResultFiles(output, output.getRunFile().getDefinition());
+            return files.writeResult(
+                    files.preparePlan(workload, Duration.ZERO), new Stop(StopReason.MAX_ROUNDS), bound, Duration.ZERO);
+        }
+    }
+
+    OutputDirectory openDirectory() throws IOException {
+        return OutputDirectory.openRun(directory, OutputDirectory.readRunFile(directory));
     }
 
     AuditedRun auditLedger() throws IOException {

@@ -9,6 +9,7 @@ import io.roundpack.migration.MoveLimits;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.MoveBound;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.verifier.output.MoveBoundCheck;
@@ -132,5 +133,18 @@ class MoveBoundTest {
             }
         }
         return Math.max(Ints.max(cpu), Ints.max(memory)) <= CAPACITY;
+    }
+
+    @Test
+    void noVmStaysOnAHostInMaintenance(@TempDir Path directory) throws IOException {
+        Path hostsFile = Files.writeString(directory.resolve("hosts.csv"), "name,state\ng,maintenance\nh,on\n");
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "10"))
+                .withReading(new ReadOptions.Builder()
+                        .setHostsFile(hostsFile.toString())
+                        .build());
+        Workload workload = LocalRun.readInput(directory, "name,cpu,current_host\na,1,g\nb,2,g\nc,5,h\n", options)
+                .workload();
+
+        assertThat(new MoveBoundCheck(workload).computeBound(2)).isEqualTo(2);
     }
 }

@@ -13,12 +13,16 @@ import io.roundpack.check.ProofBudget;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.engine.StopReason;
 import io.roundpack.migration.MigrationProblem;
+import io.roundpack.model.Workload;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.records.moves.MoveCertificates;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.runtime.VerifierChecks;
 import io.roundpack.search.Refinement;
 import io.roundpack.search.Solution;
+import io.roundpack.verifier.certificate.MoveCertificateCheck;
+import io.roundpack.verifier.output.AuditedOutput;
+import io.roundpack.verifier.output.MoveBoundCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +88,7 @@ class MoveProofTest {
         String json = Files.readString(file);
         for (String bound : List.of("1", "3")) {
             Files.writeString(file, json.replaceFirst("(\"migrations_lower_bound\" ?: )2", "$1" + bound));
-            assertThatThrownBy(run::auditFiles)
+            assertThatThrownBy(() -> AuditedOutput.auditFiles(run.directory(), run.auditLedger()))
                     .hasMessageContaining("migrations_lower_bound is " + bound + ", expected 2");
         }
     }
@@ -111,10 +115,39 @@ class MoveProofTest {
     void aBoundAboveAPlanFailsTheRunAndKeepsThePlan() throws Exception {
         LocalRun run = commitRounds(TRUE_LEAF.replace("2000]", "1000]"));
 
-        assertThat(run.resumeRun().stop().reason()).isEqualTo(StopReason.FAILED);
+        assertThat(run.writeResult(CheckedBound.createUnchecked(2)).stop().reason())
+                .isEqualTo(StopReason.FAILED);
 
         assertThat(readFields(run)).containsExactly("2", "1", "failed", "failed");
         assertThatThrownBy(run::auditFiles).hasMessageContaining("records a failed proof check");
+        Path file = run.directory().resolve("result.json");
+        Files.writeString(file, Files.readString(file).replace("\"failed\"", "\"passed\""));
+        assertThatThrownBy(run::auditFiles).hasMessageContaining("claims 3 moves, but the placement moves 2 VMs");
+    }
+
+    @Test
+    void aMalformedCertificateFailsTheProofCheck() throws Exception {
+        LocalRun run = commitRounds(TRUE_LEAF.replace("2000]", "2000,0]"));
+
+        assertThat(checkBounds(run, Duration.ZERO).defect()).contains("the number of host_values is 3");
+    }
+
+    /** The certificate is true of the demands that were rounded up, of which a host holds only two. */
+    @Test
+    void aCertificateOfRoundedDemandsIsIgnored() throws IOException {
+        Workload workload = LocalRun.readInput(
+                        parent,
+                        "name,cpu,current_host\na,%1$s,h\nb,%1$s,h\nc,%1$s,h\n".formatted(ResultClaimTest.THIRD),
+                        Map.of("cpu", "100"))
+                .workload();
+        ByteString certificates = TextFormat.parse(
+                        "certificates {prices {stay_price:1 item_prices:[0,0,0] host_values:[2]}}",
+                        MoveCertificates.class)
+                .toByteString();
+
+        assertThat(new MoveCertificateCheck(workload, certificates).computeBound(2))
+                .isEqualTo(1);
+        assertThat(new MoveBoundCheck(workload, certificates).computeBound(2)).isZero();
     }
 
     private static CheckedBound checkBounds(LocalRun run, Duration workTime) throws IOException {

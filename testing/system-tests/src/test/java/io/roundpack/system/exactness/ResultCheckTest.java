@@ -20,6 +20,9 @@ import io.roundpack.engine.testing.ForwardingProblem;
 import io.roundpack.migration.MigrationProblem;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.model.PackingRecords;
+import io.roundpack.model.Workload;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.records.packing.BoundCertificate;
@@ -41,6 +44,7 @@ import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,14 +56,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A faulty solver commits rounds that the ledger audit accepts. No command delivers their claims. */
 @Execution(ExecutionMode.CONCURRENT)
 class ResultCheckTest {
     /** The optimum is 2 hosts, and first fit decreasing needs 3. */
     private static final String TIGHT_INPUT = "name,cpu\na,4\nb,4\nc,3\nd,3\ne,3\nf,3\n";
-    /** The optimum is 4 hosts, and the volume bound 3. */
-    private static final String PRICED_INPUT = "name,cpu\na,6\nb,6\nc,7\nd,7\n";
 
     private static final Map<String, String> HOST = Map.of("cpu", "10");
 
@@ -98,31 +104,6 @@ class ResultCheckTest {
                                 certificate);
                     }
                 });
-    }
-
-    @Test
-    void aTrueBoundPassesTheProofCheck() throws Exception {
-        LocalRun run = LocalRun.readInput(parent, PRICED_INPUT, HOST);
-        run.commitRounds(TaskCode.createTaskFunction(), Integer.MAX_VALUE);
-
-        assertThat(checkBound(
-                        run,
-                        Optional.of(request -> {
-                            throw new AssertionError("A small check needs no batch job.");
-                        }),
-                        Duration.ofMinutes(5)))
-                .extracting(CheckedBound::hostCount, CheckedBound::status)
-                .containsExactly(4, Status.PASSED);
-    }
-
-    @Test
-    void aCheckWithoutTimeIsOwed() throws Exception {
-        LocalRun run = LocalRun.readInput(parent, PRICED_INPUT, HOST);
-        run.commitRounds(TaskCode.createTaskFunction(), Integer.MAX_VALUE);
-
-        assertThat(checkBound(run, Optional.empty(), Duration.ZERO))
-                .extracting(CheckedBound::hostCount, CheckedBound::status)
-                .containsExactly(4, Status.OWED);
     }
 
     @Test
@@ -166,17 +147,6 @@ class ResultCheckTest {
         assertThat(bound.defect()).contains("the prices are refuted");
     }
 
-    private static CheckedBound checkBound(LocalRun run, Optional<JobRunner> runner, Duration time) throws IOException {
-        return new BoundCheck(
-                        run.workload(),
-                        run.auditLedger(),
-                        4,
-                        false,
-                        new ProofBudget(time, time, 2, Duration.ZERO),
-                        runner)
-                .awaitBound(() -> false);
-    }
-
     @Test
     void aFalseOptimumFailsTheRunAndKeepsThePlacement() throws Exception {
         LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
@@ -205,36 +175,107 @@ class ResultCheckTest {
                         "A bound for the whole instance (3) exceeds the objective of a feasible solution (2)");
     }
 
-    @Test
-    void theAuditRejectsARootCertificateThatTheIncumbentCaps() throws Exception {
-        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
-        run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
-        RunForgery forgery =
-                new RunForgery(DirectoryRunStore.openReadOnly(run.directory().resolve("store")), 1);
-        forgery.getRound(0).incumbent().clearHosts().addAllHosts(List.of(0, 1, 0, 0, 1, 1));
-        forgery.getRound(0).manifest().setIncumbentObjective(2).setLowerBound(2);
+    /** The false bound is in the ledger or in the manifest's copy, and the other has the true one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theAuditRejectsARootCertificateThatTheIncumbentCaps(boolean isInLedger) throws Exception {
+        RunForgery falseRun = readInitialRound(createFalseProver(0, 0, 1, 1, 1, 2));
+        RunForgery trueRun = readInitialRound(TaskCode.createTaskFunction());
+        RunForgery forgery = isInLedger ? trueRun : falseRun;
+        RunForgery.Round round = forgery.getRound(0);
+        round.ledger()
+                .setInitialBound(
+                        (isInLedger ? falseRun : trueRun).getRound(0).ledger().getInitialBound())
+                .clearPruningTreeIds()
+                .addPruningTreeIds(0);
+        round.frontier().clear();
+        round.incumbent().clearHosts().addAllHosts(List.of(0, 1, 0, 0, 1, 1));
+        round.manifest().setIncumbentObjective(2).setLowerBound(2);
 
         assertThatThrownBy(() -> LedgerAudit.auditRun(forgery.writeRun(new InMemoryRunStore())))
                 .hasMessageContaining("claims 3 hosts for the whole instance, but the incumbent is feasible on 2");
     }
 
+    private RunForgery readInitialRound(SearchTaskFunction function) throws IOException, InterruptedException {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        run.commitRounds(function, 0);
+        return new RunForgery(DirectoryRunStore.openReadOnly(run.directory().resolve("store")), 1);
+    }
+
     @Test
-    void aPlanWhoseMovesDoNotLeadToItsPlacementIsNotWritten() throws Exception {
+    void aPlanBelowAnUncheckedBoundFailsTheRun() throws Exception {
+        LocalRun run =
+                LocalRun.readInput(parent, "name,cpu,current_host\na,4,g\nb,4,h\nc,3,g\nd,3,g\ne,3,h\nf,3,h\n", HOST);
+        run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
+
+        assertThat(run.writeResult(CheckedBound.createUnchecked(3)).bound().defect())
+                .contains("the bound 3 exceeds a feasible placement on 2 hosts");
+        Path file = run.directory().resolve("result.json");
+        Files.writeString(file, Files.readString(file).replace("\"failed\"", "\"passed\""));
+        assertThatThrownBy(run::auditFiles).hasMessageContaining("uses 2 hosts, outside the ledger's range [3, 3]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PASSED, 2, true", "PASSED, 3, false", "OWED, 2, false", "FAILED, 3, true"})
+    void anEarlierVerdictStandsIfItProvedThisBoundOrFailed(Status status, int lowerBound, boolean isExpected)
+            throws Exception {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        run.commitRounds(TaskCode.createTaskFunction(), 0);
+        run.writeResult(new CheckedBound(2, status, "", Duration.ZERO, false));
+
+        try (OutputDirectory output = run.openDirectory()) {
+            assertThat(new ResultFiles(output, output.getRunFile().getDefinition())
+                            .findEarlierVerdict(lowerBound)
+                            .isPresent())
+                    .isEqualTo(isExpected);
+        }
+    }
+
+    @Test
+    void aPlanForAnotherInstanceIsNotWritten() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        run.commitRounds(TaskCode.createTaskFunction(), 0);
+        Workload other =
+                LocalRun.readInput(parent, TIGHT_INPUT, Map.of("cpu", "20")).workload();
+
+        assertThatThrownBy(() -> new LocalRun(other, run.directory()).writeResult(CheckedBound.createUnchecked(2)))
+                .hasMessageContaining("differs from the problem that the ledger solves");
+    }
+
+    /** The plans are on one, two and three hosts, and the first is delivered. */
+    enum PlanDefect {
+        MISSING_MOVE,
+        FALSE_STEP_IN_ANOTHER_PLAN,
+        FALSE_HEADROOM_MOVE_COUNT;
+
+        void plantDefect(MigrationState.Builder state) {
+            switch (this) {
+                case MISSING_MOVE -> state.getPlansBuilder(0).removeMoves(1);
+                case FALSE_STEP_IN_ANOTHER_PLAN ->
+                    state.getPlansBuilder(1).getMovesBuilder(0).setStep(2);
+                case FALSE_HEADROOM_MOVE_COUNT -> state.getPlansBuilder(0).setHeadroomMoveCount(1);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPlanWithADefectIsNotWritten(PlanDefect defect) throws Exception {
         LocalRun run = LocalRun.readInput(parent, "name,cpu,current_host\na,2,h1\nb,3,h2\nc,4,h3\n", HOST);
         run.commitRounds(
                 new SearchTaskFunction(
                         TaskCode.getVersion(),
                         PackingProblem::parse,
                         VerifierChecks::parseProblem,
-                        problem -> MigrationProblem.parse(problem).map(MoveDroppingRefinement::new)),
+                        problem ->
+                                MigrationProblem.parse(problem).map(solver -> new DefectiveRefinement(solver, defect))),
                 Integer.MAX_VALUE);
 
         assertThatThrownBy(run::resumeRun).hasMessageContaining("The verifier rejects the plan");
         assertThat(run.directory()).isDirectoryNotContaining("glob:**{.csv,result.json}");
     }
 
-    /** Omits the last move of the plan with the fewest hosts. */
-    private record MoveDroppingRefinement(Refinement solver) implements Refinement {
+    private record DefectiveRefinement(Refinement solver, PlanDefect defect) implements Refinement {
         @Override
         public Reserve estimateReserve(RoundLimits limits) {
             return solver.estimateReserve(limits);
@@ -257,7 +298,7 @@ class ResultCheckTest {
                             MigrationState.parser(),
                             solver.mergeResults(state, results).content())
                             .toBuilder();
-            plans.getPlansBuilder(0).removeMoves(plans.getPlans(0).getMovesCount() - 1);
+            defect.plantDefect(plans);
             return new Solution(plans.getPlans(0).getMovesCount(), plans.build().toByteString());
         }
     }

@@ -10,10 +10,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.migration.MoveSummary;
+import io.roundpack.model.InputOptions;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.RunResult;
+import io.roundpack.runtime.TaskCode;
 import io.roundpack.verifier.VerificationException;
+import io.roundpack.verifier.output.ArithmeticBound;
+import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +36,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class ResultClaimTest {
     /** Three of these fit a host of 100, unless they are rounded up. It is too far from 100/3 to be rounded down. */
-    private static final String THIRD = "33.333333100000000000000000001";
+    static final String THIRD = "33.333333100000000000000000001";
 
     private static final Map<String, String> HOST = Map.of("disk", "100");
 
@@ -109,14 +115,50 @@ class ResultClaimTest {
             cancelled.solve(round -> {});
         }
 
-        assertThat(readFields(run, "migration_phase")).containsExactly("not_run");
+        assertThat(readFields(run, "migration_phase", "status", "stop_reason"))
+                .containsExactly("not_run", "optimal", "cancelled");
         run.auditFiles();
+    }
+
+    @Test
+    void spareHostsCountInTheAnswer() throws Exception {
+        LocalRun run = LocalRun.readInput(
+                parent, "name,disk\na,100\nb,90\n", InputOptions.forHost(HOST).withSpareHosts(1));
+
+        assertThat(run.solveRun(new SolveOptions().setMaxHosts(2)).getAnswer()).contains(RunResult.Answer.NO);
+    }
+
+    @Test
+    void theArithmeticBoundCountsTheLargestGroup() throws IOException {
+        LocalRun run =
+                LocalRun.readInput(parent, "name,disk,anti_affinity_group\na,9,g\nb,1,g\nc,5,g\nd,7,h\ne,3,h\n", HOST);
+
+        assertThat(ArithmeticBound.computeBound(run.workload())).isEqualTo(3);
+    }
+
+    @Test
+    void theVerifierAloneRejectsAnEditedLowerBound() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, "name,disk\na,60\nb,61\nc,62\n", HOST);
+        run.commitRounds(TaskCode.createTaskFunction(), 0);
+        run.writeResult(CheckedBound.createUnchecked(2));
+        ObjectNode edit = run.readResult()
+                .<ObjectNode>deepCopy()
+                .put("lower_bound", 3)
+                .put("gap", 0)
+                .put("status", "optimal");
+        Files.writeString(run.directory().resolve("result.json"), edit.toString());
+
+        assertThatThrownBy(() -> AuditedOutput.auditFiles(run.directory(), run.auditLedger()))
+                .hasMessageContaining("lower_bound is 3, expected 2");
     }
 
     @Test
     void theAuditRejectsEveryEditOfResultJson() throws Exception {
         LocalRun run = LocalRun.readInput(parent, "name,disk,current_host\na,20,h1\nb,21,h2\nc,22,h3\nd,23,h4\n", HOST);
-        run.solveRun(new SolveOptions().setMaxHosts(3).setMaxMoves(1));
+        RunResult result = run.solveRun(new SolveOptions().setMaxHosts(3).setMaxMoves(1));
+        assertThat(result.moves().orElseThrow())
+                .extracting(MoveSummary::lowerBound, MoveSummary::unavoidableMoveCount)
+                .containsExactly(1, 0);
         assertThat(readFields(run, "hosts", "gap", "max_hosts_answer", "migration_phase"))
                 .containsExactly("3", "2", "yes", "complete");
         assertThat(RoundReport.fromManifest(Iterables.getLast(run.auditLedger().manifests()))

@@ -1,0 +1,142 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.roundpack.check.BoundCheck;
+import io.roundpack.check.CheckedBound;
+import io.roundpack.check.CheckedBound.Status;
+import io.roundpack.check.JobRunner;
+import io.roundpack.check.ProofBudget;
+import io.roundpack.check.ProofTasks;
+import io.roundpack.engine.SearchTaskFunction;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.records.ledger.NodeCertificate;
+import io.roundpack.runtime.TaskCode;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The bound of 4 hosts is true and needs a search. It passes only if the verifier has finished that search. */
+class BoundCheckTest {
+    private static final int BOUND = 4;
+    private static final Duration AMPLE_TIME = Duration.ofHours(1);
+    /** An estimate for which the check runs as a batch job. */
+    private static final long LARGE_NODE_COUNT = 40_000_000;
+
+    private LocalRun run;
+
+    @BeforeEach
+    void readInput(@TempDir Path parent) throws IOException {
+        run = LocalRun.readInput(parent, "name,cpu\na,6\nb,6\nc,7\nd,7\n", Map.of("cpu", "10"));
+    }
+
+    @Test
+    void smallCheckPassesWithoutAJob() throws Exception {
+        JobRunner runner = request -> {
+            throw new AssertionError("A small check needs no batch job.");
+        };
+
+        assertThat(checkBound(commitRounds(TaskCode.getVersion()), runner, AMPLE_TIME, false))
+                .isEqualTo(Status.PASSED);
+    }
+
+    @Test
+    void checkWithoutTimeIsOwed() throws Exception {
+        assertThat(checkBound(commitRounds(TaskCode.getVersion()), request -> List.of(), Duration.ZERO, false))
+                .isEqualTo(Status.OWED);
+    }
+
+    @Test
+    void checkWhoseJobFailsIsOwed() throws Exception {
+        JobRunner runner = request -> {
+            throw new IOException("The cluster is unreachable.");
+        };
+
+        assertThat(checkBound(createLargeCheck(), runner, AMPLE_TIME, false)).isEqualTo(Status.OWED);
+    }
+
+    @Test
+    void checkThatIsStoppedDuringItsJobIsOwed() throws Exception {
+        JobRunner runner = request -> {
+            new CountDownLatch(1).await();
+            return List.of();
+        };
+
+        assertThat(checkBound(createLargeCheck(), runner, AMPLE_TIME, true)).isEqualTo(Status.OWED);
+    }
+
+    @Test
+    void jobWithoutResultsProvesNothing() throws Exception {
+        assertThat(checkBound(createLargeCheck(), request -> List.of(), AMPLE_TIME, false))
+                .isEqualTo(Status.FAILED);
+    }
+
+    @Test
+    void subtreeThatAnotherBuildClosedIsOwed() throws Exception {
+        AuditedRun audited = commitRounds("another version");
+
+        assertThat(checkBound(replaceBounds(audited, List.of()), request -> List.of(), AMPLE_TIME, false))
+                .isEqualTo(Status.OWED);
+    }
+
+    @Test
+    void boundOfAChildDoesNotReplaceTheClosedRoot() throws Exception {
+        AuditedRun audited = commitRounds(TaskCode.getVersion());
+        NodeCertificate.Builder child = Iterables.getLast(audited.storedBounds()).certificate().toBuilder();
+        child.addNodeBuilder().setChildCount(2);
+
+        AuditedRun claims = replaceBounds(audited, List.of(new StoredBound(child.build(), false, 0)))
+                .selectClaims(BOUND);
+
+        assertThat(claims.needsSearch()).isTrue();
+        assertThat(new ProofTasks(claims).checkInProcess(1).certificateCount()).isEqualTo(1);
+    }
+
+    /** Round 1 closes the root, and its certificate is the last stored bound. */
+    private AuditedRun commitRounds(String codeVersion) throws IOException, InterruptedException {
+        run.commitRounds(new SearchTaskFunction(codeVersion, PackingProblem::parse), 1);
+        return run.auditLedger();
+    }
+
+    private AuditedRun createLargeCheck() throws IOException, InterruptedException {
+        AuditedRun audited = commitRounds(TaskCode.getVersion());
+        NodeCertificate certificate = Iterables.getLast(audited.storedBounds()).certificate();
+        return replaceBounds(audited, List.of(new StoredBound(certificate, true, LARGE_NODE_COUNT)));
+    }
+
+    private static AuditedRun replaceBounds(AuditedRun audited, List<StoredBound> bounds) {
+        return new AuditedRun(
+                audited.records(),
+                audited.rules(),
+                audited.manifests(),
+                audited.manifestIds(),
+                bounds,
+                audited.closedSubtreeCount(),
+                List.of());
+    }
+
+    private Status checkBound(AuditedRun audited, JobRunner runner, Duration time, boolean isStopRequested)
+            throws IOException {
+        try (BoundCheck check = new BoundCheck(
+                run.workload(),
+                audited,
+                BOUND,
+                false,
+                new ProofBudget(time, time, 2, Duration.ZERO),
+                Optional.of(runner))) {
+            CheckedBound bound = check.awaitBound(() -> isStopRequested);
+            assertThat(bound.hostCount()).isEqualTo(bound.status() == Status.FAILED ? BOUND - 1 : BOUND);
+            return bound.status();
+        }
+    }
+}
