@@ -88,21 +88,31 @@ final class RoundExecutor {
         return round.state();
     }
 
+    /**
+     * Schedules as much of {@code request} as the limits allow.
+     *
+     * @param replacesSearchRound whether a run with more time would search instead. The manifest then marks the round as
+     *     shortened, although it may have its whole budget.
+     */
     RunningRound startRound(
             RoundState state,
             RoundRequest request,
+            boolean replacesSearchRound,
             Function<RoundRequest, RoundSchedule> scheduler,
             ResultMerger merger) {
-        RoundTimings.Builder timings = RoundTimings.newBuilder()
-                .setTotalWorkerNanos(log.getLastManifest().getTimings().getTotalWorkerNanos());
-        RoundSchedule schedule = scheduler.apply(shortenRequest(request, timings));
+        long workerNanos = log.getLastManifest().getTimings().getTotalWorkerNanos();
+        long affordableBudget = Math.min(
+                clock.getAffordableBudget(
+                        request.countSlots(), environment.workerCount().getAsInt()),
+                clock.getWorkerTimeBudget(request.countSlots(), workerNanos));
+        boolean shortened = affordableBudget < request.getLength();
+        RoundSchedule schedule = scheduler.apply(request.limitLength(affordableBudget));
         Job job = createJob(schedule, new SlotLimit(slotCount, state.feedback()));
-        return new RunningRound(
-                schedule,
-                job,
-                timings.setPlanNanos(clock.measureElapsedNanos()),
-                timings.getShortenedForDeadline(),
-                merger);
+        RoundTimings.Builder timings = RoundTimings.newBuilder()
+                .setTotalWorkerNanos(workerNanos)
+                .setShortenedForDeadline(shortened || replacesSearchRound)
+                .setPlanNanos(clock.measureElapsedNanos());
+        return new RunningRound(schedule, job, timings, shortened, merger);
     }
 
     /** Merges {@code result} once {@code state} is durable, starts the commit, and returns the state after it. */
@@ -145,16 +155,6 @@ final class RoundExecutor {
                 completeTaskCount,
                 timedOut);
         return round.state();
-    }
-
-    /** Lowers the budget of {@code request} to what the deadline and the limit on worker time allow. */
-    private RoundRequest shortenRequest(RoundRequest request, RoundTimings.Builder timings) {
-        long affordableBudget = Math.min(
-                clock.getAffordableBudget(
-                        request.countSlots(), environment.workerCount().getAsInt()),
-                clock.getWorkerTimeBudget(request.countSlots(), timings.getTotalWorkerNanos()));
-        timings.setShortenedForDeadline(affordableBudget < request.getLength());
-        return request.limitLength(affordableBudget);
     }
 
     private Job createJob(RoundSchedule schedule, SlotLimit slotLimit) {

@@ -122,10 +122,9 @@ public final class RoundLoop implements Closeable {
         boolean isUnfinished =
                 refinementRounds.isPresent() && !last.getRefinement().getFinished();
         reserveRefinementTime();
-        Optional<StopReason> stopReason = findStopReason();
+        Optional<StopReason> searchEnd = findSearchEnd();
+        Optional<StopReason> stopReason = searchEnd.or(this::findExhaustedLimit);
         boolean refines = isUnfinished && (last.getRefinement().getOwnRound() || stopReason.isPresent());
-        boolean replacesSearchRound =
-                refines && !last.getRefinement().getOwnRound() && stopReason.equals(findExhaustedLimit());
         if (refines) {
             clock.releaseReserve();
             stopReason = findExhaustedLimit();
@@ -143,11 +142,11 @@ public final class RoundLoop implements Closeable {
             state = executor.commitUpgradeRound(state, options.planning());
             return planStep();
         }
-        runningRound = refines ? startRefinementRound(refinementRounds.orElseThrow()) : startSearchRound();
-        if (replacesSearchRound) {
-            // A run with more time has another round here, although this one may have its whole budget.
-            runningRound.timings().setShortenedForDeadline(true);
-        }
+        boolean replacesSearchRound =
+                searchEnd.isEmpty() && !last.getRefinement().getOwnRound();
+        runningRound = refines
+                ? startRefinementRound(refinementRounds.orElseThrow(), replacesSearchRound)
+                : startSearchRound();
         return new DriverStep.RunJob(runningRound.job());
     }
 
@@ -185,7 +184,8 @@ public final class RoundLoop implements Closeable {
         }
     }
 
-    private Optional<StopReason> findStopReason() {
+    /** Returns why the search ends in this round however fast the run is. */
+    private Optional<StopReason> findSearchEnd() {
         if (state.isOptimal()) {
             return Optional.of(StopReason.OPTIMAL);
         } else if (state.decidesTarget(options.planning().objectiveTarget())) {
@@ -193,7 +193,7 @@ public final class RoundLoop implements Closeable {
         } else if (state.round() >= maxRound && !cancellation.isCancelled()) {
             return Optional.of(StopReason.MAX_ROUNDS);
         }
-        return findExhaustedLimit();
+        return Optional.empty();
     }
 
     private Optional<StopReason> findExhaustedLimit() {
@@ -226,6 +226,7 @@ public final class RoundLoop implements Closeable {
         return executor.startRound(
                 state,
                 request,
+                /* replacesSearchRound= */ false,
                 granted -> createScheduler(granted).scheduleRound(),
                 (schedule, result, shortened) -> mergeSearchRound(schedule, result));
     }
@@ -243,6 +244,7 @@ public final class RoundLoop implements Closeable {
         return executor.startRound(
                 state,
                 new RoundRequest(request.getLength() + ampleLength, List.of(), request.countSlots(), 0),
+                /* replacesSearchRound= */ false,
                 granted -> {
                     spareLength.set(granted.getLength() - request.getLength());
                     return createScheduler(request.limitLength(granted.getLength()))
@@ -270,7 +272,7 @@ public final class RoundLoop implements Closeable {
                 .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries));
     }
 
-    private RunningRound startRefinementRound(RefinementRounds rounds) throws IOException {
+    private RunningRound startRefinementRound(RefinementRounds rounds, boolean replacesSearchRound) throws IOException {
         RefinementRecord previous = log.getLastManifest().getRefinement();
         writer.awaitWrite();
         ByteString content = CommitLog.readRefinement(environment.store(), log.getLastManifest());
@@ -278,6 +280,7 @@ public final class RoundLoop implements Closeable {
         return executor.startRound(
                 state,
                 rounds.requestRound(state, content, previous.getCompletedRoundCount()),
+                replacesSearchRound,
                 request -> new RoundScheduler(spec, options.seed(), options.planning(), refinedState, request)
                         .scheduleRefinementRound(),
                 (schedule, result, shortened) ->
