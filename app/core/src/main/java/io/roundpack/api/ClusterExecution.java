@@ -164,22 +164,23 @@ final class ClusterExecution implements Execution {
                             ? createProbeDeadline()
                             : createProbeDeadline().minimum(deadlines.search()));
         }
-        submission.submitRun(deadlines.search());
-        if (mode != StartMode.CREATE) {
-            resumeRun();
+        try {
+            submission.submitRun(deadlines.search());
+            if (mode != StartMode.CREATE) {
+                client.resumeRun(
+                        runId,
+                        mode == StartMode.RESUME_WITH_NEW_DEADLINE ? deadlines.search() : null,
+                        RunFiles.getLimits(submission.freezeRunFile()));
+            }
+        } catch (IOException e) {
+            if (!RunDeletedException.isRunMissing(e)) {
+                throw e;
+            }
+            // The cluster's tombstone expires.
+            submission.recordSubmission();
+            throw new RunDeletedException(runId, e);
         }
         submitted = true;
-    }
-
-    private void resumeRun() throws IOException {
-        try {
-            client.resumeRun(
-                    runId,
-                    mode == StartMode.RESUME_WITH_NEW_DEADLINE ? deadlines.search() : null,
-                    RunFiles.getLimits(submission.freezeRunFile()));
-        } catch (IOException e) {
-            throw RunDeletedException.isRunMissing(e) ? new RunDeletedException(runId, e) : e;
-        }
     }
 
     @Override

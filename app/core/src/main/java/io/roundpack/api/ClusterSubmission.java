@@ -10,7 +10,8 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a run to its cluster. No later command repeats that, so a deleted run stays deleted. Thread-safe. */
+/** Gives a run to its cluster. A later command repeats that only if the response was not recorded, and then the cluster's
+ * tombstone rejects a deleted run. Thread-safe. */
 final class ClusterSubmission {
     /** Short, because the cluster has already been unreachable once and the user has not been warned yet. */
     private static final long CONFIGURATION_TIMEOUT_SECONDS = 2;
@@ -58,6 +59,10 @@ final class ClusterSubmission {
         }
         RunFile runFile = freezeRunFile();
         client.submitRun(runFile.getDefinition(), searchDeadline, RunFiles.getLimits(runFile));
+        recordSubmission();
+    }
+
+    void recordSubmission() throws IOException {
         OutputDirectory.recordSubmission(directory.getPath());
     }
 

@@ -82,7 +82,7 @@ public final class OutputDirectory implements Closeable {
         return Files.exists(path.resolve(RUN_FILE_NAME));
     }
 
-    /** Records that a cluster has stored the run in {@code path}. Needs no lock. */
+    /** Records that a cluster has stored the run in {@code path}. */
     public static void recordSubmission(Path path) throws IOException {
         if (!wasSubmitted(path)) {
             AtomicFiles.createFile(path.resolve(SUBMISSION_MARKER_NAME), ByteString.EMPTY);

@@ -1,14 +1,11 @@
 package io.roundpack.cli.run;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import io.roundpack.api.Backend;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.files.FleetIndex;
-import io.roundpack.output.OutputDirectory;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
@@ -76,14 +73,11 @@ public final class DeleteCommand implements Callable<Integer> {
         Map<Backend.Cluster, Set<String>> runIdsByCluster = new LinkedHashMap<>();
         // A command that was killed may have submitted or deleted only some runs of a fleet.
         Set<String> fleetRunIds = new HashSet<>();
-        SetMultimap<String, Path> directoriesByRunId = HashMultimap.create();
         for (Path name : names) {
             for (RunArgument run : new RunArgument(name, clusterOptions).listRuns()) {
                 if (FleetIndex.holdsFleet(name)) {
                     fleetRunIds.add(run.getRunId());
                 }
-                directoriesByRunId.putAll(
-                        run.getRunId(), run.findDirectory().stream().toList());
                 runIdsByCluster
                         .computeIfAbsent(run.getCluster(), cluster -> new LinkedHashSet<>())
                         .add(run.getRunId());
@@ -92,30 +86,22 @@ public final class DeleteCommand implements Callable<Integer> {
         for (Map.Entry<Backend.Cluster, Set<String>> entry : runIdsByCluster.entrySet()) {
             try (ClusterClient client = entry.getKey().openClient()) {
                 for (String runId : entry.getValue()) {
-                    if (checkStopped(client, runId, fleetRunIds.contains(runId)) && !dryRun) {
-                        // A solve that was killed may not have recorded it, and resume would submit the run again.
-                        for (Path directory : directoriesByRunId.get(runId)) {
-                            OutputDirectory.recordSubmission(directory);
-                        }
-                    }
+                    checkStopped(client, runId, fleetRunIds.contains(runId));
                 }
             }
         }
         return runIdsByCluster;
     }
 
-    /** Returns whether the cluster has the run. */
-    private static boolean checkStopped(ClusterClient client, String runId, boolean mayBeMissing) throws IOException {
+    private static void checkStopped(ClusterClient client, String runId, boolean mayBeMissing) throws IOException {
         try {
             if (!client.getRunStatus(runId).hasStop()) {
                 throw new IOException("Run " + runId + " is still running. Cancel it first.");
             }
-            return true;
         } catch (IOException e) {
             if (!mayBeMissing || !RunDeletedException.isRunMissing(e)) {
                 throw e;
             }
-            return false;
         }
     }
 

@@ -134,6 +134,12 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             metadata.setBoundLimit(definition.getBoundLimit());
         }
         try (RunLock unused = lockRun(definition.getRunId())) {
+            // A client that was killed before it recorded the response submits the run again.
+            if (catalog.peekTombstone(definition.getRunId())) {
+                throw Status.NOT_FOUND
+                        .withDescription("Run " + definition.getRunId() + " has been deleted.")
+                        .asRuntimeException();
+            }
             RunInfo run = catalog.createRun(
                     definition.getRunId(),
                     createMetadata(metadata, request.getMaxRound(), request.getMaxWorkerSeconds()),

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,6 +37,11 @@ final class CatalogState {
 
     /** After this time a reservation whose client never completed the submission is dropped. */
     private static final long RESERVATION_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
+
+    static final int MAX_TOMBSTONE_COUNT = 50_000;
+
+    /** The ids of the last runs that were deleted, oldest first. No command depends on them, so old logs replay as before. */
+    private final Set<String> deletedRunIds = new LinkedHashSet<>();
 
     private final NavigableMap<Long, Run> runsByNumber = new TreeMap<>();
     private long clockSkewMillis;
@@ -151,6 +157,10 @@ final class CatalogState {
         return Optional.ofNullable(runsById.get(runId)).map(Run::header).filter(RunHeader::hasSubmission);
     }
 
+    synchronized boolean hasTombstone(String runId) {
+        return deletedRunIds.contains(runId) && !runsById.containsKey(runId);
+    }
+
     synchronized Optional<Run> findRun(long runNumber) {
         return Optional.ofNullable(runsByNumber.get(runNumber));
     }
@@ -183,8 +193,10 @@ final class CatalogState {
 
     /** Captures the present state. The supplier encodes it, on any thread. */
     synchronized Supplier<CatalogSnapshot> captureSnapshot() {
-        CatalogSnapshot.Builder snapshot =
-                CatalogSnapshot.newBuilder().setClockSkewMillis(clockSkewMillis).setRunNumberFloor(runNumberFloor);
+        CatalogSnapshot.Builder snapshot = CatalogSnapshot.newBuilder()
+                .setClockSkewMillis(clockSkewMillis)
+                .setRunNumberFloor(runNumberFloor)
+                .addAllDeletedRunIds(deletedRunIds);
         List<Run> runs = listRuns();
         return () -> {
             for (Run run : runs) {
@@ -198,6 +210,8 @@ final class CatalogState {
     synchronized void restoreSnapshot(CatalogSnapshot snapshot) {
         clockSkewMillis = snapshot.getClockSkewMillis();
         runNumberFloor = snapshot.getRunNumberFloor();
+        deletedRunIds.clear();
+        deletedRunIds.addAll(snapshot.getDeletedRunIdsList());
         List.copyOf(runsByNumber.keySet()).forEach(this::removeRun);
         for (CatalogSnapshot.Run run : snapshot.getRunsList()) {
             putRun(new Run(run.getHeader(), ImmutableList.copyOf(run.getRoundsList())));
@@ -207,7 +221,7 @@ final class CatalogState {
     private RunHeader applyCommand(long logIndex, Command command) throws WriteRejectedException {
         switch (command.getOperationCase()) {
             case CLOCK_SKEW_MILLIS -> clockSkewMillis = command.getClockSkewMillis();
-            case DELETE_RUN -> removeRun(command.getRunNumber());
+            case DELETE_RUN -> findRun(command.getRunNumber()).ifPresent(this::deleteRun);
             case CREATE_RUN -> {
                 return createRun(command.getCreateRun());
             }
@@ -315,6 +329,14 @@ final class CatalogState {
         runsByNumber.put(run.getNumber(), run);
         runsById.put(run.header().getRunId(), run);
         selectIndex(run.header()).add(run.header());
+    }
+
+    private void deleteRun(Run run) {
+        removeRun(run.getNumber());
+        deletedRunIds.add(run.header().getRunId());
+        if (deletedRunIds.size() > MAX_TOMBSTONE_COUNT) {
+            deletedRunIds.remove(deletedRunIds.iterator().next());
+        }
     }
 
     private void removeRun(long runNumber) {
