@@ -25,7 +25,8 @@ final class ReadOptionsMixin {
     @Option(
             names = "--hosts-column",
             paramLabel = "NAME=HEADER",
-            description = "Reads a resource, name, state, maintenance or cluster from this column of --hosts.")
+            description =
+                    "Reads a resource, name, state, maintenance, schedulable or cluster from this column of --hosts.")
     private List<String> hostsColumns = new ArrayList<>();
 
     @Option(
@@ -110,7 +111,7 @@ final class ReadOptionsMixin {
     @Option(
             names = "--literal-value",
             paramLabel = "TEXT",
-            description = "Reads text that looks like a placeholder or a total as a name.")
+            description = "Reads text that looks like a placeholder, a total or a per-host agent as an ordinary name.")
     private List<String> literalValues = new ArrayList<>();
 
     ReadOptions toReadOptions() {

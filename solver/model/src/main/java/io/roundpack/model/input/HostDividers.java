@@ -1,7 +1,11 @@
 package io.roundpack.model.input;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.math.DoubleMath;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
@@ -9,8 +13,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
 /** Finds the unused columns that are constant on each host and divide the hosts, as a cluster does. */
@@ -18,6 +26,8 @@ final class HostDividers {
     /** Values that are unrelated to the hosts must be this unlikely to be constant on each. */
     private static final double MIN_BITS = 8;
 
+    /** A deployment's VMs share their values and often their host. Below this, half of {@link #MIN_BITS} must remain if they count once. */
+    private static final double CONCLUSIVE_BITS = 24;
     /** Up to this many hosts may each have a value of their own. With more, the column identifies the host. */
     private static final int MAX_SINGLE_HOST_PART_COUNT = 3;
 
@@ -37,11 +47,11 @@ final class HostDividers {
     private static final Pattern VM_DETAIL_HEADER = Pattern.compile(
             "(guest)?os(name|type)?|.*(owner|team|app|application|service|flavor|image|namespace|folder|created.*)(name)?");
 
-    /** The first cell of a host, and the number of its rows. */
+    /** The first cell of a host, and the indexes of its rows. */
     private static final class HostValue {
         private final Cell cell;
         private final Optional<String> cluster;
-        private int rowCount;
+        private final List<Integer> indexes = new ArrayList<>();
 
         HostValue(Cell cell, Optional<String> cluster) {
             this.cell = cell;
@@ -59,15 +69,35 @@ final class HostDividers {
         List<Optional<String>> noClusters = Collections.nCopies(hosts.size(), Optional.empty());
         return RuleColumns.listCheckedColumns(table, CLUSTER_HEADER, options).stream()
                 .filter(cells -> groupByCluster(cells, hosts, noClusters, /* skipsEmptyCells= */ false).stream()
-                        .anyMatch(
-                                values -> countRowsByValue(values).elementSet().size() > 1))
+                        .anyMatch(values -> values.stream()
+                                .anyMatch(value -> !value.cell
+                                        .text()
+                                        .equals(values.get(0).cell.text()))))
                 .map(cells -> cells.get(0).column())
                 .findFirst();
     }
 
+    /** Returns for each row what it shares with the other VMs of its deployment: the name's stem, the owner and the like. */
+    static List<List<String>> listDeployments(Table table, List<Cell> names) {
+        List<List<Cell>> details = table.listUnusedColumns(header ->
+                VM_DETAIL_HEADER.matcher(RuleColumns.normalizeText(header)).matches());
+        List<List<String>> deployments = new ArrayList<>();
+        for (Cell name : names) {
+            List<String> key =
+                    new ArrayList<>(List.of(VmNames.findStem(name.text().toLowerCase(Locale.ROOT))));
+            details.forEach(cells -> key.add(cells.get(deployments.size()).text()));
+            deployments.add(key);
+        }
+        return deployments;
+    }
+
     /** Returns the first division of a cluster by the column {@code cells}. */
     static Optional<Division> findDivision(
-            List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, ReadOptions options) {
+            List<Cell> cells,
+            List<Optional<String>> hosts,
+            List<Optional<String>> clusters,
+            Supplier<List<List<String>>> deployments,
+            ReadOptions options) {
         String key = RuleColumns.normalizeText(cells.get(0).column());
         boolean namesBoundary = BOUNDARY_HEADER.matcher(key).matches();
         boolean namesDetail = HOST_DETAIL_HEADER.matcher(key).matches()
@@ -80,7 +110,7 @@ final class HostDividers {
             Cell first = values.get(0).cell;
             for (HostValue value : values) {
                 if (!value.cell.text().equals(first.text())) {
-                    if (namesBoundary || isUnlikelyCoincidence(values)) {
+                    if (namesBoundary || isUnlikelyCoincidence(values, deployments)) {
                         return Optional.of(new Division(first, value.cell));
                     }
                     break;
@@ -106,7 +136,7 @@ final class HostDividers {
                 if (!value.cell.text().equals(cell.text())) {
                     return List.of();
                 }
-                value.rowCount++;
+                value.indexes.add(index);
             }
         }
         Map<Optional<String>, List<HostValue>> valuesByCluster = new LinkedHashMap<>();
@@ -118,25 +148,45 @@ final class HostDividers {
         return valuesByCluster.values();
     }
 
-    private static Multiset<String> countRowsByValue(List<HostValue> values) {
-        Multiset<String> rowCounts = HashMultiset.create();
-        values.forEach(value -> rowCounts.add(value.cell.text(), value.rowCount));
-        return rowCounts;
-    }
-
-    private static boolean isUnlikelyCoincidence(List<HostValue> values) {
-        Multiset<String> rowCounts = countRowsByValue(values);
-        int partCount = rowCounts.elementSet().size();
+    private static boolean isUnlikelyCoincidence(
+            List<HostValue> values, Supplier<List<List<String>>> deploymentSupplier) {
+        Set<String> parts = values.stream().map(value -> value.cell.text()).collect(toSet());
         // Numbers are quantities, which a packing groups by itself.
-        if ((partCount == values.size() && partCount > MAX_SINGLE_HOST_PART_COUNT)
-                || rowCounts.elementSet().stream().allMatch(QuantityText::isQuantity)) {
+        if ((parts.size() == values.size() && parts.size() > MAX_SINGLE_HOST_PART_COUNT)
+                || parts.stream().allMatch(QuantityText::isQuantity)) {
             return false;
         }
+        double bits = computeBits(values, value -> value.indexes.size());
+        if (bits >= CONCLUSIVE_BITS || (bits > 0 && parts.stream().anyMatch(BOUNDARY_VALUE.asPredicate()))) {
+            return true;
+        }
+        if (bits < MIN_BITS) {
+            return false;
+        }
+        List<List<String>> deployments = deploymentSupplier.get();
+        SetMultimap<List<String>, String> partsByDeployment = HashMultimap.create();
+        values.forEach(value ->
+                value.indexes.forEach(index -> partsByDeployment.put(deployments.get(index), value.cell.text())));
+        int deploymentCount = partsByDeployment.keySet().size();
+        // The value is no property of the deployments if one of them has two, or if they are just the parts.
+        return partsByDeployment.size() > deploymentCount
+                || deploymentCount == parts.size()
+                || computeBits(values, value -> (int) value.indexes.stream()
+                                .map(deployments::get)
+                                .distinct()
+                                .count())
+                        >= MIN_BITS / 2;
+    }
+
+    /** Returns -log2 of the probability that independent draws, as many on each host as {@code drawCounter} says, are constant on each. */
+    private static double computeBits(List<HostValue> values, ToIntFunction<HostValue> drawCounter) {
+        Multiset<String> drawCounts = HashMultiset.create();
+        values.forEach(value -> drawCounts.add(value.cell.text(), drawCounter.applyAsInt(value)));
         double bits = 0;
         for (HostValue value : values) {
-            bits += (value.rowCount - 1)
-                    * DoubleMath.log2((double) rowCounts.size() / rowCounts.count(value.cell.text()));
+            bits += (drawCounter.applyAsInt(value) - 1)
+                    * DoubleMath.log2((double) drawCounts.size() / drawCounts.count(value.cell.text()));
         }
-        return bits >= MIN_BITS || (bits > 0 && rowCounts.elementSet().stream().anyMatch(BOUNDARY_VALUE.asPredicate()));
+        return bits;
     }
 }

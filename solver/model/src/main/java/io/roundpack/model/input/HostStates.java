@@ -1,6 +1,5 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
 import com.google.common.base.CharMatcher;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class HostStates {
     static final String STATE = "state";
     static final String MAINTENANCE = "maintenance";
+    static final String SCHEDULABLE = "schedulable";
 
     /** As in "Ready,SchedulingDisabled" and "Connected (Maintenance Mode)". */
     private static final Splitter WORD_SPLITTER =
@@ -31,7 +31,7 @@ final class HostStates {
             State.ON,
             Pattern.compile(
                     "(powered|power)?on|connected|up|enabled|ready|online|active|running|eligible|available"
-                            + "|operational|inservice|notinmaintenance|normal|ok|healthy|green|yellow|red|warning|alert|critical"),
+                            + "|responding|operational|inservice|notinmaintenance|normal|ok|healthy|green|yellow|red|warning|alert|critical"),
             State.OFF,
             Pattern.compile("(powered|power)?off|standby(mode)?"),
             State.MAINTENANCE,
@@ -46,28 +46,18 @@ final class HostStates {
     private static final Pattern MAINTENANCE_HEADER = Pattern.compile(
             "(is)?(in)?(maint(enance)?|quarantined?)(mode|state|status)?|(is)?(drain(ed|ing)?|cordon(ed)?|disabled|evacuate)"
                     + "|(is|spec\\.?)?unschedulable");
-    private static final Pattern MAINTENANCE_HINT = Pattern.compile(
-            ".*(maint|mant[ei]n|manuten|wartung|onderhoud|drain|cordon|evacuat|unschedul|quarant|decom|retired).*");
-
-    /** Free text, such as a note, that reserves a host. */
-    private static final Pattern RESERVATION_NOTE = Pattern.compile(
-            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|under) maintenance)");
-
     /** The state of a host whose flag, under a header that matches, has {@code value}. */
     private record Flag(Pattern header, boolean value, State state) {}
 
     private static final Flag MAINTENANCE_FLAG = new Flag(MAINTENANCE_HEADER, true, State.MAINTENANCE);
+    private static final Flag SCHEDULABLE_FLAG = new Flag(
+            Pattern.compile("(is)?(enabled|schedulable|eligible|availableforplacement)"), false, State.MAINTENANCE);
     private static final List<Flag> FLAGS = List.of(
             MAINTENANCE_FLAG,
-            new Flag(Pattern.compile("(is)?(enabled|schedulable|eligible)"), false, State.MAINTENANCE),
+            SCHEDULABLE_FLAG,
             new Flag(Pattern.compile("(is)?(forceddown|disconnected)"), true, State.UNAVAILABLE),
             new Flag(Pattern.compile("(is)?(connected|online|reachable|ready)"), false, State.UNAVAILABLE),
             new Flag(Pattern.compile("(is)?poweredon"), false, State.OFF));
-
-    /** A Kubernetes node with such a role or taint does not take ordinary pods. */
-    private static final Pattern RESERVATION_HEADER = Pattern.compile("roles?|taints?");
-
-    private static final Pattern RESERVATION = Pattern.compile("control-plane|master|(?<!Prefer)NoSchedule|NoExecute");
 
     private final Table table;
     private final ReadOptions options;
@@ -91,9 +81,13 @@ final class HostStates {
         if (stateHeader != null) {
             reader.readColumn(stateHeader, reader::parseState);
         }
-        String maintenanceHeader = mappedHeaders.findValue(MAINTENANCE);
-        if (maintenanceHeader != null) {
-            reader.readColumn(maintenanceHeader, cell -> reader.parseFlag(cell, MAINTENANCE_FLAG));
+        for (String name : List.of(MAINTENANCE, SCHEDULABLE)) {
+            String header = mappedHeaders.findValue(name);
+            if (header != null) {
+                reader.readColumn(
+                        header,
+                        cell -> reader.parseFlag(cell, name.equals(MAINTENANCE) ? MAINTENANCE_FLAG : SCHEDULABLE_FLAG));
+            }
         }
         for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
             reader.readUnmappedColumn(cells);
@@ -115,30 +109,7 @@ final class HostStates {
             readColumn(header, this::parseState);
         } else if (flag != null) {
             readColumn(header, cell -> parseFlag(cell, flag));
-        } else {
-            cells.stream()
-                    .filter(cell -> restrictsHost(key, cell.text()))
-                    .findFirst()
-                    .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column " + quoteText(header)
-                            + " is not used, but " + quoteText(cell.text())
-                            + " may keep VMs off the host. Select it with"
-                            + " --hosts-column " + quoteText("state=" + header) + " or "
-                            + quoteText("maintenance=" + header)
-                            + ", leave such hosts out with --exclude, or pass --ignore-column " + quoteText(header)
-                            + "."));
         }
-    }
-
-    /** Words such as "off" and "disabled" also describe features, so only those that are about a host count. */
-    private static boolean restrictsHost(String headerKey, String text) {
-        String word = normalizeName(text);
-        State state = findState(text);
-        return (MAINTENANCE_HINT.matcher(headerKey).matches() && Flags.isTrue(text))
-                || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).matches())
-                || word.matches("disconnected|notresponding|standby|poweredoff")
-                || (state == null && RESERVATION_NOTE.matcher(text).find())
-                || (RESERVATION_HEADER.matcher(headerKey).matches()
-                        && RESERVATION.matcher(text).find());
     }
 
     private void readColumn(String header, Function<Cell, State> parser) {
@@ -166,7 +137,7 @@ final class HostStates {
         return state == null ? State.ON : state;
     }
 
-    private static @Nullable State findState(String text) {
+    static @Nullable State findState(String text) {
         List<State> found = new ArrayList<>();
         for (String word : WORD_SPLITTER.split(text)) {
             State state = WORDS.entrySet().stream()

@@ -29,8 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedColumns) {
     static final String COLUMN_OPTION = "--hosts-column";
-    static final List<String> SPECIAL_COLUMNS =
-            List.of(ColumnHeaders.NAME, HostStates.STATE, HostStates.MAINTENANCE, ColumnHeaders.CLUSTER);
+    static final List<String> SPECIAL_COLUMNS = List.of(
+            ColumnHeaders.NAME,
+            HostStates.STATE,
+            HostStates.MAINTENANCE,
+            HostStates.SCHEDULABLE,
+            ColumnHeaders.CLUSTER);
 
     private static final List<String> NAME_HEADERS = List.of(
             "name", "host", "Host Name", "Hypervisor Hostname", "node", "Node Name", "VMHost", "ESX Host", "vHostName");
@@ -118,6 +122,7 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
                 .findFirst()
                 .map(table::readFilterColumn);
         HostCapacities capacities = new HostCapacities(table, options, states, vmHeaderFinder, errors);
+        HostHints.checkColumns(table, states, reading, errors);
         RuleColumns.checkHostColumns(
                 table, locations.stream().map(Clusters.Location::formatKey).toList(), reading, errors);
         errors.throwIfAny();

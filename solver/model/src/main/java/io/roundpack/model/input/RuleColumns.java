@@ -63,9 +63,10 @@ final class RuleColumns {
 
     private RuleColumns() {}
 
-    /** Checks the unused columns of a table of VMs, given the current host and the cluster of each row. */
+    /** Checks the unused columns of a table of VMs, given the name, the current host and the cluster of each row. */
     static void checkVmColumns(
             Table table,
+            List<Cell> names,
             List<Optional<String>> hosts,
             List<Optional<String>> clusters,
             ReadOptions options,
@@ -79,7 +80,13 @@ final class RuleColumns {
                                     "--stopped 'HEADER=VALUE' plans without such rows",
                                     cell,
                                     cell)))
-                    .or(() -> checkDivision(cells, hosts, clusters, options))
+                    .or(() -> HostDividers.findDivision(
+                                    cells, hosts, clusters, () -> HostDividers.listDeployments(table, names), options)
+                            .map(division -> describeColumn(
+                                    "differs from row ROW and no host has two values, so VMs may be unable to move between them",
+                                    Kind.CLUSTER.remedy,
+                                    division.cell(),
+                                    division.firstCell())))
                     .or(() -> checkText(cells, options))
                     .ifPresent(errors::addColumnError);
         }
@@ -125,16 +132,6 @@ final class RuleColumns {
             }
         }
         return Optional.empty();
-    }
-
-    private static Optional<String> checkDivision(
-            List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, ReadOptions options) {
-        return HostDividers.findDivision(cells, hosts, clusters, options)
-                .map(division -> describeColumn(
-                        "differs from row ROW and no host has two values, so VMs may be unable to move between them",
-                        Kind.CLUSTER.remedy,
-                        division.cell(),
-                        division.firstCell()));
     }
 
     /** Describes the first note or setting that mentions a rule. */

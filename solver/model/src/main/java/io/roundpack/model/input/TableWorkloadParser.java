@@ -80,7 +80,8 @@ final class TableWorkloadParser {
                 Sets.filter(
                         UnlabelledTotals.findRows(table, allRows, headers, columns), row -> !roles.isExcluded(row)));
         List<String> names = VmNames.assignNames(nameCells, clusters, table, headers, errors);
-        RuleColumns.checkVmColumns(table, ruleReader.getHosts(), clusters, reading, errors);
+        new AgentNames(nameHeader, columns, rules, reading, errors).checkRows(nameCells, clusters, roles::isPinned);
+        RuleColumns.checkVmColumns(table, nameCells, ruleReader.getHosts(), clusters, reading, errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns);
         if (!errors.isEmpty()) {
             // Alone, such a row refuses only its cluster.

@@ -153,12 +153,14 @@ final class UnlabelledTotals {
             sections.add(new int[] {start, row});
             row = start - 1;
         }
-        double bits = sections.stream()
-                .filter(section -> section[1] - section[0] > 1)
+        // Any two equal VMs form a section of one term.
+        List<int[]> sums =
+                sections.stream().filter(section -> section[1] - section[0] > 1).toList();
+        double bits = sums.stream()
                 .limit(MAX_WEIGHED_SECTION_COUNT)
                 .mapToDouble(section -> weighSum(section[1], section[0]))
                 .reduce(initialBits, Math::max);
-        bits += sections.size() > 1 ? SEVERAL_SECTIONS_BITS : 0;
+        bits += sums.size() > 1 ? SEVERAL_SECTIONS_BITS : 0;
         return bits < MIN_COVERING_BITS
                 ? List.of()
                 : sections.stream().map(section -> section[1]).toList();

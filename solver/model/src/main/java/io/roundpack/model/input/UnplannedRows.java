@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * planned host stays in the table.
  */
 final class UnplannedRows {
-    private static final Pattern STORAGE_NAME =
-            Pattern.compile("(?!.*(iops|read|write)).*(disk|storage).*", Pattern.CASE_INSENSITIVE);
+    private static final Pattern STORAGE_NAME = Pattern.compile(
+            "(?!.*(iops|read|write)).*(disk|storage|datastore|ssd|hdd|nvme|volume|festplatte|disque|disco).*",
+            Pattern.CASE_INSENSITIVE);
 
     /** An export has several rows for one VM that differ in such a column, or in a time. */
     private static final Pattern RECORD_HEADER = Pattern.compile(
@@ -82,16 +83,7 @@ final class UnplannedRows {
                 removedRows.add(row);
             }
         }
-        hostCells.ifPresent(cells -> {
-            HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors);
-            HostNameChecks.checkAgents(
-                    headers.getHeader(ColumnHeaders.NAME),
-                    names,
-                    cells,
-                    row -> roles.isRunning(row) && !roles.isPinned(row) && !removedRows.contains(row),
-                    options,
-                    errors);
-        });
+        hostCells.ifPresent(cells -> HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors));
         table.removeRows(removedRows);
         collectEntries(inventory);
     }

@@ -24,6 +24,9 @@ final class VmNames {
             Pattern.compile(".*(time|timestamp|date|sample|interval)(utc|ms|s)?|ts|day|hour");
     private static final Pattern NAME_HEADER = Pattern.compile(".*(name|id)|vm|server|item");
 
+    private static final Pattern SERIAL = Pattern.compile(
+            "(?<=-)[b-df-hj-np-tv-xz24-9]{5}$|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\d+([.-]\\d+)*");
+
     private record ClusterName(Optional<String> cluster, String name) {}
 
     private VmNames() {}
@@ -62,6 +65,11 @@ final class VmNames {
             names.add(name);
         }
         return names;
+    }
+
+    /** Replaces what tells replicas apart with *: numbers, and the random suffix of a pod or a UUID. */
+    static String findStem(String lowerCaseName) {
+        return SERIAL.matcher(lowerCaseName).replaceAll("*");
     }
 
     private static String describeRemedy(Table table, List<Cell> names) {

@@ -247,4 +247,24 @@ class ExportRuleTest {
         assertThatThrownBy(() -> readCsv("name,cpu,anti_affinity_group\na,1,db_x000D_\nb,1,db", "cpu=10"))
                 .hasMessageContaining("row 2 spells it \"db_x000D_\"");
     }
+
+    /** Four hosts have three VMs each, and Farm has one value on each host. */
+    @ParameterizedTest
+    @CsvSource({
+        "web web web db db db ci ci ci mail mail mail, false",
+        "web db ci ci web db mail dns ntp mail dns ntp, true"
+    })
+    void aValueThatFollowsWholeDeploymentsDividesNoHosts(String stems, boolean isRefused) {
+        StringBuilder text = new StringBuilder("name,cpu,current_host,Farm\n");
+        List<String> names = List.of(stems.split(" ", -1));
+        for (int index = 0; index < names.size(); index++) {
+            text.append("%s-%d,1,h%d,%s\n".formatted(names.get(index), index, index / 3, index < 6 ? "a" : "b"));
+        }
+
+        if (isRefused) {
+            assertRefusedUntilIgnored(text.toString(), "Farm", "cluster=Farm");
+        } else {
+            assertThat(readCsv(text.toString(), HOST).getVms()).hasSize(12);
+        }
+    }
 }

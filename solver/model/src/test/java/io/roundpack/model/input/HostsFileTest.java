@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The states, capacities and clusters that --hosts gives. */
 class HostsFileTest {
@@ -112,6 +113,13 @@ class HostsFileTest {
             cpu=8 => name,Notes/h1,/h2,Do not use before May => row 3: the column "Notes" is not used
             memory=64GiB => name,Memory usage,Installed RAM/h1,3,32 => --hosts-column "memory=Installed RAM"
             memory=64GiB => name,maxmem/h1,34359738368 => --hosts-column "memory=maxmem"
+            cpu=8 => name,Gesperrt/h1,Nein/h2,Ja/h3,Nein => row 3: the column "Gesperrt" is not used, but "Ja"
+            cpu=8 => name,rma/h1,/h2,x => row 3: the column "rma" is not used
+            cpu=8 => name,frozen/h1,0/h2,1 => row 3: the column "frozen" is not used
+            cpu=8 => name,usable/h1,true/h2,true/h3,false => row 4: the column "usable" is not used, but "false"
+            cpu=8 => name,Lifecycle/h1,active/h2,returned to vendor => row 3: the column "Lifecycle" is not used
+            cpu=8 => name,Admin/h1,enabled/h2,disabled => row 3: the column "Admin" is not used
+            cpu=8 => name,Estado/h1,Conectado/h2,En mantenimiento => row 3: the column "Estado" is not used
             cpu=8 => name,maintenance/h1,soon => row 2: maintenance "soon" must be true
             cpu=8 => name,zone/h1,a/h2,b => --hosts-column 'cluster=zone'
             cpu=8 => VM,Powerstate,Host/a,poweredOn,h1 => --hosts requires the vHost sheet
@@ -272,5 +280,33 @@ class HostsFileTest {
                         directory.resolve("vms.csv"),
                         workloads.get(0).getSource().options()))
                 .hasMessageContaining(expectedError);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,HT Active,has_gpu,Lockdown Mode,rack/h1,True,no,enabled,0/h2,False,yes,disabled,1",
+                "name,managed,Team/h1,yes,red/h2,yes,blue/h3,yes,black",
+                "name,state,rma/h1,on,no/h2,maintenance,yes"
+            })
+    void flagsOfFeaturesOrOfHostsThatTakeNoVmAreOnlyListed(String hosts) throws IOException {
+        assertThat(readFleet(ONE_VM, hosts, "cpu=8").get(0).getSource().unusedHostColumns())
+                .isNotEmpty();
+    }
+
+    @Test
+    void aFlagOfEitherPolarityCanCloseAHost() throws IOException {
+        Path hosts = writeFile("hosts.csv", "name,usable,rma/h1,yes,no/h2,no,no/h3,yes,yes");
+
+        assertThat(readFleet(
+                                writeFile("vms.csv", ONE_VM),
+                                hosts,
+                                "cpu=8",
+                                reading ->
+                                        reading.setHostsColumns(Map.of("schedulable", "usable", "maintenance", "rma")))
+                        .get(0)
+                        .getInventory())
+                .extracting(Host::state)
+                .containsExactly(Host.State.ON, Host.State.MAINTENANCE, Host.State.MAINTENANCE);
     }
 }

@@ -168,4 +168,14 @@ class SummaryRowTest {
         }
         assertThat(refusalCount).isLessThanOrEqualTo(1);
     }
+
+    @Test
+    void pairsOfEqualVmsAreNoSubtotals() {
+        StringBuilder text = new StringBuilder("name,cpu\nsql,8\n");
+        for (int index = 0; index < 8; index++) {
+            text.append("web" + index + ",1\n");
+        }
+
+        assertThat(readCsv(text + "db,4\ndb2,4\n", "cpu=16").getVms()).hasSize(11);
+    }
 }

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No host is filled or powered off in ignorance of a row that names it. */
 class UnplannedRowsTest {
@@ -85,7 +87,8 @@ class UnplannedRowsTest {
         assertThat(listVmNames(readRows(
                         moreRows, createOptions("cpu=10", reading -> reading.setAgents(List.of("name=vsa-*"))))))
                 .containsExactly("a", "b", "c");
-        assertThat(readRows(rows, createOptions("cpu=10")).getVms()).hasSize(4);
+        assertThat(readRows(rows.replace("vsa", "app"), createOptions("cpu=10")).getVms())
+                .hasSize(4);
         InputOptions mapped = createOptions("cpu=10").withColumns(Map.of("name", "VM"));
         assertThatThrownBy(() -> readRows(moreRows.replace("name", "VM"), mapped))
                 .hasMessageContaining("--agent \"VM=vsa-*\"");
@@ -266,5 +269,68 @@ class UnplannedRowsTest {
         assertThatThrownBy(() -> InstanceJson.parseWorkload(
                         json.replace("\"demands\":[1,0]", "\"demands\":[2,0]").getBytes(UTF_8)))
                 .hasMessageContaining("agents that need more than is reserved");
+    }
+
+    /** Each host also has {@code 1 + host % 3} other VMs, and {@code #} in {@code agentName} is the host's number. */
+    private static String createAgentRows(String agentName, int hostCount, int agentCount) {
+        StringBuilder rows = new StringBuilder("name,cpu,current_host");
+        for (int host = 0; host < hostCount; host++) {
+            if (host < agentCount) {
+                rows.append("/" + agentName.replace("#", Integer.toString(4 + host)) + ",1,h" + host);
+            }
+            for (int index = 0; index <= host % 3; index++) {
+                rows.append("/vm" + host + index + ",2,h" + host);
+            }
+        }
+        return rows.toString();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "scan-#, 6, scan-*",
+        "AV (10.0.0.#), 6, av (*)",
+        "backup-agent-0#, 2, backup-agent-*",
+        "SVM#, 3, svm*",
+        "kube-proxy-x#k2p, 2, kube-proxy-*"
+    })
+    void oneEqualVmOfAStemOnEveryHostIsRefusedUntilAnOptionSettlesIt(String name, int hostCount, String pattern) {
+        String rows = createAgentRows(name, hostCount, hostCount);
+
+        assertThatThrownBy(() -> readRows(rows, createOptions("cpu=10")))
+                .hasMessageContainingAll("--agent \"name=" + pattern + "\"", "--literal-value \"" + pattern + "\"");
+        assertThat(readRows(rows, createOptions("cpu=10", reading -> reading.setAgents(List.of("name=" + pattern))))
+                        .getUnplannedVms())
+                .hasSize(hostCount);
+        assertThat(readRows(rows, createOptions("cpu=10", reading -> reading.setLiteralValues(List.of(pattern))))
+                        .getVms())
+                .hasSize(
+                        (int) rows.chars().filter(character -> character == '/').count());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"web-#, 5, 5", "web-#, 7, 6", "build-agent-#, 4, 3", "web-7d4b9c6f5d-x#k2p, 3, 3"})
+    void replicasOfAServiceAreNoAgents(String name, int hostCount, int replicaCount) {
+        assertThat(readRows(createAgentRows(name, hostCount, replicaCount), createOptions("cpu=10"))
+                        .getUnplannedVms())
+                .isEmpty();
+    }
+
+    @Test
+    void pinnedVmsThatAreNamedAfterTheirHostsNeedNoOption() {
+        Workload workload = readRows(
+                "name,cpu,current_host,pinned/vsa-esx1,1,esx1,yes/vsa-esx2,1,esx2,yes/vsa-esx3,1,esx3,yes/a,1,esx1,/b,1,esx2,/c,1,esx3,",
+                createOptions("cpu=10"));
+
+        assertThat(workload.getVms()).filteredOn(Vm::pinned).hasSize(3);
+    }
+
+    @Test
+    void aServiceOnEveryHostIsNoAgentWhereAllReplicasAreSpread() {
+        StringBuilder rows = new StringBuilder("name,cpu,current_host");
+        for (int index = 0; index < 15; index++) {
+            rows.append("/" + (index < 6 ? "web" : index < 11 ? "db" : "ci") + index + ",1,h" + index % 6);
+        }
+
+        assertThat(readRows(rows.toString(), createOptions("cpu=10")).getVms()).hasSize(15);
     }
 }

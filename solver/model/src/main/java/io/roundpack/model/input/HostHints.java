@@ -1,0 +1,104 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.input.OptionValues.normalizeName;
+
+import io.roundpack.model.Host.State;
+import io.roundpack.model.ReadOptions;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Refuses an unused column of --hosts that may keep VMs off a host which the known columns leave usable. */
+final class HostHints {
+    private static final Pattern MAINTENANCE_HINT = Pattern.compile(
+            ".*(maint|mant[ei]n|manuten|wartung|onderhoud|underh|konserwac|drain|cordon|evacuat|unschedul|quarant|decom|retired).*");
+    /** Free text, such as a note, that reserves a host. */
+    private static final Pattern RESERVATION_NOTE = Pattern.compile(
+            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|under) maintenance)");
+    /** A Kubernetes node with such a role or taint does not take ordinary pods. */
+    private static final Pattern RESERVATION_HEADER = Pattern.compile("roles?|taints?");
+
+    private static final Pattern RESERVATION = Pattern.compile("control-plane|master|(?<!Prefer)NoSchedule|NoExecute");
+    /** The hardware, services and roles in which usable hosts differ. */
+    private static final Pattern FEATURE_HEADER = Pattern.compile(
+            "(has|ht|ats).*|.*(hyperthread|smt|gpu|ssd|nvme|sriov|numa|tpm|secureboot|uefi|support|capable|lockdown|ssh|shell|ntp"
+                    + "|dhcp|ipv6|firewall|monitor|backup|licen[cs]|certificate|complian|config|alarm|warranty|tiering|vsan"
+                    + "|master|primary|coordinator|leader|spm|hostedengine).*");
+    /** Here 0 and 1 are numbers. */
+    private static final Pattern NUMBER_HEADER = Pattern.compile(
+            ".*([#%]|count|number|num|vms|pods|instances|index|id|rack|row|slot|usage|used|load|cpu|core|mem|disk|nic|console"
+                    + "|offset|workload|priority|weight|uptime)s?.*");
+
+    private HostHints() {}
+
+    static void checkColumns(Table table, List<State> states, ReadOptions options, InputErrors errors) {
+        for (List<Cell> column : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
+            String header = column.get(0).column();
+            String key = normalizeName(header);
+            List<Cell> cells = IntStream.range(0, column.size())
+                    .filter(index -> states.get(index).acceptsVms())
+                    .mapToObj(column::get)
+                    .toList();
+            cells.stream()
+                    .filter(cell -> restrictsHost(key, cell.text()))
+                    .findFirst()
+                    .or(() -> FEATURE_HEADER.matcher(key).matches()
+                            ? Optional.empty()
+                            : findException(key, cells, options))
+                    .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column " + quoteText(header)
+                            + " is not used, but " + quoteText(cell.text())
+                            + " may keep VMs off the host. Select it with"
+                            + " --hosts-column " + quoteText("state=" + header) + ", "
+                            + quoteText("maintenance=" + header)
+                            + " or " + quoteText("schedulable=" + header)
+                            + ", leave such hosts out with --exclude, or pass --ignore-column " + quoteText(header)
+                            + "."));
+        }
+    }
+
+    /** Words such as "off" and "disabled" also describe features, so only those that are about a host count. */
+    private static boolean restrictsHost(String headerKey, String text) {
+        String word = normalizeName(text);
+        State state = HostStates.findState(text);
+        return (MAINTENANCE_HINT.matcher(headerKey).matches() && Flags.isTrue(text))
+                || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).matches())
+                || word.matches(
+                        "disconnected|notresponding|standby|poweredoff|(in|en|em)?(wartung|mantenimiento|manuten\\p{L}+|onderhoud)")
+                || (state == null && RESERVATION_NOTE.matcher(text).find())
+                || (RESERVATION_HEADER.matcher(headerKey).matches()
+                        && RESERVATION.matcher(text).find());
+    }
+
+    /** Returns a cell that differs from other hosts in a column of flags, or from the hosts that a column of states calls on. */
+    private static Optional<Cell> findException(String headerKey, List<Cell> cells, ReadOptions options) {
+        List<Cell> filledCells = cells.stream()
+                .filter(cell -> !LabelChecker.isEmpty(cell.text(), options))
+                .toList();
+        if (filledCells.stream().allMatch(cell -> Flags.isTrue(cell.text()) || Flags.isFalse(cell.text()))) {
+            List<Cell> trueCells = filledCells.stream()
+                    .filter(cell -> Flags.isTrue(cell.text()))
+                    .toList();
+            if (trueCells.isEmpty()
+                    || trueCells.size() == cells.size()
+                    || (QuantityText.isQuantity(trueCells.get(0).text())
+                            && NUMBER_HEADER.matcher(headerKey).matches())) {
+                return Optional.empty();
+            }
+            return cells.stream()
+                    .filter(cell -> Flags.isTrue(cell.text()) == (2 * trueCells.size() <= cells.size()))
+                    .findFirst();
+        }
+        long onCount = filledCells.stream()
+                .filter(cell -> HostStates.findState(cell.text()) == State.ON)
+                .count();
+        // An unknown word counts only if most hosts are called on, since a label may happen to be such a word.
+        return filledCells.stream()
+                .filter(cell -> {
+                    State state = HostStates.findState(cell.text());
+                    return state == null ? 2 * onCount >= filledCells.size() : state != State.ON && onCount > 0;
+                })
+                .findFirst();
+    }
+}
