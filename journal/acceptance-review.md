@@ -12,7 +12,9 @@ went through `solve`. A separate script replayed each plan with exit status 0 ag
 | `Host State` in the VM table was ignored | 1 | Read |
 | `_x000D_` in a CSV file split a group | 1 | Refused as a second spelling |
 
-A test of every unused flag in a hosts file was not built: vHost has many, such as `HT Active`, that differ between usable hosts.
+A test of every unused flag in a hosts file was put off, because vHost has flags that differ between usable hosts. In the three real exports
+only `HT Active` does, so the test now exists, and exempts headers that name a feature. A list of harmless headers fails safely: an
+omission costs a refusal, where an omission from a list of harmful ones cost a move onto a closed host.
 
 ## Stopped VMs on a host that is powered off
 
@@ -22,7 +24,7 @@ A test of every unused flag in a hosts file was not built: vHost has many, such 
 | Another exit status whenever one must move | Two of the three real exports would fail every night, although their moves are safe |
 | Another action for that host | An old script leaves it on, which costs only power. Chosen |
 
-Only a VM without any target changes the exit status. A script that ignores `unplanned.csv` can still fill the storage of a host that stays on.
+Only a VM without any target changes the exit status. inventory.md covers the storage of a host that stays on.
 
 ## Thirds
 
@@ -39,4 +41,6 @@ A demand just above its fraction, such as 66.666...67, is still rounded up, and 
 
 If `solve` dies between the cluster's answer and the file `submitted`, `resume` cannot tell a deleted run from one that never arrived.
 Writing the file before the call would instead make `resume` refuse a run that never arrived, which one kill causes, and not a kill and a
-deletion. So `delete DIR` writes the file. Deletion by id or age would need the masters to remember deleted ids, which was not built.
+deletion. At first `delete DIR` wrote the file, which left deletion by id or age open. The client's state is the same in both cases, so only the
+masters can tell them apart. They now keep the last 50,000 deleted ids, about 1.3 MB of a snapshot, and the leader checks a submission against them.
+No command of the log reads them, because a log of 0.2.0 can hold the recreation of a deleted run and must replay as it did.

@@ -31,3 +31,10 @@ on the whole directory, and refuses any other.
 
 `cluster status` first required a worker of the leader's code version. The documented rolling upgrade restarts the workers first and then
 waits for `healthy`, so it would have waited forever. A worker of any master's version now counts.
+
+## A plan without its migration phase
+
+A night of 10,000 VMs ended with status 0 and 9,741 moves, where a search finds 122: the client's short repair ended before it was
+feasible, and the plan was the incumbent. A complete phase is never judged, because its bound can be weak. A phase that did not run is
+`moves_not_searched` from a gap of 10 moves, at which a complete one would have continued. Any unfinished phase would have failed most short
+deadlines, so an incomplete one needs a gap of half the VMs, the sign of an unrepaired incumbent. The thresholds are judgments, not fitted.

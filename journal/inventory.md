@@ -38,7 +38,17 @@ without `--hosts` such a host is now outside the plan.
 | Place them, with only their storage as demand | Exact, but `migrations.csv` would mix cold and live moves, and the move bound would count them |
 | List them with an action and a target | The host count is that of the running VMs. Chosen |
 
-The price is that the placement leaves no room for their disks. Where a host then lacks the storage, the row says `relocate` too.
+At first the placement left no room for their disks, and a host that then lacked the storage got a `relocate` row, with exit status 0. A script
+that read only the moves overfilled 3 of 46 hosts in an export of 900 running and 100 stopped VMs.
+
+| Option | Consequence |
+|---|---|
+| Only another exit status | That ordinary export would fail every night |
+| Reserve the largest stopped total on every host, as for agents | 4.6 of 15 TiB there, which makes disk the binding resource: 32 hosts in place of 29 in one cluster, by volume alone |
+| A capacity for each host in the annealing, the pricing and the dives | Not built: every search and certificate assumes one size |
+| Exchange items before a placement is ordered, and order within the storage that is left | The same 46 hosts and 186 moves, which meet the bound, and no host is overfilled. Chosen (`StoppedStorage`) |
+
+The exchange is greedy, one item for at most one. Where it fails, the exit status is 10. The bounds ignore stopped VMs, so they stay true.
 
 ## Hosts of different sizes
 

@@ -7,7 +7,6 @@ import io.roundpack.model.SiteLimits;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.output.RunResult;
 import io.roundpack.planning.MoveText;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -42,26 +41,25 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
 
     /** Returns whether the plans of all clusters may be executed, and otherwise why not. */
     public Outcome getOutcome() {
-        List<Outcome> outcomes = new ArrayList<>(List.of(limits.judgeMoves(countMoves())));
-        judgeHosts().ifPresent(outcomes::add);
-        clusterResults.forEach(result -> outcomes.add(result.getOutcome()));
-        return Outcome.combineClusters(
-                outcomes, getGap(), getMaxGap(), !listRefusedClusters().isEmpty());
+        return limits.judgeSite(
+                sumTotals(), clusterResults.stream().map(RunResult::getOutcome).toList(), getMaxGap());
     }
 
     /** Returns whether the site's limit on hosts suffices, if it has one. */
     public Optional<RunResult.Answer> getAnswer() {
-        return judgeHosts().map(outcome -> switch (outcome) {
+        return limits.judgeHosts(sumTotals()).map(outcome -> switch (outcome) {
             case EXECUTABLE -> RunResult.Answer.YES;
             case MAX_HOSTS_INSUFFICIENT -> RunResult.Answer.NO;
             default -> RunResult.Answer.UNKNOWN;
         });
     }
 
-    private Optional<Outcome> judgeHosts() {
-        return limits.judgeHosts(
-                getHostCount() + countSpareHosts(),
-                getLowerBound() + countSpareHosts(),
+    private SiteLimits.Totals sumTotals() {
+        return new SiteLimits.Totals(
+                getHostCount(),
+                getLowerBound(),
+                countSpareHosts(),
+                countMoves(),
                 !listRefusedClusters().isEmpty());
     }
 

@@ -68,6 +68,17 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                         .findFirst();
         CheckedBound bound =
                 StoredResult.findBound(record).orElseGet(() -> CheckedBound.createUnchecked(round.lowerBound()));
+        Optional<MoveSummary> moves = applyCertificates(delivered, bound);
+        MigrationPhase phase = MigrationPhase.fromRounds(rounds);
+        // A run of release 0.1.0 has no migration phase that could be continued.
+        boolean isMoveSearchMissing = moves.isPresent()
+                && moves.get().limits().maxMoves().isEmpty()
+                && phase.needsSearch(
+                        delivered.plan().listMigrations().size() - moves.get().lowerBound(),
+                        workload.getVms().size())
+                && !ProblemRecord.parseFrom(definition.getSpec().getProblem())
+                        .getMigration()
+                        .isEmpty();
         return new RunResult(
                 delivered.plan(),
                 round,
@@ -77,7 +88,8 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                 maxHosts,
                 record.hasMaxGap() ? OptionalInt.of(record.getMaxGap()) : OptionalInt.empty(),
                 record.getSearchMissing(),
-                applyCertificates(delivered, bound),
-                workload.hasCurrentHosts() ? Optional.of(MigrationPhase.fromRounds(rounds)) : Optional.empty());
+                isMoveSearchMissing,
+                moves,
+                workload.hasCurrentHosts() ? Optional.of(phase) : Optional.empty());
     }
 }

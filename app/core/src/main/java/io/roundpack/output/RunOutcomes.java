@@ -43,6 +43,7 @@ final class RunOutcomes {
                 (result.searchMissing() || reason == StopReason.DEADLINE_WITHOUT_SEARCH)
                         && !result.lastRound().isOptimal()
                         && answer.orElse(Answer.UNKNOWN) == Answer.UNKNOWN;
+            case MOVES_NOT_SEARCHED -> result.moveSearchMissing();
             case MAX_MOVES_EXCEEDED ->
                 result.moves().stream()
                         .flatMapToInt(moves -> moves.limits().maxMoves().stream())
@@ -53,6 +54,8 @@ final class RunOutcomes {
             case HOSTS_MISSING -> !result.plan().listMissingHosts().isEmpty();
             case STORAGE_MISSING ->
                 result.plan().listUnplannedActions().stream().anyMatch(UnplannedAction::lacksTarget);
+            case RELOCATION_REQUIRED ->
+                result.plan().listUnplannedActions().stream().anyMatch(UnplannedAction::precedesMoves);
             case CLUSTERS_REFUSED -> false;
             case EXECUTABLE -> true;
         };

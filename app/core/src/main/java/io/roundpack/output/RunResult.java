@@ -21,6 +21,7 @@ import java.util.OptionalInt;
  * @param maxHosts the hosts, spare ones included, of which the run asks whether they suffice
  * @param maxGap the largest gap that the user accepts
  * @param searchMissing whether the limit on rounds allowed a search, and none of its tasks completed
+ * @param moveSearchMissing whether the plan has no limit on moves and {@link MigrationPhase#needsSearch}
  * @param moves present if the plan has ordered migrations
  * @param migrationPhase present if the input has current hosts
  */
@@ -33,6 +34,7 @@ public record RunResult(
         OptionalInt maxHosts,
         OptionalInt maxGap,
         boolean searchMissing,
+        boolean moveSearchMissing,
         Optional<MoveSummary> moves,
         Optional<MigrationPhase> migrationPhase) {
     /** Whether a number of hosts suffices. Both {@code YES} and {@code NO} are proven. */

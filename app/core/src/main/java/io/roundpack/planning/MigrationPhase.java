@@ -12,6 +12,19 @@ public enum MigrationPhase {
     /** No task completed. The moves come from a very short search in the command itself. */
     NOT_RUN;
 
+    /** A complete phase accepts such a gap after its opening, too. */
+    private static final int MIN_UNSEARCHED_GAP = 10;
+
+    /**
+     * Returns whether this phase may have left most of the moves to be saved. A search that ends before it has repaired
+     * the current placement delivers the incumbent, which moves nearly every VM.
+     *
+     * @param moveGap the moves of the plan less their lower bound
+     */
+    public boolean needsSearch(int moveGap, int vmCount) {
+        return moveGap >= MIN_UNSEARCHED_GAP && (this == NOT_RUN || (this == INCOMPLETE && moveGap > vmCount / 2));
+    }
+
     /** Returns the state after the last of {@code rounds}, which start with round 0. */
     public static MigrationPhase fromRounds(List<RoundReport> rounds) {
         RefinementRecord last = rounds.get(rounds.size() - 1).refinement();

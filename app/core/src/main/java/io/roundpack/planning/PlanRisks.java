@@ -1,6 +1,7 @@
 package io.roundpack.planning;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.planning.PlanSummary.sumCounts;
 
 import io.roundpack.model.HostFailures;
 import io.roundpack.model.Outcome;
@@ -10,7 +11,6 @@ import io.roundpack.output.RunResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToIntFunction;
 
 /** What can go wrong with a plan, in sentences. */
 public final class PlanRisks {
@@ -76,9 +76,5 @@ public final class PlanRisks {
                     .append('.');
         }
         return text.toString();
-    }
-
-    private static <T> int sumCounts(List<T> values, ToIntFunction<T> counter) {
-        return values.stream().mapToInt(counter).sum();
     }
 }

@@ -1,5 +1,7 @@
 package io.roundpack.report;
 
+import static io.roundpack.planning.PlanSummary.sumCounts;
+
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
 import io.roundpack.model.files.FleetIndex;
@@ -10,7 +12,6 @@ import io.roundpack.planning.PlanRisks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The format of the report.html of an input with several clusters. It links to theirs for the loads and the proofs. */
@@ -103,9 +104,5 @@ public final class SiteReport {
                         plans, plan -> plan.listHosts(HostAction.Kind.POWER_ON).size()),
                 sumCounts(plans, plan -> plan.listNewHosts().size()),
                 hasMoves ? sumCounts(plans, plan -> plan.getHostFailures().absorbedCount()) : 0);
-    }
-
-    private static <T> int sumCounts(List<T> values, ToIntFunction<T> counter) {
-        return values.stream().mapToInt(counter).sum();
     }
 }

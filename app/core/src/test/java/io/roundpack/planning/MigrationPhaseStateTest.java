@@ -43,4 +43,16 @@ class MigrationPhaseStateTest {
 
         assertThat(MigrationPhase.fromRounds(rounds)).isEqualTo(expected);
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NOT_RUN, 9, false",
+        "NOT_RUN, 10, true",
+        "INCOMPLETE, 50, false",
+        "INCOMPLETE, 51, true",
+        "COMPLETE, 100, false"
+    })
+    void aPhaseNeedsASearchIfItsPlanMayBeFarFromTheBest(MigrationPhase phase, int moveGap, boolean expected) {
+        assertThat(phase.needsSearch(moveGap, 100)).isEqualTo(expected);
+    }
 }

@@ -3,7 +3,6 @@ package io.roundpack.migration;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.bound.MoveBounds;
 import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.search.HeadroomBalancer;
@@ -111,7 +110,7 @@ final class Findings {
 
     private void orderMoves(int[] hostByItem, WorkBudget budget) {
         if (new Placement(hostByItem).findViolation(fleet.getInstance()).isEmpty()) {
-            plans = plans.addPlans(List.of(MoveOrder.createPlan(fleet, hostByItem, random, budget)));
+            plans = plans.addPlans(List.of(StoppedStorage.createPlan(fleet, hostByItem, random, budget)));
         }
     }
 

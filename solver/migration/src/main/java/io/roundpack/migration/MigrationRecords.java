@@ -1,18 +1,25 @@
 package io.roundpack.migration;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.proto.GoalRecord;
+import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.VmRecord;
 import io.roundpack.model.Host;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.MemoryResource;
 import io.roundpack.records.packing.ProblemRecord;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,15 +105,20 @@ public final class MigrationRecords {
         MigrationRecord.Builder record = MigrationRecord.newBuilder().setMaxParallelMoves(limits.maxParallelMoves());
         limits.maxMoves().ifPresent(record::setMaxMoves);
         Map<String, Integer> hostIndexes = new HashMap<>();
+        ListMultimap<String, UnplannedVm> stoppedVms = Multimaps.index(
+                Iterables.filter(
+                        workload.getUnplannedVms(),
+                        vm -> vm.kind() == UnplannedVm.Kind.STOPPED
+                                && vm.demands().stream().anyMatch(demand -> demand.signum() > 0)),
+                UnplannedVm::host);
         for (Host host : workload.getHosts()) {
             if (!host.capacities().isEmpty()) {
-                List<Resource> resources = workload.getHostResources(host.name());
-                record.addLargerHostsBuilder()
-                        .setHost(hostIndexes.size())
-                        .addAllUsableCapacities(resources.stream()
-                                .map(Resource::computeUsableCapacity)
-                                .toList())
-                        .addAllLoadLimits(listLoadLimits(resources));
+                record.addLargerHosts(createSize(hostIndexes.size(), workload.getHostResources(host.name())));
+            }
+            if (stoppedVms.containsKey(host.name())) {
+                List<Resource> resources =
+                        subtractDemands(workload.getHostResources(host.name()), stoppedVms.get(host.name()));
+                record.addHostsWithStoppedVms(createSize(hostIndexes.size(), resources));
             }
             hostIndexes.put(host.name(), hostIndexes.size());
             record.addHosts(host.acceptsVms() ? HostState.valueOf(host.state().name()) : HostState.MAINTENANCE);
@@ -137,6 +149,31 @@ public final class MigrationRecords {
             }
         }
         return record;
+    }
+
+    private static HostSize createSize(int host, List<Resource> resources) {
+        return HostSize.newBuilder()
+                .setHost(host)
+                .addAllUsableCapacities(resources.stream()
+                        .map(resource -> resource.scaleQuantity(resource.computeUsableQuantity())
+                                .max(BigInteger.ZERO)
+                                .longValueExact())
+                        .toList())
+                .addAllLoadLimits(listLoadLimits(resources))
+                .build();
+    }
+
+    /** Subtracts {@code vms} as if they were agents, but leaves no negative load limit. */
+    private static List<Resource> subtractDemands(List<Resource> resources, List<UnplannedVm> vms) {
+        List<Resource> remainders = new ArrayList<>();
+        for (Resource resource : resources) {
+            int dimension = remainders.size();
+            BigDecimal demand =
+                    vms.stream().map(vm -> vm.demands().get(dimension)).reduce(BigDecimal.ZERO, BigDecimal::add);
+            remainders.add(
+                    resource.withAgentDemand(resource.agentDemand().add(demand.min(resource.computeLimitQuantity()))));
+        }
+        return remainders;
     }
 
     private static List<Long> listLoadLimits(List<Resource> resources) {

@@ -8,7 +8,7 @@ import java.util.Comparator;
 
 /** The one definition of which plan is better, for one cluster and for the sum over several. See docs/planning.md. */
 record PlanGoal(MigrationRecord record) {
-    /** A plan may have this many more moves to do without one temporary host. */
+    /** A plan may have this many more moves to do without one temporary or overfilled host. */
     private static final int TEMPORARY_HOST_COST = 10;
 
     /**
@@ -28,7 +28,8 @@ record PlanGoal(MigrationRecord record) {
 
     /** Returns what a plan costs without its memory, in moves. It is at least the number of moved VMs. */
     static int computeMoveCost(PlanRecord plan) {
-        return plan.getMovesCount() + TEMPORARY_HOST_COST * plan.getTemporaryHostCount();
+        return plan.getMovesCount()
+                + TEMPORARY_HOST_COST * (plan.getTemporaryHostCount() + plan.getOverfilledHostCount());
     }
 
     int getMaxMoves() {

@@ -1,11 +1,6 @@
 package io.roundpack.model;
 
 import com.google.common.base.Ascii;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.EnumSet;
-import java.util.OptionalInt;
-import java.util.Set;
 
 /**
  * Whether a written plan may be executed, and otherwise why not. See docs/commands.md.
@@ -19,6 +14,8 @@ public enum Outcome {
     CANCELLED(6),
     /** The initial placement needed a search, and no task of it completed. */
     NOT_SEARCHED(5),
+    /** The migration phase was needed, and ran too little for the moves to be worth making. */
+    MOVES_NOT_SEARCHED(5),
     MAX_MOVES_EXCEEDED(1),
     MAX_GAP_EXCEEDED(1),
     /** It is proven that the hosts of --max-hosts do not suffice. */
@@ -29,6 +26,8 @@ public enum Outcome {
     HOSTS_MISSING(7),
     /** A stopped VM must leave its host, and no host of the placement has storage for it. */
     STORAGE_MISSING(9),
+    /** A stopped VM must leave its host before the first move, because the plan uses its storage. */
+    RELOCATION_REQUIRED(10),
     /** Some clusters of the input have no plan. The plans of all others may be executed. */
     CLUSTERS_REFUSED(8),
     EXECUTABLE(0);
@@ -37,17 +36,6 @@ public enum Outcome {
 
     Outcome(int exitStatus) {
         this.exitStatus = exitStatus;
-    }
-
-    /** Returns the outcome of an input with several clusters, to whose {@code totalGap} {@code maxGap} applies. */
-    public static Outcome combineClusters(
-            Collection<Outcome> clusterOutcomes, int totalGap, OptionalInt maxGap, boolean hasRefusedClusters) {
-        Set<Outcome> outcomes = EnumSet.of(hasRefusedClusters ? CLUSTERS_REFUSED : EXECUTABLE);
-        outcomes.addAll(clusterOutcomes);
-        if (totalGap > maxGap.orElse(Integer.MAX_VALUE)) {
-            outcomes.add(MAX_GAP_EXCEEDED);
-        }
-        return Collections.min(outcomes);
     }
 
     /** The inverse of {@link #formatName}. */

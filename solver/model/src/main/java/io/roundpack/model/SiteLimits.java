@@ -1,7 +1,11 @@
 package io.roundpack.model;
 
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * The limits on the totals of an input with several clusters.
@@ -12,23 +16,34 @@ import java.util.OptionalInt;
 public record SiteLimits(OptionalInt maxHosts, OptionalInt maxMoves) {
     public static final SiteLimits NONE = new SiteLimits(OptionalInt.empty(), OptionalInt.empty());
 
-    /**
-     * Returns whether {@link #maxHosts} hosts suffice, as the outcome that this implies. Both counts include the spare
-     * hosts. What a refused cluster needs is unknown.
-     */
-    public Optional<Outcome> judgeHosts(int hostCount, int lowerBound, boolean hasRefusedClusters) {
+    /** The sums over the clusters that have a plan. {@code hostCount} and {@code lowerBound} exclude the spare hosts. */
+    public record Totals(
+            int hostCount, int lowerBound, int spareHostCount, int moveCount, boolean hasRefusedClusters) {}
+
+    /** Returns the outcome of the whole input. {@code maxGap} applies to the total gap. */
+    public Outcome judgeSite(Totals totals, Collection<Outcome> clusterOutcomes, OptionalInt maxGap) {
+        Set<Outcome> outcomes = EnumSet.of(totals.hasRefusedClusters ? Outcome.CLUSTERS_REFUSED : Outcome.EXECUTABLE);
+        outcomes.addAll(clusterOutcomes);
+        judgeHosts(totals).ifPresent(outcomes::add);
+        if (totals.moveCount > maxMoves.orElse(Integer.MAX_VALUE)) {
+            outcomes.add(Outcome.MAX_MOVES_EXCEEDED);
+        }
+        if (totals.hostCount - totals.lowerBound > maxGap.orElse(Integer.MAX_VALUE)) {
+            outcomes.add(Outcome.MAX_GAP_EXCEEDED);
+        }
+        return Collections.min(outcomes);
+    }
+
+    /** Returns whether {@link #maxHosts} hosts suffice, as the outcome that this implies. What a refused cluster needs is unknown. */
+    public Optional<Outcome> judgeHosts(Totals totals) {
         if (maxHosts.isEmpty()) {
             return Optional.empty();
-        } else if (lowerBound > maxHosts.getAsInt()) {
+        } else if (totals.lowerBound > maxHosts.getAsInt() - totals.spareHostCount) {
             return Optional.of(Outcome.MAX_HOSTS_INSUFFICIENT);
         }
         return Optional.of(
-                hostCount <= maxHosts.getAsInt() && !hasRefusedClusters
+                totals.hostCount <= maxHosts.getAsInt() - totals.spareHostCount && !totals.hasRefusedClusters
                         ? Outcome.EXECUTABLE
                         : Outcome.MAX_HOSTS_UNKNOWN);
-    }
-
-    public Outcome judgeMoves(int moveCount) {
-        return moveCount > maxMoves.orElse(Integer.MAX_VALUE) ? Outcome.MAX_MOVES_EXCEEDED : Outcome.EXECUTABLE;
     }
 }

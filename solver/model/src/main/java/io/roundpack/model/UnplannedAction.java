@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * What a plan means for one unplanned VM: a row of unplanned.csv.
  *
  * @param targetHost for a stopped VM that is relocated, a host with storage for it, if any has
+ * @param precedesMoves whether the VM is relocated because its host, which stays on, has no storage left for it
  */
 public record UnplannedAction(
-        UnplannedVm vm, Kind kind, @Nullable String targetHost) {
+        UnplannedVm vm, Kind kind, @Nullable String targetHost, boolean precedesMoves) {
     public enum Kind {
         STAY,
         /** An agent, or the record of a finished job, ends with its host. */
@@ -39,21 +40,23 @@ public record UnplannedAction(
         List<UnplannedAction> actions = new ArrayList<>();
         for (UnplannedVm vm : workload.getUnplannedVms()) {
             Kind kind = Kind.STAY;
-            if (isEvacuated(hostActions.get(vm.host()))) {
+            boolean isEvacuated = isEvacuated(hostActions.get(vm.host()));
+            if (isEvacuated) {
                 kind = vm.kind() == UnplannedVm.Kind.AGENT || vm.kind() == UnplannedVm.Kind.FINISHED
                         ? Kind.STOP
                         : Kind.RELOCATE;
             } else if (vm.kind() == UnplannedVm.Kind.STOPPED && !storage.reserveStorage(vm, vm.host(), false)) {
                 kind = Kind.RELOCATE;
             }
-            actions.add(new UnplannedAction(vm, kind, null));
+            actions.add(new UnplannedAction(vm, kind, null, kind == Kind.RELOCATE && !isEvacuated));
         }
         Deque<String> targets = new ArrayDeque<>(plan.getHostNames());
         actions.replaceAll(action -> action.kind == Kind.RELOCATE && action.vm.kind() == UnplannedVm.Kind.STOPPED
                 ? new UnplannedAction(
                         action.vm,
                         action.kind,
-                        assignTarget(action.vm, !isEvacuated(hostActions.get(action.vm.host())), targets, storage))
+                        assignTarget(action.vm, action.precedesMoves, targets, storage),
+                        action.precedesMoves)
                 : action);
         return actions;
     }

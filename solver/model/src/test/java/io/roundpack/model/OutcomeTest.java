@@ -27,17 +27,16 @@ class OutcomeTest {
 
     @Test
     void refusedClustersAreTheOutcomeOnlyIfAllOtherPlansMayBeExecuted() {
-        OptionalInt maxGap = OptionalInt.of(1);
 
-        assertThat(Outcome.combineClusters(List.of(EXECUTABLE), 1, maxGap, false))
-                .isEqualTo(EXECUTABLE);
-        assertThat(Outcome.combineClusters(List.of(EXECUTABLE), 1, maxGap, true))
-                .isEqualTo(CLUSTERS_REFUSED);
-        assertThat(Outcome.combineClusters(List.of(EXECUTABLE), 2, maxGap, true))
-                .isEqualTo(MAX_GAP_EXCEEDED);
-        assertThat(Outcome.combineClusters(List.of(EXECUTABLE, HOSTS_MISSING), 0, maxGap, true))
-                .isEqualTo(HOSTS_MISSING);
-        assertThat(Outcome.combineClusters(List.of(NOT_SEARCHED, CANCELLED), 2, maxGap, true))
-                .isEqualTo(CANCELLED);
+        assertThat(judgeSite(List.of(EXECUTABLE), 1, false)).isEqualTo(EXECUTABLE);
+        assertThat(judgeSite(List.of(EXECUTABLE), 1, true)).isEqualTo(CLUSTERS_REFUSED);
+        assertThat(judgeSite(List.of(EXECUTABLE), 2, true)).isEqualTo(MAX_GAP_EXCEEDED);
+        assertThat(judgeSite(List.of(EXECUTABLE, HOSTS_MISSING), 0, true)).isEqualTo(HOSTS_MISSING);
+        assertThat(judgeSite(List.of(NOT_SEARCHED, CANCELLED), 2, true)).isEqualTo(CANCELLED);
+    }
+
+    private static Outcome judgeSite(List<Outcome> clusterOutcomes, int gap, boolean hasRefusedClusters) {
+        return SiteLimits.NONE.judgeSite(
+                new SiteLimits.Totals(5 + gap, 5, 0, 0, hasRefusedClusters), clusterOutcomes, OptionalInt.of(1));
     }
 }

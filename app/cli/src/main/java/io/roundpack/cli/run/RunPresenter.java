@@ -36,9 +36,9 @@ import picocli.CommandLine.Option;
 final class RunPresenter {
     /** For the help. picocli splits it at the first colon. */
     static final String EXIT_STATUSES =
-            "0-9:0 if the plan may be executed, 1 for a failure or an exceeded limit, 2 for bad input,"
-                    + " 3 and 4 for --max-hosts, 5 if no search ran, 6 if cancelled elsewhere, 7 if hosts are missing, 8 if some clusters have no plan,"
-                    + " 9 if a stopped VM has no storage.";
+            "0-10:0 if the plan may be executed, 1 for a failure or an exceeded limit, 2 for bad input,"
+                    + " 3 and 4 for --max-hosts, 5 if a needed search did not run, 6 if cancelled elsewhere, 7 if hosts are missing, 8 if some clusters have no plan,"
+                    + " 9 if a stopped VM has no storage, 10 if one must be relocated first.";
 
     @Option(
             names = {"-q", "--quiet"},
@@ -168,9 +168,14 @@ final class RunPresenter {
         String explanation = switch (outcome) {
             case CANCELLED -> "The run was cancelled, so its plan is not to be executed.";
             case NOT_SEARCHED -> "No search ran, so the plan is only the initial placement.";
+            case MOVES_NOT_SEARCHED ->
+                "The search for few moves was cut short, so the plan is not to be executed. Resume the run with a new --deadline.";
             case HOSTS_MISSING -> "The plan cannot be executed: it needs hosts that --hosts does not list.";
             case STORAGE_MISSING ->
                 "The plan cannot be executed: a stopped VM must leave its host, and no other has storage for it. It has no to_host in "
+                        + PlanCsv.UNPLANNED_FILE_NAME + ".";
+            case RELOCATION_REQUIRED ->
+                "The plan uses the storage of a stopped VM. Execute it only after the relocations in "
                         + PlanCsv.UNPLANNED_FILE_NAME + ".";
             case CLUSTERS_REFUSED -> "Some clusters have no plan. The plans of the others may be executed.";
             case FAILED, MAX_MOVES_EXCEEDED, MAX_GAP_EXCEEDED, MAX_HOSTS_INSUFFICIENT, MAX_HOSTS_UNKNOWN, EXECUTABLE ->

@@ -67,9 +67,9 @@ public final class Fleet {
         }
     }
 
-    private Fleet(Fleet fleet, Weights weights) {
+    private Fleet(Fleet fleet, MigrationRecord record, Weights weights) {
         instance = fleet.instance;
-        record = fleet.record;
+        this.record = record;
         vms = fleet.vms;
         origins = fleet.origins;
         moveCosts = fleet.moveCosts;
@@ -81,7 +81,12 @@ public final class Fleet {
     }
 
     public Fleet withWeights(Weights newWeights) {
-        return new Fleet(this, newWeights);
+        return new Fleet(this, record, newWeights);
+    }
+
+    /** {@code newRecord} may differ only in the sizes of hosts. */
+    public Fleet withRecord(MigrationRecord newRecord) {
+        return new Fleet(this, newRecord, weights);
     }
 
     public Instance getInstance() {

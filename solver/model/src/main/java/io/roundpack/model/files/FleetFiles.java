@@ -6,6 +6,7 @@ import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.SiteLimits;
 import io.roundpack.model.SkippedCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -188,29 +189,26 @@ public final class FleetFiles {
                     .mapToInt(result -> result.getNumber("max_gap").intValueExact())
                     .min();
             JsonFields sums = new JsonFields(total);
-            List<Outcome> outcomes = new ArrayList<>();
-            results.forEach(result -> outcomes.add(Outcome.parseName(result.getText("outcome"))));
-            outcomes.add(index.limits().judgeMoves(sums.findCount("migrations")));
+            SiteLimits.Totals totals = new SiteLimits.Totals(
+                    sums.findCount("hosts"),
+                    sums.findCount("lower_bound"),
+                    sums.findCount("spare_hosts"),
+                    sums.findCount("migrations"),
+                    !index.listRefusedClusters().isEmpty());
             index.putLimits(total);
             index.limits()
-                    .judgeHosts(
-                            sums.findCount("hosts") + sums.findCount("spare_hosts"),
-                            sums.findCount("lower_bound") + sums.findCount("spare_hosts"),
-                            !index.listRefusedClusters().isEmpty())
-                    .ifPresent(answer -> {
-                        outcomes.add(answer);
-                        total.put(
-                                "max_hosts_answer",
-                                answer == Outcome.EXECUTABLE
-                                        ? "yes"
-                                        : answer == Outcome.MAX_HOSTS_UNKNOWN ? "unknown" : "no");
-                    });
-            Outcome outcome = Outcome.combineClusters(
-                    outcomes,
-                    sums.findCount("gap"),
-                    maxGap,
-                    !index.listRefusedClusters().isEmpty());
-            total.put("outcome", outcome.formatName());
+                    .judgeHosts(totals)
+                    .ifPresent(answer -> total.put(
+                            "max_hosts_answer",
+                            answer == Outcome.EXECUTABLE
+                                    ? "yes"
+                                    : answer == Outcome.MAX_HOSTS_UNKNOWN ? "unknown" : "no"));
+            List<Outcome> outcomes = results.stream()
+                    .map(result -> Outcome.parseName(result.getText("outcome")))
+                    .toList();
+            total.put(
+                    "outcome",
+                    index.limits().judgeSite(totals, outcomes, maxGap).formatName());
         }
     }
 

@@ -116,6 +116,25 @@ class ExitStatusTest extends CommandTestBase {
         }
     }
 
+    /** Round 0 is optimal. Each pair of hosts must swap two VMs, of which the counting bound sees one. */
+    @Test
+    void aPlanFarAboveItsBoundNeedsTheMigrationPhase() throws IOException {
+        StringBuilder text = new StringBuilder("name,cpu,count,current_host\n");
+        for (int pair = 0; pair < 12; pair++) {
+            text.append("large" + pair + ",6,2,a" + pair + "\nsmall" + pair + ",4,2,b" + pair + "\n");
+        }
+        Path input = Files.writeString(harness.resolvePath("vms.csv"), text);
+        try (TestCluster cluster = new TestCluster(harness, 1)) {
+            assertOutcome(
+                    startSmallSolve(input, "--host=cpu=10", cluster.getClusterOption(), "--deadline=1s"),
+                    5,
+                    "moves_not_searched");
+        }
+        harness.runCommand("verify", output);
+
+        assertOutcome(harness.startCommand("resume", output, "--backend=local", "--deadline=10m"), 0, "executable");
+    }
+
     @Test
     void everyClusterOfAnInputGetsRound0FromBehindAListenerThatNeverResponds() throws IOException {
         try (TestCluster unused = new TestCluster(harness, 1);
@@ -192,9 +211,9 @@ class ExitStatusTest extends CommandTestBase {
             waitUntil(
                     "the end of the run",
                     () -> cluster.getClient().listRuns().get(0).hasStop());
-            harness.runCommand("delete", output);
+            harness.runCommand("delete", "--older-than=0s", cluster.getClusterOption());
 
-            assertThat(harness.startCommand("resume", output, "--deadline=10s")
+            assertThat(harness.startCommand("resume", output, "--deadline=10m")
                             .expectExit(1)
                             .readStderr())
                     .contains("has been deleted");

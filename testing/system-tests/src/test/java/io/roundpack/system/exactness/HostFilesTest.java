@@ -83,7 +83,7 @@ class HostFilesTest {
                 directory, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(original.resolve("store"))));
     }
 
-    /** The only order of the swap takes b to h1 before a leaves, which with s needs 130 of its 100 units of disk. */
+    /** The edited order takes b to h1 before a leaves, which with s needs 130 of its 100 units of disk. */
     @Test
     void bothCheckersRejectAStoppedVmThatStaysOnAHostThatTheMovesFill(@TempDir Path directory) throws IOException {
         Path run = directory.resolve("run");
@@ -91,15 +91,15 @@ class HostFilesTest {
                 name,cpu,disk,current_host,state,anti_affinity_group,pinned
                 p1,1,0,h1,running,g,true
                 p2,6,0,h2,running,,true
-                a,1,40,h1,running,g,
-                b,4,40,h2,running,,
+                a,4,40,h1,running,g,
+                b,5,40,h3,running,,
                 s,1,50,h1,stopped,,
                 """);
         harness.runCommand("solve", input, List.of("--host=cpu=10,disk=100", "--workers=1", "--output", run));
         harness.startStandaloneChecker(run).expectExit(0);
-        Path file = run.resolve("unplanned.csv");
-        assertThat(file).content().contains("s,stopped,h1,relocate,h2");
-        Files.writeString(file, Files.readString(file).replace("relocate,h2", "stay,"));
+        Path file = run.resolve("migrations.csv");
+        assertThat(file).content().endsWith("a,h1,h2,1,4,40\nb,h3,h1,2,5,40\n");
+        Files.writeString(file, Files.readAllLines(file).get(0) + "\nb,h3,h1,1,5,40\na,h1,h2,2,4,40\n");
 
         assertThatThrownBy(() -> AuditedOutput.auditFiles(
                         run, LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(run.resolve("store")))))

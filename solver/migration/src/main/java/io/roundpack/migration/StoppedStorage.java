@@ -1,0 +1,198 @@
+package io.roundpack.migration;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.order.MoveOrder;
+import io.roundpack.migration.proto.HostSize;
+import io.roundpack.migration.proto.MigrationRecord;
+import io.roundpack.migration.proto.PlanRecord;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Makes a plan leave stopped VMs their storage. The searches know only identical hosts, so this exchanges items between
+ * a placement's hosts afterwards, and orders the moves within the storage that is left. See journal/inventory.md.
+ */
+final class StoppedStorage {
+    /** Independent of the caller's budget, because a plan that overfills a host is not executed. */
+    private static final long WORK_PER_ITEM = 200_000;
+
+    private static final int NO_ITEM = -1;
+
+    private final Fleet fleet;
+    private final Instance instance;
+    private final int[] hostByItem;
+    private final int[] usedHosts;
+    private final ListMultimap<Integer, Integer> itemsByHost = ArrayListMultimap.create();
+    /** By host and dimension. None exceeds the instance's capacity. */
+    private final long[][] loads;
+    /** By host and dimension: the load that leaves the stopped VMs their storage. */
+    private final long[][] capacities;
+
+    private StoppedStorage(Fleet fleet, int[] placement) {
+        this.fleet = fleet;
+        instance = fleet.getInstance();
+        hostByItem = placement.clone();
+        usedHosts = Arrays.stream(placement).distinct().toArray();
+        int hostLimit =
+                Math.max(fleet.getHostCount(), Arrays.stream(usedHosts).max().orElseThrow() + 1);
+        loads = new long[hostLimit][instance.getDimensionCount()];
+        capacities = new long[hostLimit][];
+        Arrays.fill(capacities, instance.copyCapacities());
+        for (HostSize size : fleet.getRecord().getHostsWithStoppedVmsList()) {
+            capacities[size.getHost()] = size.getUsableCapacitiesList().stream()
+                    .mapToLong(Long::longValue)
+                    .toArray();
+        }
+        for (int item = 0; item < placement.length; item++) {
+            addItem(item, placement[item]);
+        }
+    }
+
+    /** As {@link MoveOrder#createPlan}, for a placement near the feasible {@code placement} on the same hosts. */
+    static PlanRecord createPlan(Fleet fleet, int[] placement, SeededRandom random, WorkBudget budget) {
+        if (fleet.getRecord().getHostsWithStoppedVmsCount() == 0) {
+            return MoveOrder.createPlan(fleet, placement, random, budget);
+        }
+        StoppedStorage storage = new StoppedStorage(fleet, placement);
+        WorkBudget repairBudget = new WorkBudget(WORK_PER_ITEM * placement.length);
+        int overfilledCount = 0;
+        for (int host : storage.usedHosts) {
+            overfilledCount += storage.relieveHost(host, repairBudget) ? 0 : 1;
+        }
+        budget.charge(repairBudget.getUsed());
+        return MoveOrder.createPlan(fleet.withRecord(storage.limitLoads()), storage.hostByItem, random, budget)
+                .toBuilder()
+                .setOverfilledHostCount(overfilledCount)
+                .build();
+    }
+
+    /** Returns whether {@code host} has become small enough. No exchange adds to the excess of another host. */
+    private boolean relieveHost(int host, WorkBudget budget) {
+        while (computeExcess(host, NO_ITEM, NO_ITEM) > 0) {
+            if (budget.isExhausted() || !applyBestExchange(host, budget)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Selects the exchange with the fewest further moves for the excess that it removes. */
+    private boolean applyBestExchange(int host, WorkBudget budget) {
+        double excess = computeExcess(host, NO_ITEM, NO_ITEM);
+        double bestScore = Double.POSITIVE_INFINITY;
+        int bestItem = NO_ITEM;
+        int bestPartner = NO_ITEM;
+        int bestTarget = Fleet.NO_HOST;
+        for (int item : itemsByHost.get(host)) {
+            // An index after the items stands for a used host without a partner.
+            for (int index = 0; index < hostByItem.length + usedHosts.length; index++) {
+                int partner = index < hostByItem.length ? index : NO_ITEM;
+                int target = partner == NO_ITEM ? usedHosts[index - hostByItem.length] : hostByItem[partner];
+                if (target == host || !fitsLoad(target, partner, item) || !fitsLoad(host, item, partner)) {
+                    continue;
+                }
+                double gain = excess - computeExcess(host, item, partner);
+                double score =
+                        (Math.max(0, countFurtherMoves(item, target) + countFurtherMoves(partner, host)) + 0.1) / gain;
+                if (gain > 0 && score < bestScore && canMove(item, target, partner) && canMove(partner, host, item)) {
+                    bestScore = score;
+                    bestItem = item;
+                    bestPartner = partner;
+                    bestTarget = target;
+                }
+            }
+            budget.charge(10L * (hostByItem.length + usedHosts.length));
+        }
+        if (bestItem == NO_ITEM) {
+            return false;
+        }
+        removeItem(bestItem);
+        if (bestPartner != NO_ITEM) {
+            removeItem(bestPartner);
+            addItem(bestPartner, host);
+        }
+        addItem(bestItem, bestTarget);
+        return true;
+    }
+
+    private long computeChange(int removedItem, int addedItem, int dimension) {
+        return (addedItem == NO_ITEM ? 0 : instance.getDemand(addedItem, dimension))
+                - (removedItem == NO_ITEM ? 0 : instance.getDemand(removedItem, dimension));
+    }
+
+    /** Returns whether each load that the exchange raises stays within both capacities. */
+    private boolean fitsLoad(int host, int removedItem, int addedItem) {
+        for (int dimension = 0; dimension < loads[host].length; dimension++) {
+            long change = computeChange(removedItem, addedItem, dimension);
+            long capacity = Math.min(capacities[host][dimension], instance.getCapacity(dimension));
+            if (change > 0 && change > capacity - loads[host][dimension]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the excess after an exchange that {@link #fitsLoad}, in hosts. */
+    private double computeExcess(int host, int removedItem, int addedItem) {
+        double excess = 0;
+        for (int dimension = 0; dimension < loads[host].length; dimension++) {
+            long load = loads[host][dimension] + computeChange(removedItem, addedItem, dimension);
+            excess += (double) Math.max(0, load - capacities[host][dimension]) / instance.getCapacity(dimension);
+        }
+        return excess;
+    }
+
+    private int countFurtherMoves(int item, int target) {
+        if (item == NO_ITEM) {
+            return 0;
+        }
+        int origin = fleet.getOrigin(item);
+        return fleet.getMoveCost(item) * ((hostByItem[item] == origin ? 1 : 0) - (target == origin ? 1 : 0));
+    }
+
+    private boolean canMove(int item, int target, int leavingItem) {
+        return item == NO_ITEM
+                || (!fleet.isPinned(item)
+                        && itemsByHost.get(target).stream()
+                                .noneMatch(other -> other != leavingItem && fleet.hasConflict(item, other)));
+    }
+
+    private void addItem(int item, int host) {
+        hostByItem[item] = host;
+        itemsByHost.put(host, item);
+        Arrays.setAll(loads[host], dimension -> loads[host][dimension] + instance.getDemand(item, dimension));
+    }
+
+    private void removeItem(int item) {
+        int host = hostByItem[item];
+        itemsByHost.remove(host, item);
+        Arrays.setAll(loads[host], dimension -> loads[host][dimension] - instance.getDemand(item, dimension));
+    }
+
+    /**
+     * Returns the record with the stopped VMs subtracted from the load limits, but not below the final loads, which every
+     * order must reach. A usable capacity falls only to such a limit, so the same moves count as using headroom.
+     */
+    private MigrationRecord limitLoads() {
+        Map<Integer, HostSize> realSizes = new HashMap<>();
+        fleet.getRecord().getLargerHostsList().forEach(size -> realSizes.put(size.getHost(), size));
+        MigrationRecord.Builder record = fleet.getRecord().toBuilder();
+        for (HostSize size : fleet.getRecord().getHostsWithStoppedVmsList()) {
+            HostSize realSize = realSizes.get(size.getHost());
+            HostSize.Builder limitedSize = record.addLargerHostsBuilder().setHost(size.getHost());
+            for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
+                long limit = Math.max(size.getLoadLimits(dimension), loads[size.getHost()][dimension]);
+                long usable =
+                        realSize == null ? instance.getCapacity(dimension) : realSize.getUsableCapacities(dimension);
+                limitedSize.addLoadLimits(limit).addUsableCapacities(Math.min(limit, usable));
+            }
+        }
+        return record.build();
+    }
+}
