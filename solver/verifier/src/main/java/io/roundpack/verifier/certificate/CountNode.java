@@ -116,7 +116,7 @@ final class CountNode {
         long minDualValue = knapsack.threshold + 1;
         long slack = Math.multiplyExact(-priceMultiplier, minDualValue);
         long[] costs = new long[positions.length];
-        for (int index = 0; index < costs.length; index++) {
+        for (int index = 0; priceMultiplier > 0 && index < costs.length; index++) {
             costs[index] =
                     Math.multiplyExact(priceMultiplier, Math.min(knapsack.prices[positions[index]], minDualValue));
         }
@@ -141,17 +141,21 @@ final class CountNode {
     }
 
     private void fixPositions(long[] costs, long slack) {
-        int[] keptPositions = new int[costs.length];
-        int[] keptLowerBounds = new int[costs.length];
-        int[] keptUpperBounds = new int[costs.length];
         int keptCount = 0;
-        for (int index = 0; index < costs.length; index++) {
+        while (keptCount < costs.length && !mayNarrowBounds(keptCount, costs[keptCount], slack)) {
+            keptCount++;
+        }
+        if (keptCount == costs.length) {
+            return;
+        }
+        int[] keptPositions = positions.clone();
+        int[] keptLowerBounds = lowerBounds.clone();
+        int[] keptUpperBounds = upperBounds.clone();
+        for (int index = keptCount; index < costs.length; index++) {
             int lower = lowerBounds[index];
             int upper = upperBounds[index];
-            long unitCost = Math.absExact(costs[index]);
-            // The first test avoids a division for most positions.
-            if (unitCost > slack || (upper - lower > 1 && unitCost > 0)) {
-                int maxDistance = (int) Math.min(upper - lower, slack / unitCost);
+            if (mayNarrowBounds(index, costs[index], slack)) {
+                int maxDistance = (int) Math.min(upper - lower, slack / Math.abs(costs[index]));
                 if (costs[index] < 0) {
                     upper = lower + maxDistance;
                 } else {
@@ -167,6 +171,12 @@ final class CountNode {
         positions = Arrays.copyOf(keptPositions, keptCount);
         lowerBounds = Arrays.copyOf(keptLowerBounds, keptCount);
         upperBounds = Arrays.copyOf(keptUpperBounds, keptCount);
+    }
+
+    /** Avoids a division for most positions. */
+    private boolean mayNarrowBounds(int index, long cost, long slack) {
+        int range = upperBounds[index] - lowerBounds[index];
+        return range > 0 && Math.absExact(cost) > (range > 1 ? 0 : slack);
     }
 
     /** Checks that the node is empty, has a negative slack, or is closed by its forced pattern. */

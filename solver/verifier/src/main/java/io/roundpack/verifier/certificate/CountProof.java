@@ -58,6 +58,12 @@ final class CountProof {
         }
         checkCondition(!openNodes.isEmpty(), "the proof continues after its last node");
         CountNode node = openNodes.pop();
+        for (CountProofStep tightening : step.getTighteningsList()) {
+            checkCondition(
+                    !tightening.hasBranching() && tightening.getTighteningsCount() == 0,
+                    "a tightening must have only multipliers");
+            node.applyMultipliers(tightening);
+        }
         node.applyMultipliers(step);
         if (!step.hasBranching()) {
             node.checkClosed();

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.Assume;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -47,6 +48,8 @@ class CountProofTest {
             empty row     | branching:2; branching:1; rows:[0,2] multipliers:[1,-4]; ; price_multiplier:1 rows:2 multipliers:1
             fixing up     | price_multiplier:1
             fixing down   | branching:0x100000000; rows:3 multipliers:1 branching:0x200000000; ; price_multiplier:1; price_multiplier:1
+            tightening    | tightenings {price_multiplier:4 rows:0 multipliers:1}
+            two in order  | branching:0x100000000; tightenings {rows:3 multipliers:1} tightenings {price_multiplier:1}; price_multiplier:1
             closed parent | price_multiplier:4 rows:0 multipliers:1 branching:0; ;
             """)
     void acceptsAProof(String rule, String stream) throws IOException {
@@ -67,6 +70,12 @@ class CountProofTest {
             rows:0 multipliers:0x1000000000000000                        | overflow
             rows:2 multipliers:-0x8000000000000000                       | overflow
             rows:2 multipliers:-0x4000000000000000                       | overflow
+            tightenings {rows:0 multipliers:1}                           | no rule closes
+            tightenings {price_multiplier:-1} price_multiplier:1         | must not be negative
+            tightenings {rows:2 multipliers:1} price_multiplier:1        | no upper bound
+            tightenings {rows:0 multipliers:0x1000000000000000}          | overflow
+            tightenings {branching:2} price_multiplier:1                 | only multipliers
+            tightenings {tightenings {}} price_multiplier:1              | only multipliers
             branching:-1                                                 | out of range
             branching:0x7fffffff                                         | out of range
             branching:0x80000000                                         | out of range
@@ -226,10 +235,14 @@ class CountProofTest {
         private void writeNode(CountNode node, int depth) {
             CountProofStep.Builder step = CountProofStep.newBuilder();
             for (int trial = 0; trial < TRIAL_COUNT; trial++) {
-                CountProofStep candidate = generateStep();
+                CountProofStep candidate = generateStep().toBuilder()
+                        .addAllTightenings(Stream.generate(this::generateStep)
+                                .limit(random.nextInt(3))
+                                .toList())
+                        .build();
                 // No count exceeds this limit, so the child is a copy.
                 CountNode copy = node.createChild(((long) rows.getListedRowCount() << Integer.SIZE) + 100, 1);
-                if (catchThrowable(() -> copy.applyMultipliers(candidate)) == null) {
+                if (catchThrowable(() -> applyMultipliers(copy, candidate)) == null) {
                     step = candidate.toBuilder();
                     if (catchThrowable(copy::checkClosed) == null) {
                         proof.checkStep(candidate);
@@ -242,9 +255,14 @@ class CountProofTest {
                 return;
             }
             proof.checkStep(step.setBranching(fullBranchings.get(depth)).build());
-            node.applyMultipliers(step.build());
+            applyMultipliers(node, step.build());
             writeNode(node.createChild(step.getBranching(), 0), depth + 1);
             writeNode(node.createChild(step.getBranching(), 1), depth + 1);
+        }
+
+        private static void applyMultipliers(CountNode node, CountProofStep step) {
+            step.getTighteningsList().forEach(node::applyMultipliers);
+            node.applyMultipliers(step);
         }
 
         /** The multipliers have the magnitude of useful duals: a row's bound is priced near the threshold. */
