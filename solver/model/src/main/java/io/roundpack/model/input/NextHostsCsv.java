@@ -93,10 +93,13 @@ public final class NextHostsCsv {
                 entry -> entry.host.state() == Host.State.UNAVAILABLE
                         ? "disconnected"
                         : Ascii.toLowerCase(entry.host.state().name())));
-        if (headers.findValue(HostStates.MAINTENANCE) != null) {
-            columns.add(new Column(
-                    findHeader.apply(HostStates.MAINTENANCE),
-                    entry -> Boolean.toString(entry.host.state() == Host.State.MAINTENANCE)));
+        for (String flag : List.of(HostStates.MAINTENANCE, HostStates.SCHEDULABLE)) {
+            if (headers.findValue(flag) != null) {
+                columns.add(new Column(
+                        findHeader.apply(flag),
+                        entry -> Boolean.toString((entry.host.state() == Host.State.MAINTENANCE)
+                                == flag.equals(HostStates.MAINTENANCE))));
+            }
         }
         if (source.cluster() != null) {
             columns.add(new Column(

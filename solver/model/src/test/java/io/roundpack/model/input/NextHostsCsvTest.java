@@ -74,4 +74,14 @@ class NextHostsCsvTest {
                         .setHostsColumns(Map.of(
                                 "name", "Server", "state", "Mode", "maintenance", "Frozen", "licences", "Seats")));
     }
+
+    @Test
+    void aSelectedFlagOfSchedulableHostsSurvivesBesideAnIgnoredOne() throws IOException {
+        assertRoundTrip(
+                "name,cpu,current_host\na,4,h1\n",
+                "name,state,usable,rma,cpu\nh1,on,yes,no,8\nh2,on,no,no,8\nh3,off,yes,yes,8\nh4,disconnected,yes,no,8\n",
+                new ReadOptions.Builder()
+                        .setHostsColumns(Map.of("schedulable", "usable"))
+                        .setIgnoredColumns(List.of("rma")));
+    }
 }
