@@ -48,8 +48,9 @@ record LocalRun(Workload workload, Path directory) {
         }
     }
 
+    /** The proof check may take a third of the elapsed time, so its verdict does not depend on the machine's load. */
     RunResult resumeRun() throws IOException, InterruptedException {
-        try (Run run = Run.open(directory, new SolveOptions())) {
+        try (Run run = Run.open(directory, new SolveOptions().setElapsedTime(Duration.ofMinutes(3)))) {
             return run.solve(round -> {});
         }
     }
