@@ -44,3 +44,27 @@ Writing the file before the call would instead make `resume` refuse a run that n
 deletion. At first `delete DIR` wrote the file, which left deletion by id or age open. The client's state is the same in both cases, so only the
 masters can tell them apart. They now keep the last 50,000 deleted ids, about 1.3 MB of a snapshot, and the leader checks a submission against them.
 No command of the log reads them, because a log of 0.2.0 can hold the recreation of a deleted run and must replay as it did.
+
+## A second set of exports
+
+74 further inputs (model-written, from memory of PowerCLI, Hyper-V, SCVMM, Proxmox, OpenStack, Nutanix, oVirt, XCP-ng and vSphere in four
+other languages) went through the reader. These kinds were misread without a message:
+
+| Fault | Change |
+|---|---|
+| A host row with the value `node`, as in Proxmox's `type`, was taken for the header, so the hosts above it were lost | A later row replaces a complete header only if it has more fields |
+| Hosts that are named only in their first row made the other VMs new ones, which a power-off strands | Refused if no host is named twice |
+| Host states in other languages, in the host's name, or in the VM table | Three languages are read, and the rest is refused |
+| Cores or storage of a host under another header | Refused, as memory was |
+| Agents and controllers by a flag, Xen's control domain, `(orphaned)` and `(secondary)` in a name | Read |
+| VM states in Japanese and Russian; passthrough devices, placement policies and possible owners | Refused |
+| A stopped VM's storage counted as 0 if it was unreadable, or under `ProvisionedSpaceGB` | Refused; read |
+
+Still missed: a host's size that only the VM table gives, a row such as `Host capacity` that is no sum, and a single agent with an unknown name.
+
+Of 31 clean files that were written to provoke these tests, the first version refused 7. One still is: a datastore that follows the hosts.
+Three were fixed only by exempting their headers, so another harmless flag of a hosts file still costs an `--ignore-column`.
+
+75 random exports (RVTools workbooks, and PowerCLI files in two locales) with unequal hosts, states, agents, excluded and stopped rows and
+tight storage then went through `solve` and `verify --input`. A separate script replayed the 61 with exit status 0 from `migrations.csv` and
+`hosts.csv` alone, and found no overload, joined pair or stranded VM. The other 14 had status 9.

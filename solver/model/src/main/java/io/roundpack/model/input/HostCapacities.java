@@ -49,10 +49,17 @@ final class HostCapacities {
                             "Memory Capacity",
                             "ram")));
 
-    /** The header of a column that may be the size of a host's memory, and not its use. */
-    private static final Pattern MEMORY_HINT = Pattern.compile(
-            "(?!.*(us(ed|age)|free|avail|alloc|active|consumed|reserv|util|commit|provision|swap|balloon|speed|slots|vram|gpu|%))"
-                    + "(.*mem(?!ber)|.*speicher|ram|(total|installed|physical|host)ram).*");
+    private static final String NO_USAGE =
+            "(?!.*(us(ed|age)|free|avail|alloc|active|consumed|reserv|util|commit|provision|swap|balloon|speed|slots|vram|gpu|%))";
+    /** For memory, cores and storage: the names of that resource, and the headers that may give a host's size in it. */
+    private static final List<Pattern> SIZE_HINTS = List.of(
+            Pattern.compile(
+                    NO_USAGE + "(.*mem(?!ber)|.*arbeitsspeicher|speicher|ram|(total|installed|physical|host)ram).*"),
+            Pattern.compile(
+                    NO_USAGE
+                            + "(max|total|num(berof)?|logical|physical|#)*(v?cpus?|(cpu)?(cores|threads|kerne)|processors?)(count|persocket)?"),
+            Pattern.compile(
+                    NO_USAGE + "(max|total|local)*(disk|storage)(capacity|size|space|total)*(\\W?[kmgt]i?b\\W?)?"));
 
     private final Table table;
     private final InputOptions options;
@@ -182,8 +189,10 @@ final class HostCapacities {
         if (header == null && limit == null) {
             return;
         }
-        if (header == null && MEMORY_HINT.matcher(normalizeName(name)).matches()) {
-            checkMemoryColumns(name);
+        if (header == null && limit != null && limit.unit().kind() != Unit.Kind.FREQUENCY) {
+            SIZE_HINTS.stream()
+                    .filter(hint -> hint.matcher(normalizeName(name)).matches())
+                    .forEach(hint -> checkSizeColumns(name, hint));
         }
         CapacityColumn column = header == null
                 ? null
@@ -213,9 +222,9 @@ final class HostCapacities {
     }
 
     /** Without its column, a host that is smaller than --host would be overfilled. */
-    private void checkMemoryColumns(String resourceName) {
-        for (List<Cell> cells : table.listUnusedColumns(header ->
-                MEMORY_HINT.matcher(normalizeName(header)).matches() && !RuleColumns.isIgnored(header, reading))) {
+    private void checkSizeColumns(String resourceName, Pattern hint) {
+        for (List<Cell> cells : table.listUnusedColumns(
+                header -> hint.matcher(normalizeName(header)).matches() && !RuleColumns.isIgnored(header, reading))) {
             if (holdsQuantities(cells)) {
                 String header = cells.get(0).column();
                 errors.addColumnError("the column " + quoteText(header)

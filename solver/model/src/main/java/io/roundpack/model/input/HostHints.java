@@ -3,17 +3,24 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.roundpack.model.Host.State;
 import io.roundpack.model.ReadOptions;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Refuses an unused column of --hosts that may keep VMs off a host which the known columns leave usable. */
+/** Finds the unused columns that may keep VMs off a host which the known columns leave usable. */
 final class HostHints {
     private static final Pattern MAINTENANCE_HINT = Pattern.compile(
-            ".*(maint|mant[ei]n|manuten|wartung|onderhoud|underh|konserwac|drain|cordon|evacuat|unschedul|quarant|decom|retired).*");
+            "(maint|mant[ei]n|manuten|wartung|onderhoud|underh|konserwac|drain|cordon|evacuat|unschedul|quarant|decom|retired)");
     /** Free text, such as a note, that reserves a host. */
     private static final Pattern RESERVATION_NOTE = Pattern.compile(
             "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|under) maintenance)");
@@ -25,14 +32,18 @@ final class HostHints {
     private static final Pattern FEATURE_HEADER = Pattern.compile(
             "(has|ht|ats).*|.*(hyperthread|smt|gpu|ssd|nvme|sriov|numa|tpm|secureboot|uefi|support|capable|lockdown|ssh|shell|ntp"
                     + "|dhcp|ipv6|firewall|monitor|backup|licen[cs]|certificate|complian|config|alarm|warranty|tiering|vsan"
+                    + "|patch|update|firmware|bios|supply|temperature|colou?r|evc|gbe|lease"
                     + "|master|primary|coordinator|leader|spm|hostedengine).*");
     /** Here 0 and 1 are numbers. */
     private static final Pattern NUMBER_HEADER = Pattern.compile(
             ".*([#%]|count|number|num|vms|pods|instances|index|id|rack|row|slot|usage|used|load|cpu|core|mem|disk|nic|console"
                     + "|offset|workload|priority|weight|uptime)s?.*");
 
+    private static final Pattern HOST_WORD = Pattern.compile("host|node|hypervisor|esx");
+
     private HostHints() {}
 
+    /** Refuses such columns of --hosts. */
     static void checkColumns(Table table, List<State> states, ReadOptions options, InputErrors errors) {
         for (List<Cell> column : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
             String header = column.get(0).column();
@@ -62,10 +73,9 @@ final class HostHints {
     private static boolean restrictsHost(String headerKey, String text) {
         String word = normalizeName(text);
         State state = HostStates.findState(text);
-        return (MAINTENANCE_HINT.matcher(headerKey).matches() && Flags.isTrue(text))
-                || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).matches())
-                || word.matches(
-                        "disconnected|notresponding|standby|poweredoff|(in|en|em)?(wartung|mantenimiento|manuten\\p{L}+|onderhoud)")
+        return (MAINTENANCE_HINT.matcher(headerKey).find() && Flags.isTrue(text))
+                || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).find())
+                || word.matches("disconnected|notresponding|standby|poweredoff|reserved|broken|defective|faulty")
                 || (state == null && RESERVATION_NOTE.matcher(text).find())
                 || (RESERVATION_HEADER.matcher(headerKey).matches()
                         && RESERVATION.matcher(text).find());
@@ -90,15 +100,49 @@ final class HostHints {
                     .filter(cell -> Flags.isTrue(cell.text()) == (2 * trueCells.size() <= cells.size()))
                     .findFirst();
         }
+        Multiset<String> texts = HashMultiset.create(Lists.transform(filledCells, Cell::text));
         long onCount = filledCells.stream()
                 .filter(cell -> HostStates.findState(cell.text()) == State.ON)
                 .count();
-        // An unknown word counts only if most hosts are called on, since a label may happen to be such a word.
+        boolean differs = texts.elementSet().size() > 1 || filledCells.size() < cells.size();
+        boolean namesState = texts.elementSet().size() > 1
+                && StateColumns.STATE_WORD.matcher(headerKey).find();
         return filledCells.stream()
                 .filter(cell -> {
                     State state = HostStates.findState(cell.text());
-                    return state == null ? 2 * onCount >= filledCells.size() : state != State.ON && onCount > 0;
+                    if (state != null) {
+                        return state != State.ON && (onCount > 0 || namesState);
+                    }
+                    // A label may happen to be a word for on, so most hosts must have one.
+                    return namesState
+                            || 2 * onCount >= filledCells.size()
+                            || (differs
+                                    && MAINTENANCE_HINT
+                                            .matcher(normalizeName(cell.text()))
+                                            .lookingAt());
                 })
+                .min(Comparator.comparingInt(cell -> texts.count(cell.text())));
+    }
+
+    /** Returns a cell of the VM table that puts its row's host in maintenance, although {@code closedHosts} lacks that host. */
+    static Optional<Cell> findClosedHost(List<Cell> cells, List<Optional<String>> hosts, Set<String> closedHosts) {
+        String key = normalizeName(cells.get(0).column());
+        if (!HOST_WORD.matcher(key).find()) {
+            return Optional.empty();
+        }
+        boolean isFlag = MAINTENANCE_HINT.matcher(key).find();
+        boolean isState = StateColumns.STATE_WORD.matcher(key).find()
+                && !FEATURE_HEADER.matcher(key).matches();
+        Map<String, Boolean> verdicts = new HashMap<>();
+        return IntStream.range(0, isFlag || isState ? cells.size() : 0)
+                .filter(index -> hosts.get(index)
+                                .filter(host -> !closedHosts.contains(host))
+                                .isPresent()
+                        && verdicts.computeIfAbsent(
+                                cells.get(index).text(),
+                                text -> (isFlag && Flags.isTrue(text))
+                                        || HostStates.findState(text) == State.MAINTENANCE))
+                .mapToObj(cells::get)
                 .findFirst();
     }
 }

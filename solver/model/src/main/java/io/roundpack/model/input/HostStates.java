@@ -31,18 +31,20 @@ final class HostStates {
             State.ON,
             Pattern.compile(
                     "(powered|power)?on|connected|up|enabled|ready|online|active|running|eligible|available"
-                            + "|responding|operational|inservice|notinmaintenance|normal|ok|healthy|green|yellow|red|warning|alert|critical"),
+                            + "|responding|verbunden|connect\u00E9|conectado|k?acropolisnormal|operational|inservice|notinmaintenance|normal|ok|healthy|green|yellow|red|warning|alert|critical"),
             State.OFF,
-            Pattern.compile("(powered|power)?off|standby(mode)?"),
+            Pattern.compile("(powered|power)?off|halted|standby(mode)?"),
             State.MAINTENANCE,
-            Pattern.compile("(in|entering|prepar(e|ing)for)?maint(enance)?(mode)?|drain(ed|ing)?|cordon(ed)?|paused"
-                    + "|(scheduling)?disabled|ineligible|unschedulable|(in)?quarantine(d|mode)?|evacuat(e|ed|ing)"),
+            Pattern.compile(
+                    "(in|k?enter(ing|ed)|prepar(e|ing)for|mode|en)?maint(enance)?(mode)?|(im)?wartung(smodus)?|(en|modode)?mantenimiento|drain(ed|ing)?|cordon(ed)?|paused"
+                            + "|(scheduling)?disabled|ineligible|unschedulable|(in)?quarantine(d|mode)?|evacuat(e|ed|ing)"),
             State.UNAVAILABLE,
-            Pattern.compile("disconnected|not?responding|nonresponsive|nonoperational|down|offline|notready|unknown"
-                    + "|unreachable|unavailable|inactive|error|failed|decommissioned|retired"));
+            Pattern.compile(
+                    "disconnected|not?responding|nonresponsive|nonoperational|down|offline|notready|unknown"
+                            + "|unreachable|unavailable|inactive|error|failed|decommissioned|retired|nichtverbunden|getrennt|d\u00E9connect\u00E9|desconectado"));
 
     private static final Pattern STATE_HEADER = Pattern.compile(
-            "(host|node|connection|power|resource|service)?(state|status)|availability|(scheduling)?eligibility");
+            "(host|node|connection|power|resource|service)?(state|status)|zustand|\u00E9tat|estado|availability|(scheduling)?eligibility");
     private static final Pattern MAINTENANCE_HEADER = Pattern.compile(
             "(is)?(in)?(maint(enance)?|quarantined?)(mode|state|status)?|(is)?(drain(ed|ing)?|cordon(ed)?|disabled|evacuate)"
                     + "|(is|spec\\.?)?unschedulable");

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.model.BadInputException;
@@ -37,7 +38,16 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
             ColumnHeaders.CLUSTER);
 
     private static final List<String> NAME_HEADERS = List.of(
-            "name", "host", "Host Name", "Hypervisor Hostname", "node", "Node Name", "VMHost", "ESX Host", "vHostName");
+            "name",
+            "host",
+            "Host Name",
+            "Hypervisor Hostname",
+            "node",
+            "Node Name",
+            "VMHost",
+            "ESX Host",
+            "vHostName",
+            "name-label");
     private static final List<String> CLUSTER_HEADERS = List.of("cluster", "Cluster Name", "Parent Cluster", "Parent");
     private static final List<String> VM_COUNT_HEADERS = List.of("# VMs", "Running VMs", "VM Count", "Guest VM Count");
 
@@ -210,6 +220,9 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
             Cell firstUse = firstUses.putIfAbsent(names.get(index), cell);
             if (LabelChecker.isEmpty(cell.text(), reading)) {
                 errors.addError(cell.createError("is missing."));
+            } else if (requireNonNullElse(HostStates.findState(VmNames.getSuffix(cell.text())), Host.State.ON)
+                    != Host.State.ON) {
+                errors.addError(cell.createError("ends in a state. Move that to a column named state."));
             } else if (firstUse != null && names.get(index).isPresent()) {
                 errors.addError(cell.createError("is a duplicate", ", first used in row " + firstUse.row() + "."));
             }

@@ -24,6 +24,8 @@ final class ImplicitRules {
     private static final Pattern NO_FAULT_TOLERANCE = Pattern.compile("not(configured|enabled)|off");
     private static final Pattern ROLE_SUFFIX = Pattern.compile("(?i)\\s*\\((primary|secondary)\\)$");
 
+    private static final String PAIR_PREFIX = "fault-tolerance:";
+
     private final Table table;
     private final List<Cell> names;
     private final List<Optional<String>> hosts;
@@ -46,6 +48,7 @@ final class ImplicitRules {
                 .or(() -> RuleColumns.listCheckedColumns(table, FAULT_TOLERANCE_ROLE_HEADER, options).stream()
                         .findFirst())
                 .ifPresent(this::readFaultTolerance);
+        separateNamedPartners();
     }
 
     /** A VM without a host has none to stay on. */
@@ -133,10 +136,25 @@ final class ImplicitRules {
                 if (rows.size() == 1) {
                     pinnedRows.set(index);
                 } else {
-                    antiAffinityGroups.put(index, "fault-tolerance:" + name);
+                    antiAffinityGroups.put(index, PAIR_PREFIX + name);
                 }
             }
         });
+    }
+
+    /** The vSphere client shows a fault-tolerant pair as "db (primary)" and "db (secondary)", in any list of VMs. */
+    private void separateNamedPartners() {
+        ListMultimap<String, Integer> rowsByName = ArrayListMultimap.create();
+        for (int index = 0; index < names.size(); index++) {
+            String name = names.get(index).text();
+            if (name.endsWith(")")
+                    && ROLE_SUFFIX.matcher(name).find()
+                    && !options.literalValues().contains(name)) {
+                rowsByName.put(ROLE_SUFFIX.matcher(name).replaceFirst(""), index);
+            }
+        }
+        rowsByName.asMap().values().removeIf(rows -> rows.size() < 2);
+        rowsByName.forEach((name, index) -> antiAffinityGroups.put(index, PAIR_PREFIX + name));
     }
 
     private boolean isFaultTolerant(String text) {

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.roundpack.model.InputOptions;
@@ -9,12 +10,14 @@ import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.Resource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the column of each resource that --host names. */
 final class ResourceReader {
     private static final Pattern CORE_FRACTION = Pattern.compile("\\d ?[mun](,|$)");
+    private static final Pattern POWER_CLI_SIZE = Pattern.compile("(?:Memory|ProvisionedSpace|UsedSpace)([MG])B");
 
     private final InputOptions options;
     private final ColumnHeaders headers;
@@ -86,6 +89,10 @@ final class ResourceReader {
             hostUnit = hostUnit.orElse(headerUnit);
         }
         Unit columnUnit = declaredUnit.orElse(headerUnit);
+        Matcher powerCliSize = POWER_CLI_SIZE.matcher(headerText);
+        if (hostUnit.kind() == Unit.Kind.SIZE && powerCliSize.matches()) {
+            columnUnit = columnUnit.orElse(requireNonNull(Unit.findUnit(powerCliSize.group(1) + "iB")));
+        }
         // Kubernetes writes whole cores as plain numbers beside fractions of a core.
         if (hostUnit.kind() == Unit.Kind.CORES
                 && cells.stream()

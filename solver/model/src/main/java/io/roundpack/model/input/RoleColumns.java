@@ -12,7 +12,9 @@ import java.util.regex.Pattern;
 
 /** Gives a row a role if a header and a value together state one. {@link StateColumns} refuses the doubtful rest. */
 final class RoleColumns {
-    private static final Pattern TEMPLATE_HEADER = Pattern.compile("(is)?template|srmplaceholder");
+    private static final Pattern TEMPLATE_HEADER = Pattern.compile("(isa?)?template|srmplaceholder");
+    private static final Pattern AGENT_HEADER = Pattern.compile("(is)?(agentvm|controldomain)");
+    private static final Pattern CONTROLLER_HEADER = Pattern.compile("(is)?(cvm|controllervm)");
     private static final Pattern RUNNING_HEADER = Pattern.compile("(is)?(running|poweredon)");
     private static final Pattern CONNECTION_HEADER =
             Pattern.compile("(runtime)?connectionstate|(vm|parent)?host(connection)?(state|status)");
@@ -36,6 +38,8 @@ final class RoleColumns {
     /** Marks the rows, given the current host of each. */
     void markRows(List<Optional<String>> hosts) {
         listColumns(TEMPLATE_HEADER).forEach(cells -> markCells(cells, Flags::isTrue, Role.STOPPED));
+        listColumns(AGENT_HEADER).forEach(cells -> markCells(cells, Flags::isTrue, Role.AGENT));
+        listColumns(CONTROLLER_HEADER).forEach(cells -> markCells(cells, Flags::isTrue, Role.PINNED));
         listColumns(RUNNING_HEADER).forEach(cells -> markCells(cells, Flags::isFalse, Role.STOPPED));
         listColumns(CONNECTION_HEADER)
                 .forEach(cells -> markCells(cells, DISCONNECTED.asMatchPredicate(), Role.DISCONNECTED));

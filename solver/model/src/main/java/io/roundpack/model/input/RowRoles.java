@@ -10,13 +10,26 @@ import java.util.regex.Pattern;
 
 /** What options, names and state columns say about the rows of a VM table. A row without a role is a VM to place. */
 final class RowRoles {
-    /** The system VMs that vSphere, NSX, vSAN, Zerto and Trend Micro run on a host and stop with it. */
+    /** The system VMs that Xen, vSphere, NSX, vSAN, Zerto and Trend Micro run on a host and stop with it. */
     private static final Pattern AGENT_NAME = Pattern.compile(
-            "vCLS([- ].*)?|Z-VRAH?-.+|(Guest Introspection|vSAN File Service Node|Trend Micro Deep Security) \\(.+\\)");
+            "vCLS([- ].*)?|Control domain on host: .+|Domain-0|Z-VRAH?-.+|(Guest Introspection|vSAN File Service Node|Trend Micro Deep Security) \\(.+\\)");
 
-    /** The storage controllers of Nutanix, HyperFlex and SimpliVity. Each serves its host's disks to the cluster. */
+    /** The storage controllers of Nutanix, HyperFlex, SimpliVity and ScaleIO. Each serves its host's disks to the cluster. */
     private static final Pattern CONTROLLER_NAME =
-            Pattern.compile("NTNX-.+-CVM|stCtlVM-.+|OmniStackVC-.+", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("NTNX-.+-CVM|stCtlVM-.+|OmniStackVC-.+|ScaleIO-\\d.+", Pattern.CASE_INSENSITIVE);
+
+    /** The vSphere client appends these to a VM's name. */
+    static final Map<String, Role> ROLES_BY_CONNECTION_STATE = Map.of(
+            "orphaned",
+            Role.STOPPED,
+            "inaccessible",
+            Role.PINNED,
+            "invalid",
+            Role.PINNED,
+            "disconnected",
+            Role.DISCONNECTED,
+            "notresponding",
+            Role.DISCONNECTED);
 
     enum Role {
         /** Not running, or a template. It keeps its storage, and can be started again. */
@@ -50,6 +63,10 @@ final class RowRoles {
                 if ((isAgent || controller.reset(name.text()).matches())
                         && !options.literalValues().contains(name.text())) {
                     markRow(name.row(), isAgent ? Role.AGENT : Role.PINNED);
+                }
+                Role role = ROLES_BY_CONNECTION_STATE.get(VmNames.getSuffix(name.text()));
+                if (role != null && !options.literalValues().contains(name.text())) {
+                    markRow(name.row(), role);
                 }
             }
         }

@@ -24,7 +24,7 @@ final class RuleColumns {
     private enum Kind {
         PIN(
                 "(is)?pin(ned)?(to)?(host|node)?|(host|node)(pin(ned|ning)?|affinity|selector|group)|fixed(host|node)?"
-                        + "|(required|dedicated|locked)(host|node)|locked|immovable|(no|donot|dont)(move|migrate|migration|evict)|"
+                        + "|(required|dedicated|locked)(host|node)|locked|immovable|hostpci\\d*|.*passthr(u|ough)(devices?)?|(no|donot|dont)(move|migrate|migration|evict)|"
                         + RuleTags.PROTECTION,
                 "restricts a VM's host",
                 "--column 'pinned=HEADER' keeps the VMs with true, or with their current host's name, where they are"),
@@ -44,6 +44,10 @@ final class RuleColumns {
                         + "|(parent)?(datacent(er|re)|vcenter)|(node|host)pool|nodegroup|(host)?aggregate|visdkserver",
                 "differs from row ROW, and VMs may be unable to move between them",
                 "--column 'cluster=HEADER' confines each VM, --include 'HEADER=VALUE' selects one part"),
+        POLICY(
+                "drs.*(level|behaviou?r|mode)|(placement|migration)(policy|mode)|possibleowners?(nodes)?",
+                "differs from row ROW, and may restrict a VM's moves",
+                "A column named pinned keeps a VM on its current host"),
         COUNT(
                 "(vm|instance|replica|pod|item)?(count|copies|quantity|qty)|multiplicity|demand|anzahl"
                         + "|(num|numberof|noof|desired)?(replicas|instances|vms|copies)",
@@ -69,11 +73,18 @@ final class RuleColumns {
             List<Cell> names,
             List<Optional<String>> hosts,
             List<Optional<String>> clusters,
+            Set<String> closedHosts,
             ReadOptions options,
             InputErrors errors) {
         boolean lacksStateColumn = !StateColumns.hasStateColumn(table);
         for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options))) {
             checkHeader(cells, clusters, options)
+                    .or(() -> HostHints.findClosedHost(cells, hosts, closedHosts)
+                            .map(cell -> describeColumn(
+                                    "may mark a host in maintenance",
+                                    "--hosts FILE gives the state of each host",
+                                    cell,
+                                    cell)))
                     .or(() -> StateColumns.findDoubtfulCell(cells, hosts, lacksStateColumn, options)
                             .map(cell -> describeColumn(
                                     "may mark a VM that is not running",
@@ -180,7 +191,7 @@ final class RuleColumns {
         return switch (kind) {
             case PIN, GROUP -> Flags.isTrue(text) || !(Flags.isFalse(text) || LabelChecker.isPlaceholder(text));
             case MOBILITY -> Flags.isFalse(text);
-            case CLUSTER -> !text.equals(firstTextOfCluster);
+            case CLUSTER, POLICY -> !text.equals(firstTextOfCluster);
             case COUNT -> Character.isDigit(text.charAt(0)) && !text.matches("1([.,]0{1,2})?");
         };
     }

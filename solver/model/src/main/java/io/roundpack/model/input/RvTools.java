@@ -21,6 +21,7 @@ final class RvTools {
     private static final String SHEET_NAME = "vInfo";
     static final Pattern VM_SHEET = Pattern.compile("(?i)(tab)?" + SHEET_NAME);
 
+    private static final String CONNECTION_HEADER = "Connection state";
     private static final String RULE_KINDS_HEADER = "Cluster rule(s)";
     private static final String RULE_NAMES_HEADER = "Cluster rule name(s)";
 
@@ -48,9 +49,6 @@ final class RvTools {
             new Marker("Powerstate", text -> normalizeName(text).matches("poweredoff|suspended"), Role.STOPPED),
             new Marker("Template", Flags::isTrue, Role.STOPPED),
             new Marker("SRM Placeholder", Flags::isTrue, Role.STOPPED),
-            new Marker("Connection state", "orphaned"::equalsIgnoreCase, Role.STOPPED),
-            new Marker("Connection state", text -> normalizeName(text).matches("inaccessible|invalid"), Role.PINNED),
-            new Marker("Connection state", "disconnected"::equalsIgnoreCase, Role.DISCONNECTED),
             new Marker("Resource pool", text -> text.endsWith("ESX Agents"), Role.AGENT));
 
     /** Some exports have field names for headers: the sheet's name, and then the header or one of these keys. */
@@ -109,6 +107,14 @@ final class RvTools {
         for (Marker marker : MARKERS) {
             if (table.hasColumn(marker.header) && !RuleColumns.isIgnored(marker.header, options)) {
                 roles.markRows(marker.header, marker.condition, marker.role);
+            }
+        }
+        if (table.hasColumn(CONNECTION_HEADER) && !RuleColumns.isIgnored(CONNECTION_HEADER, options)) {
+            for (Cell cell : table.readFilterColumn(CONNECTION_HEADER)) {
+                Role role = RowRoles.ROLES_BY_CONNECTION_STATE.get(normalizeName(cell.text()));
+                if (role != null) {
+                    roles.markRow(cell.row(), role);
+                }
             }
         }
     }

@@ -17,7 +17,15 @@ final class StateColumns {
             POWER_HEADER
                     + "|(osextsts)?(vm|instance|server|connection|pod|run|runtime|current)?(state|status)|zustand|estado|\u00E9tat|statut|stato");
 
-    private static final Pattern STATE_WORD = Pattern.compile("stat[euo]|zustand|estado|[e\u00E9]tat");
+    /** In German, Spanish, French, Italian, Polish, Turkish and Finnish. */
+    private static final Pattern FOREIGN_HEADER = Pattern.compile("zustand|estado|[e\u00E9]tat|stato|stan|durum|tila");
+
+    /** Also in Russian, Japanese, Chinese and Korean. */
+    static final Pattern STATE_WORD = Pattern.compile(
+            "stat[euo]|zustand|estado|^[e\u00E9]tat|\u0441\u043E\u0441\u0442\u043E\u044F\u043D|\u0441\u0442\u0430\u0442\u0443\u0441"
+                    + "|\u72B6[\u614B\u6001]|\u30B9\u30C6\u30FC\u30BF\u30B9|\uC0C1\uD0DC");
+
+    private static final Pattern OTHER_SCRIPT = Pattern.compile("[\\p{L}&&\\P{IsLatin}]");
 
     /** The state of something inside or beside the VM, which may be stopped while the VM runs. */
     private static final Pattern COMPONENT_HEADER = Pattern.compile(
@@ -61,6 +69,12 @@ final class StateColumns {
                 ? hasRunningState(states.values())
                         || (states.size() > 1 && POWER_HEADER.matcher(key).matches())
                 : states.containsValue(VmState.RUNNING);
+        // No list has every language's words, so different ones under such a header are doubtful too.
+        boolean isForeign = states.size() > 1
+                && !states.containsValue(VmState.OCCUPYING)
+                && (FOREIGN_HEADER.matcher(key).matches()
+                        || (STATE_WORD.matcher(key).find()
+                                && states.keySet().stream().anyMatch(OTHER_SCRIPT.asPredicate())));
         return firstCells.values().stream()
                 .filter(cell -> switch (states.getOrDefault(cell.text(), VmState.UNKNOWN)) {
                     case RUNNING, ACTIVE, OCCUPYING -> false;
@@ -68,6 +82,7 @@ final class StateColumns {
                     case OFF, FINISHED, UNREACHABLE, RETIRED -> hasStateHeader || holdsStates;
                     case UNKNOWN ->
                         holdsStates
+                                || isForeign
                                 || (STATE_WORD.matcher(key).find()
                                         && states.size() > 1
                                         && marksHostlessRows(cell, cells, hosts));

@@ -1,8 +1,11 @@
 package io.roundpack.model.input;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.ReadOptions;
@@ -81,7 +84,12 @@ final class TableWorkloadParser {
                         UnlabelledTotals.findRows(table, allRows, headers, columns), row -> !roles.isExcluded(row)));
         List<String> names = VmNames.assignNames(nameCells, clusters, table, headers, errors);
         new AgentNames(nameHeader, columns, rules, reading, errors).checkRows(nameCells, clusters, roles::isPinned);
-        RuleColumns.checkVmColumns(table, nameCells, ruleReader.getHosts(), clusters, reading, errors);
+        Set<String> closedHosts = unplannedRows.listHostEntries().stream()
+                .map(HostsFile.Entry::host)
+                .filter(host -> !host.acceptsVms())
+                .map(Host::name)
+                .collect(toSet());
+        RuleColumns.checkVmColumns(table, nameCells, ruleReader.getHosts(), clusters, closedHosts, reading, errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns);
         if (!errors.isEmpty()) {
             // Alone, such a row refuses only its cluster.

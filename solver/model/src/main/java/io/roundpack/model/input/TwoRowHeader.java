@@ -12,10 +12,12 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
     private static final CharMatcher BRACKETS = CharMatcher.anyOf("()[]");
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
-    /** Returns the joined header, or the lower row if that is a row of data below a complete header. */
+    /** Returns the joined header. Below a complete header that it does not continue, a row is data, or the header below a title. */
     Row joinRows() {
         if (upper.isComplete() && !continuesHeader()) {
-            return lower.header();
+            return countFields(lower) > countFields(upper)
+                    ? lower.header()
+                    : new Row(lower.header().number(), List.of());
         }
         int width = lower.header().fields().size();
         if (lower.source().getDelimiter() == RowSource.NO_DELIMITER) {
@@ -29,6 +31,12 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
             fields.add(nameColumn(index, heading));
         }
         return new Row(lower.header().number(), fields);
+    }
+
+    private static long countFields(HeaderMatch match) {
+        return match.header().fields().stream()
+                .filter(field -> !field.isEmpty())
+                .count();
     }
 
     /** The second row of a header has no name of a VM or host, no number, and a unit, a symbol or a merged cell. */

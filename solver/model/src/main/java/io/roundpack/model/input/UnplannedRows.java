@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnplannedRows {
     private static final Pattern STORAGE_NAME = Pattern.compile(
-            "(?!.*(iops|read|write)).*(disk|storage|datastore|ssd|hdd|nvme|volume|festplatte|disque|disco).*",
+            "(?!.*(iops|read|write)).*(disk|storage|(provisioned|used)space|datastore|ssd|hdd|nvme|volume|festplatte|disque|disco).*",
             Pattern.CASE_INSENSITIVE);
 
     /** An export has several rows for one VM that differ in such a column, or in a time. */
@@ -70,6 +70,9 @@ final class UnplannedRows {
             int row = name.row();
             Host host = plannedHosts.get(hostKeys.get(index));
             Kind kind = findKind(row, host);
+            if (roles.isExcluded(row) && namesHost(name.text(), hostKeys.get(index))) {
+                removedRows.add(row);
+            }
             if (kind == Kind.AGENT && hostCells.isEmpty() && !roles.isExcluded(row)) {
                 errors.addError(
                         name.createError(
@@ -83,9 +86,20 @@ final class UnplannedRows {
                 removedRows.add(row);
             }
         }
-        hostCells.ifPresent(cells -> HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors));
+        hostCells.ifPresent(cells -> {
+            HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors);
+            HostNameChecks.checkOutline(
+                    cells.stream().filter(cell -> roles.isRunning(cell.row())).toList(), options, errors);
+        });
         table.removeRows(removedRows);
         collectEntries(inventory);
+    }
+
+    /** Such a row is a subtotal or the hypervisor, and no VM that would keep the host on. */
+    private boolean namesHost(String name, String hostKey) {
+        return hostKey.length() >= AgentNames.MIN_HOST_NAME_LENGTH
+                && getKey(name).equals(hostKey)
+                && !options.literalValues().contains(name);
     }
 
     private static String getKey(String hostName) {
@@ -203,7 +217,7 @@ final class UnplannedRows {
         return entries;
     }
 
-    /** Returns the VMs in file order. An agent's demands must be valid; a stopped VM's storage counts if it is. */
+    /** Returns the VMs in file order. An agent's demands must be valid, and so must a stopped VM's storage if it is given. */
     List<UnplannedVm> readVms(List<ResourceColumn> columns) {
         Table rows = allRows.selectRows(vms::containsKey);
         List<UnplannedVm> rowVms = List.copyOf(vms.values());
@@ -221,7 +235,9 @@ final class UnplannedRows {
                         demands.get(index).set(dimension, column.parser().parseDemand(cells.get(index)));
                     }
                 } catch (RowException e) {
-                    if (kind == Kind.AGENT) {
+                    String text = cells.get(index).text();
+                    if (kind == Kind.AGENT
+                            || !(LabelChecker.isEmpty(text, options) || LabelChecker.isPlaceholder(text))) {
                         errors.addError(e);
                     }
                 }

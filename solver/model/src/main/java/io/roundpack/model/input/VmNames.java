@@ -67,6 +67,12 @@ final class VmNames {
         return names;
     }
 
+    /** Returns the normalized text in a name's last parentheses, as in "db (orphaned)", or else an empty one. */
+    static String getSuffix(String name) {
+        int start = name.endsWith(")") ? name.lastIndexOf('(') : -1;
+        return start <= 0 ? "" : normalizeName(name.substring(start + 1, name.length() - 1));
+    }
+
     /** Replaces what tells replicas apart with *: numbers, and the random suffix of a pod or a UUID. */
     static String findStem(String lowerCaseName) {
         return SERIAL.matcher(lowerCaseName).replaceAll("*");

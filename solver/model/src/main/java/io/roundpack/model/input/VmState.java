@@ -20,7 +20,7 @@ enum VmState {
 
     STOPPED(
             "(vm|powerstate)?((power|powered|shut|turned)(off|down)|stopped.*|halted|suspended|saved|hibernated|deallocated"
-                    + "|shelved.*|(soft)?deleted|terminated)|ausgeschaltet|gestoppt|heruntergefahren|apagad[ao]|detenid[ao]"
+                    + "|shelved.*|(soft)?deleted|terminated)|ausgeschaltet|angehalten|gestoppt|heruntergefahren|apagad[ao]|detenid[ao]"
                     + "|horstension|arr\u00EAt\u00E9e?|desligad[ao]"),
 
     /** Stopped, if its column holds the states of VMs and not, for example, a setting. */

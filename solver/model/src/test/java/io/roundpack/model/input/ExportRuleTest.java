@@ -267,4 +267,25 @@ class ExportRuleTest {
             assertThat(readCsv(text.toString(), HOST).getVms()).hasSize(12);
         }
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            状態                | パワーオン,パワーオフ              | --stopped '状態=パワーオフ'
+            Status              | Работает,Выключена                 | --stopped 'Status=Выключена'
+            DrsAutomationLevel  | AsSpecifiedByCluster,Disabled      | pinned
+            hostpci0            | ,0000:01:00                        | pinned
+            Host in maintenance | no,yes                             | --hosts FILE
+            """)
+    void aStateOrARestrictionInOtherWordsIsRefused(String header, String values, String expectedMessage) {
+        assertRefusedUntilIgnored(createTable(1, header, values.split(",", -1)), header, expectedMessage);
+    }
+
+    @Test
+    void partnersThatOnlyTheirNamesShowStayApart() {
+        Workload workload = readCsv("name,cpu\ndb (primary),1\ndb (secondary),1\ndns (primary),1\n", HOST);
+
+        assertThat(workload.getVms())
+                .extracting(Vm::antiAffinityGroups)
+                .containsExactly(List.of("fault-tolerance:db"), List.of("fault-tolerance:db"), List.of());
+    }
 }

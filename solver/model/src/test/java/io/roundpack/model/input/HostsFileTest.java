@@ -119,7 +119,10 @@ class HostsFileTest {
             cpu=8 => name,usable/h1,true/h2,true/h3,false => row 4: the column "usable" is not used, but "false"
             cpu=8 => name,Lifecycle/h1,active/h2,returned to vendor => row 3: the column "Lifecycle" is not used
             cpu=8 => name,Admin/h1,enabled/h2,disabled => row 3: the column "Admin" is not used
-            cpu=8 => name,Estado/h1,Conectado/h2,En mantenimiento => row 3: the column "Estado" is not used
+            cpu=8 => name,Hypervisor State/h1,kNormal/h2,kNormal/h3,kDetached => row 4: the column "Hypervisor State" is not used
+            cpu=8 => name,Modus/h1,/h2,Wartung bis Mai => row 3: the column "Modus" is not used
+            cpu=8 => name/h1/h2 (Maintenance Mode) => row 3: name "h2 (Maintenance Mode)" ends in a state
+            cpu=8 => name,Logical Processors/h1,4 => --hosts-column "cpu=Logical Processors"
             cpu=8 => name,maintenance/h1,soon => row 2: maintenance "soon" must be true
             cpu=8 => name,zone/h1,a/h2,b => --hosts-column 'cluster=zone'
             cpu=8 => VM,Powerstate,Host/a,poweredOn,h1 => --hosts requires the vHost sheet
@@ -308,5 +311,42 @@ class HostsFileTest {
                         .getInventory())
                 .extracting(Host::state)
                 .containsExactly(Host.State.ON, Host.State.MAINTENANCE, Host.State.MAINTENANCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "node,type,status/h1,node,online/h2,node,maintenance",
+                "Hosts,Host/name,state,rack/h1,on,a/h2,maintenance,a",
+                "Name;Zustand/h1;Verbunden/h2;Wartungsmodus",
+                "name-label,enabled/h1,true/h2,false",
+                "Name,OverallState,AvailableForPlacement/h1,OK,True/h2,OK,False"
+            })
+    void exportsOfOtherToolsGiveEveryHostAndItsState(String hosts) throws IOException {
+        assertThat(readFleet(ONE_VM, hosts, "cpu=8").get(0).getInventory())
+                .extracting(host -> host.name() + " " + host.state())
+                .containsExactly("h1 ON", "h2 MAINTENANCE");
+    }
+
+    @Test
+    void aHostThatTheVmTableShowsInMaintenanceMustBeSoInTheHostsFile() throws IOException {
+        String vms = "name,cpu,current_host,Host State/a,1,h1,Connected/b,1,h2,Maintenance";
+
+        assertThatThrownBy(() -> readFleet(vms, "name/h1/h2", "cpu=8"))
+                .hasMessageContaining("\"Maintenance\" may mark a host in maintenance");
+        assertThat(readFleet(vms, "name,state/h1,on/h2,maintenance", "cpu=8")).hasSize(1);
+    }
+
+    @Test
+    void thePowerCliExportsOfVmsAndHostsNeedNoUnit() throws IOException {
+        Path hosts = writeFile("hosts.csv", "Name,MemoryTotalGB/h1,63.5");
+        InputOptions options = InputOptions.NONE
+                .withColumns(Map.of("memory", "MemoryMB"))
+                .withReading(
+                        new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(WorkloadReader.readWorkload(writeFile("vms.csv", "Name,MemoryMB/a,1536"), options)
+                        .computeTotalDemand(0))
+                .isEqualByComparingTo("1.5");
     }
 }

@@ -333,4 +333,52 @@ class UnplannedRowsTest {
 
         assertThat(readRows(rows.toString(), createOptions("cpu=10")).getVms()).hasSize(15);
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,cpu,current_host,Is Agent VM/a,1,h1,No/x,1,h1,Yes => x AGENT
+            name,cpu,current_host/a,1,h1/Control domain on host: h1,1,h1 => Control domain on host: h1 AGENT
+            name,cpu,current_host,is-a-template/a,1,h1,false/x,1,h1,true => x STOPPED
+            name,cpu,current_host/a,1,h1/x (orphaned),1,h1 => x (orphaned) STOPPED
+            name,cpu,current_host/a,1,h1/x (disconnected),1,h2 => x (disconnected) IMMOVABLE
+            """)
+    void aFlagOrANameOfAnotherToolGivesARowItsKind(String rows, String expected) {
+        assertThat(readRows(rows, createOptions("cpu=10")).getUnplannedVms())
+                .extracting(vm -> vm.name() + " " + vm.kind())
+                .containsExactly(expected);
+    }
+
+    @Test
+    void theStorageOfAStoppedVmCountsOrIsRefused() {
+        String rows = "name,UsedSpaceGB,current_host,state/a,10,h1,running/t,,h1,stopped/s,90,h1,stopped";
+        InputOptions options = createOptions("UsedSpaceGB=100");
+
+        assertThat(readRows(rows, options).getUnplannedVms())
+                .extracting(vm -> vm.demands().get(0).intValue())
+                .containsExactly(0, 90);
+        assertThatThrownBy(() -> readRows(rows.replace("90", "90 TB"), options)).hasMessageContaining("row 4");
+    }
+
+    @Test
+    void hostsThatAreNamedOnlyInTheirFirstRowAreRefused() {
+        String rows = "current_host,name,cpu/h1,a,1/,b,2/h2,c,1/,d,5";
+
+        assertThatThrownBy(() -> readRows(rows, createOptions("cpu=10")))
+                .hasMessageContaining("row 3: current_host \"\" may stand for the host above it");
+        assertThat(readRows(rows, createOptions("cpu=10", reading -> reading.setEmptyValues(List.of(""))))
+                        .getVms())
+                .hasSize(4);
+        assertThat(readRows(rows + "/h1,e,1", createOptions("cpu=10")).getVms()).hasSize(5);
+    }
+
+    @Test
+    void aRowWithTheNameOfItsHostIsRefusedAndDoesNotCountOnceExcluded() {
+        String rows = "name,cpu,current_host/esx1,3,esx1/a,1,esx1/b,2,esx1";
+
+        assertThatThrownBy(() -> readRows(rows, createOptions("cpu=10")))
+                .hasMessageContaining("--exclude \"name=esx1\"");
+        assertThat(listVmNames(
+                        readRows(rows, createOptions("cpu=10", reading -> reading.setExclude(List.of("name=esx1"))))))
+                .containsExactly("a", "b");
+    }
 }
