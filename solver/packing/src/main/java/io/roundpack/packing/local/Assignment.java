@@ -25,11 +25,6 @@ final class Assignment {
 
     /** Assigns the first {@code hostCount} of {@code patterns}. Copies beyond a type's count are skipped. */
     Assignment(ScaledItems items, List<Pattern> patterns, int hostCount) {
-        this(items, findHosts(items, patterns, hostCount), hostCount);
-    }
-
-    /** Assigns each item to its entry of {@code hosts}, which is below {@code hostCount} or {@link #NO_HOST}. */
-    Assignment(ScaledItems items, int[] hosts, int hostCount) {
         this.items = items;
         this.hostCount = hostCount;
         node = items.node;
@@ -38,6 +33,7 @@ final class Assignment {
         excesses = new int[hostCount][items.dimensionCount];
         conflictCounts = new int[hostCount];
 
+        int[] hosts = findHosts(items, patterns, hostCount);
         for (int item = 0; item < hosts.length; item++) {
             addItem(item, hosts[item]);
         }
@@ -62,15 +58,6 @@ final class Assignment {
 
     int getHostCount() {
         return hostCount;
-    }
-
-    /** Returns the initial host count, which {@link #addHost} must not exceed. */
-    int getHostLimit() {
-        return itemsByHost.length;
-    }
-
-    int getHost(int item) {
-        return hostByItem[item];
     }
 
     /** Returns the live list, which callers may reorder but not otherwise modify. */
@@ -114,7 +101,7 @@ final class Assignment {
         }
     }
 
-    /** Moves {@code outgoing} from {@code host} to {@code otherHost}, which may be {@link #NO_HOST}, and {@code incoming} back. */
+    /** Moves {@code outgoing} from {@code host} to {@code otherHost}, and {@code incoming} back. */
     void exchangeItems(int host, IntList outgoing, int otherHost, IntList incoming) {
         for (int index = 0; index < outgoing.size(); index++) {
             moveItem(outgoing.get(index), otherHost);
@@ -123,9 +110,7 @@ final class Assignment {
             moveItem(incoming.get(index), host);
         }
         updateExcesses(host);
-        if (otherHost != NO_HOST) {
-            updateExcesses(otherHost);
-        }
+        updateExcesses(otherHost);
     }
 
     /** Returns the number of conflicting pairs on {@code host} once {@code incoming} has replaced {@code outgoing}. */
@@ -163,40 +148,28 @@ final class Assignment {
         }
     }
 
-    /** Adds an empty host and returns its index. */
-    int addHost() {
-        updateExcesses(hostCount);
-        return hostCount++;
-    }
-
-    /** Removes the host whose items have the lowest sum of {@code prices}, and returns the index that it had. */
-    int removeCheapestHost(double[] prices) {
-        int cheapestHost = 0;
-        double lowestPrice = Double.POSITIVE_INFINITY;
+    /** Unassigns the items of the host with the lowest sum of squared norms, and gives its index to the last host. */
+    void removeSmallestHost() {
+        int smallestHost = 0;
+        double minSize = Double.POSITIVE_INFINITY;
         for (int host = 0; host < hostCount; host++) {
-            double price = 0;
+            double size = 0;
             for (int index = 0; index < itemsByHost[host].size(); index++) {
-                price += prices[itemsByHost[host].get(index)];
+                size += items.squaredNorms[itemsByHost[host].get(index)];
             }
-            if (price < lowestPrice) {
-                lowestPrice = price;
-                cheapestHost = host;
+            if (size < minSize) {
+                minSize = size;
+                smallestHost = host;
             }
         }
-        removeHost(cheapestHost);
-        return cheapestHost;
-    }
-
-    /** Unassigns the items of {@code host} and gives its index to the last host. */
-    void removeHost(int host) {
-        for (int item : itemsByHost[host].toArray()) {
+        for (int item : itemsByHost[smallestHost].toArray()) {
             moveItem(item, NO_HOST);
         }
         hostCount--;
         for (int item : itemsByHost[hostCount].toArray()) {
-            moveItem(item, host);
+            moveItem(item, smallestHost);
         }
-        updateExcesses(host);
+        updateExcesses(smallestHost);
     }
 
     /** Returns the patterns of the non-empty hosts. */

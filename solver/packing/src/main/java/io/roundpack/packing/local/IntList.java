@@ -28,10 +28,6 @@ final class IntList {
         return values[index];
     }
 
-    int getRandom(SeededRandom random) {
-        return values[random.nextInt(size)];
-    }
-
     void add(int value) {
         if (size == values.length) {
             values = Arrays.copyOf(values, 2 * size);
@@ -40,7 +36,7 @@ final class IntList {
     }
 
     /** Returns the first index of {@code value}, which must be present. */
-    int indexOf(int value) {
+    private int indexOf(int value) {
         int index = 0;
         while (values[index] != value) {
             index++;
@@ -51,12 +47,6 @@ final class IntList {
     /** Removes one occurrence of {@code value}, which must be present. */
     void removeValue(int value) {
         values[indexOf(value)] = values[--size];
-    }
-
-    void swap(int firstIndex, int secondIndex) {
-        int value = values[firstIndex];
-        values[firstIndex] = values[secondIndex];
-        values[secondIndex] = value;
     }
 
     void clear() {

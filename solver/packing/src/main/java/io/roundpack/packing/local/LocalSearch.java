@@ -1,48 +1,59 @@
 package io.roundpack.packing.local;
 
+import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.node.VolumeBound;
 import io.roundpack.search.WorkBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /** Searches for feasible placements. Every result is a pure function of the arguments. */
 public final class LocalSearch {
     /** Work units per item of the first overload search, which is enough for an easy instance. */
-    private static final long FIRST_WORK_PER_ITEM = 100_000;
+    private static final double FIRST_WORK_PER_ITEM = 30_000;
+    /** Each pass gets this many times the work of the one before. */
+    private static final double PASS_GROWTH = 3;
+    /** The work of a pass's sequential fill, relative to that of its overload search. */
+    private static final double FILL_WORK_RATIO = 2;
 
-    private static final double FIRST_PASS_WORK_PER_ITEM = 300_000;
-    /** Each pass of the ejection search gets this many times the work of the one before. */
-    private static final double PASS_GROWTH = 6;
-    /** The part of a pass that is left to the overload search. */
-    private static final double OVERLOAD_SHARE = 0.2;
+    /** The last hosts of a fill are repacked with this share of its work: a minimum, and more for each host above the bound. */
+    private static final double REPACKING_SHARE = 0.2;
 
-    private final ScaledItems items;
-    private final int lowerBound;
-    private final SeededRandom random;
-    private final WorkBudget budget;
-    /** The best feasible placement found, or the start before there is one. */
-    private List<Pattern> hosts;
-    /** Only a placement with fewer hosts is of interest. */
-    private int upperBound;
+    private static final int MIN_REPACKED_COUNT = 30;
+    private static final int REPACKED_COUNT_PER_EXCESS = 5;
+    /** A step of the overload search removes one host, and this share of the distance to its start or to the bound. */
+    private static final double REMOVED_SHARE = 0.25;
 
-    private LocalSearch(PackingNode node, List<Pattern> start, int lowerBound, long seed, WorkBudget budget) {
-        items = new ScaledItems(node);
-        hosts = start;
-        this.lowerBound = Math.max(1, lowerBound);
-        upperBound = start.size();
-        random = new SeededRandom(seed);
-        this.budget = budget;
-    }
+    private LocalSearch() {}
 
     /**
      * Returns the best feasible placement found with fewer hosts than {@code start}. The search stops at {@code
-     * lowerBound} hosts or when {@code budget} is exhausted.
+     * lowerBound} hosts, which must be positive, or when {@code budget} is exhausted. The overload search suits conflicts and
+     * catalogue sizes, and the sequential fill suits distinct sizes with little slack, so they alternate.
      */
     public static Optional<List<Pattern>> reduceHosts(
             PackingNode node, List<Pattern> start, int lowerBound, long seed, WorkBudget budget) {
-        return new LocalSearch(node, start, lowerBound, seed, budget).searchPlacement();
+        SeededRandom random = new SeededRandom(seed);
+        Incumbent best = new Incumbent(start, lowerBound);
+        for (double work = FIRST_WORK_PER_ITEM * node.countItems();
+                !best.isOptimal() && !budget.isExhausted();
+                work *= PASS_GROWTH) {
+            best.offer(removeHosts(node, best.getHosts(), lowerBound, random, budget.createSlice((long) work)));
+            if (!best.isOptimal() && !budget.isExhausted()) {
+                // The last fill also takes what would be too little for another pass.
+                boolean isLast = budget.getRemaining() < (FILL_WORK_RATIO + PASS_GROWTH / 2) * work;
+                best.offer(fillHosts(
+                        node,
+                        lowerBound,
+                        random,
+                        isLast ? budget : budget.createSlice((long) (FILL_WORK_RATIO * work))));
+            }
+        }
+        return best.getHostCount() < start.size() ? Optional.of(best.getHosts()) : Optional.empty();
     }
 
     /**
@@ -67,59 +78,43 @@ public final class LocalSearch {
                 : Optional.empty();
     }
 
-    /** Returns the total demand of the fullest resource, in hosts. */
-    public static double computeVolume(PackingNode node) {
-        return new ScaledItems(node).maximumVolume;
+    /** A sequential fill leaves its waste in the last hosts, so the overload search repacks only those. */
+    private static List<Pattern> fillHosts(PackingNode node, int lowerBound, SeededRandom random, WorkBudget budget) {
+        WorkBudget slice = budget.createSlice((long) ((1 - REPACKING_SHARE) * budget.getRemaining()));
+        List<Pattern> filled = SequentialFill.packItems(node, lowerBound, random, slice);
+        int excess = Math.max(0, filled.size() - lowerBound);
+        int keptCount = Math.max(0, filled.size() - MIN_REPACKED_COUNT - REPACKED_COUNT_PER_EXCESS * excess);
+        List<Pattern> repacked = filled.subList(keptCount, filled.size());
+        int[] counts = new int[node.getTypeCount()];
+        repacked.forEach(host -> Arrays.stream(host.toArray()).forEach(type -> counts[type]++));
+        PackingNode rest = node.withCounts(counts);
+        int minHostCount = Math.max(
+                lowerBound - keptCount, VolumeBound.createCertificate(rest).getBound());
+        List<Pattern> hosts = new ArrayList<>(filled.subList(0, keptCount));
+        hosts.addAll(removeHosts(rest, repacked, minHostCount, random, budget));
+        return hosts;
     }
 
-    private Optional<List<Pattern>> searchPlacement() {
-        int initialUpperBound = upperBound;
-
-        runOverloadSearch(hosts, budget.createSlice(FIRST_WORK_PER_ITEM * items.itemCount));
-        for (double work = FIRST_PASS_WORK_PER_ITEM * items.itemCount;
-                upperBound > lowerBound && !budget.isExhausted();
-                work *= PASS_GROWTH) {
-            // The last pass also takes what would be too little for a much longer one.
-            long passWork = budget.getRemaining() < 4 * work ? budget.getRemaining() : (long) work;
-            WorkBudget passBudget = budget.createSlice(passWork);
-            EjectionSearch ejectionSearch = new EjectionSearch(
-                    items,
-                    lowerBound,
-                    upperBound,
-                    random,
-                    passBudget.createSlice(1 + (long) ((1 - OVERLOAD_SHARE) * passWork)));
-            List<Pattern> partial = ejectionSearch.runPass();
-            List<Pattern> completed = FirstFitDecreasing.repairPatterns(items.node, partial);
-            if (completed.size() < upperBound) {
-                hosts = completed;
-                upperBound = completed.size();
-            }
-            runOverloadSearch(partial, passBudget);
-        }
-        return upperBound < initialUpperBound ? Optional.of(hosts) : Optional.empty();
-    }
-
-    /** Completes {@code partial} on one host fewer than the best placement has, then removes one host after another. */
-    private void runOverloadSearch(List<Pattern> partial, WorkBudget slice) {
-        int hostCount = upperBound - 1;
-        if (hostCount < lowerBound) {
-            return;
-        }
-        Assignment assignment = new Assignment(items, partial, Math.max(hostCount, partial.size()));
-        while (assignment.getHostCount() > hostCount) {
-            assignment.removeCheapestHost(items.squaredNorms);
-        }
+    /** Runs the overload search on ever fewer hosts of {@code start}, and returns the last feasible placement. */
+    private static List<Pattern> removeHosts(
+            PackingNode node, List<Pattern> start, int minHostCount, SeededRandom random, WorkBudget budget) {
+        ScaledItems items = new ScaledItems(node);
+        Assignment assignment = new Assignment(items, start, start.size());
         OverloadSearch search = new OverloadSearch(assignment, random);
-        while (search.findFeasible(slice)) {
+        List<Pattern> hosts = start;
+        while (hosts.size() > minHostCount) {
+            // Steps grow with the gain so far, since the bound may be far below the optimum.
+            int distance = Math.min(start.size() - hosts.size(), hosts.size() - minHostCount);
+            while (assignment.getHostCount() >= hosts.size() - (int) (REMOVED_SHARE * distance)) {
+                assignment.removeSmallestHost();
+                budget.charge(2L * items.itemCount);
+            }
+            if (!search.findFeasible(budget)) {
+                break;
+            }
             hosts = assignment.toPatterns();
-            upperBound = hosts.size();
-            slice.charge(30L * items.itemCount);
-            if (upperBound <= lowerBound) {
-                return;
-            }
-            while (assignment.getHostCount() >= upperBound) {
-                assignment.removeCheapestHost(items.squaredNorms);
-            }
+            budget.charge(30L * items.itemCount);
         }
+        return hosts;
     }
 }

@@ -240,8 +240,8 @@ final class OverloadSearch {
         }
         IntList hostItems = assignment.getItems(host);
         hostItems.shuffle(random);
-        entries.startEnumeration(first);
-        int count = entries.enumerateSubsets(hostItems, slotsPerHost);
+
+        int count = entries.enumerateSubsets(hostItems, first, slotsPerHost);
         entryCounts[host] = count;
         Arrays.fill(block.initialScores, start, start + count, -computeCost(host));
         for (int dimension = 0; dimension < dimensionCount; dimension++) {

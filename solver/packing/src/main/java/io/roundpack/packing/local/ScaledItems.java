@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScaledItems {
     static final int CAPACITY = 1 << 24;
-    /** Bounds the rounding error of the scaled demands in one exchange. */
-    static final int MAX_ROUNDING_ERROR = 8;
     /** Slightly above 1, since heuristic pricing leaves some feasible patterns overpriced. */
     private static final double PRICE_CAPACITY = 1.005;
 
@@ -36,15 +34,8 @@ final class ScaledItems {
     /** Scaled units per exact unit. An integer where the capacity allows it, so that scaling is lossless. */
     final double[] scales;
 
-    final int[] capacities;
-    /** Zero in a dimension with lossless scaling, otherwise {@link #MAX_ROUNDING_ERROR}. */
-    final int[] roundingErrors;
     /** Indexed by {@code item * dimensionCount + dimension}. */
     final int[] demands;
-    /** The total demand in each dimension, in hosts. */
-    final double[] volumes;
-
-    final double maximumVolume;
     /** The sum of each item's squared relative demands, a measure of how hard it is to assign. */
     final double[] squaredNorms;
 
@@ -71,49 +62,28 @@ final class ScaledItems {
         hasConflicts = conflictFound;
         conflictSlowdown = node.estimateConflictSlowdown();
         scales = new double[dimensionCount];
-        capacities = new int[dimensionCount];
-        roundingErrors = new int[dimensionCount];
         demands = new int[itemCount * dimensionCount];
-        volumes = new double[dimensionCount];
         squaredNorms = new double[itemCount];
         for (int dimension = 0; dimension < resourceCount; dimension++) {
             scaleDimension(dimension);
         }
-        if (prices != null) {
-            capacities[resourceCount] = CAPACITY;
-            for (int item = 0; item < itemCount; item++) {
-                setDemand(item, resourceCount, (int) (CAPACITY * Math.min(1, prices[types[item]] / PRICE_CAPACITY)));
-            }
+        for (int item = 0; prices != null && item < itemCount; item++) {
+            demands[item * dimensionCount + resourceCount] =
+                    (int) (CAPACITY * Math.min(1, prices[types[item]] / PRICE_CAPACITY));
         }
-        double maximum = 0;
-        for (double volume : volumes) {
-            maximum = Math.max(maximum, volume);
-        }
-        maximumVolume = maximum;
     }
 
     private void scaleDimension(int dimension) {
         double scale = (double) CAPACITY / node.getCapacity(dimension);
         scales[dimension] = scale >= 1 ? Math.floor(scale) : scale;
-        capacities[dimension] = (int) Math.round(node.getCapacity(dimension) * scales[dimension]);
-        roundingErrors[dimension] = scale >= 1 ? 0 : MAX_ROUNDING_ERROR;
         for (int item = 0; item < itemCount; item++) {
             long exactDemand = node.getDemand(types[item], dimension);
             // A positive demand stays positive, so that removing it from an overloaded host counts as a gain.
-            setDemand(item, dimension, (int)
-                    Math.max(Long.signum(exactDemand), Math.round(exactDemand * scales[dimension])));
+            demands[item * dimensionCount + dimension] =
+                    (int) Math.max(Long.signum(exactDemand), Math.round(exactDemand * scales[dimension]));
+            double relativeDemand = node.getRelativeDemand(types[item], dimension);
+            squaredNorms[item] += relativeDemand * relativeDemand;
         }
-    }
-
-    private void setDemand(int item, int dimension, int scaledDemand) {
-        demands[item * dimensionCount + dimension] = scaledDemand;
-        double demand = getRelativeDemand(item, dimension);
-        volumes[dimension] += demand;
-        squaredNorms[item] += demand * demand;
-    }
-
-    double getRelativeDemand(int item, int dimension) {
-        return (double) demands[item * dimensionCount + dimension] / capacities[dimension];
     }
 
     /** Returns how many of {@code others}, apart from {@code item} itself, conflict with {@code item}. */

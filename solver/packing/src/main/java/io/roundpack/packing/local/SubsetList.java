@@ -11,13 +11,8 @@ final class SubsetList {
     private final int columnCount;
     private final int sizeLimit;
     private final int sumLimit;
-    private int first;
     private int next;
     private int parent;
-    /** The first subset with the same parent as {@code parent}. */
-    private int firstSibling;
-
-    private long additionCount;
 
     /**
      * Creates a buffer for {@code capacity} subsets of at most {@code sizeLimit} items.
@@ -34,27 +29,16 @@ final class SubsetList {
         sums = new int[capacity * columnCount];
     }
 
-    /** Starts an enumeration with the empty subset at index {@code first}, whose sums the caller may set. */
-    void startEnumeration(int first) {
-        this.first = first;
-        members[first] = 0;
+    /** Lists at most {@code countLimit} subsets of the first 64 of {@code items} from index {@code first} on, and returns how many. */
+    int enumerateSubsets(IntList items, int first, int countLimit) {
+        int end = first + countLimit;
         parent = first;
         next = first + 1;
-        firstSibling = next;
-    }
-
-    /**
-     * Adds subsets of the first 64 of {@code items} until the enumeration has {@code countLimit}, and returns how many
-     * it has. A further call with a higher limit continues it, with a gap of fewer than 64 subsets.
-     */
-    int enumerateSubsets(IntList items, int countLimit) {
-        int end = first + countLimit;
-        if (parent == first) {
-            for (int index = 0; index < Math.min(items.size(), Long.SIZE) && next < end; index++) {
-                addChild(items, index);
-            }
-            parent++;
+        for (int index = 0; index < Math.min(items.size(), Long.SIZE) && next < end; index++) {
+            addChild(items, index);
         }
+        // The first subset with the same parent as parent.
+        int firstSibling = ++parent;
         for (; parent < next && next < end && Long.bitCount(members[parent]) < sizeLimit; parent++) {
             if (getParentMembers(parent) != getParentMembers(firstSibling)) {
                 firstSibling = parent;
@@ -64,11 +48,6 @@ final class SubsetList {
             }
         }
         return next - first;
-    }
-
-    /** Returns how many subsets have been summed so far, skipped ones included. */
-    long getAdditionCount() {
-        return additionCount;
     }
 
     /** Replaces the content of {@code output} with {@code subset}, which was enumerated from {@code items}. */
@@ -88,7 +67,6 @@ final class SubsetList {
         // A constant count lets the compiler unroll the loop for the usual five dimensions and a price.
         int signs = columnCount == 6 ? addValues(items.get(index), 6) : addValues(items.get(index), columnCount);
         next += ~signs >>> 31;
-        additionCount++;
     }
 
     /** Returns a negative value if a sum exceeds {@code sumLimit}. */

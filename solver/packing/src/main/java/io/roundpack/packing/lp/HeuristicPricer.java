@@ -13,9 +13,12 @@ import java.util.function.Consumer;
  * Finds patterns of high dual value under fixed prices by a random walk. Each move removes a few entries and adds the best pair
  * of types that fits.
  */
-final class HeuristicPricer {
+public final class HeuristicPricer {
     private static final double WALK_TOLERANCE = 0.05;
     private static final int RANDOM_ENTRY_PERCENT = 10;
+    /** A search that accepts no worse pattern leaves local optima only through random entries. */
+    private static final int GREEDY_RANDOM_ENTRY_PERCENT = 40;
+
     private static final int MAX_CANDIDATE_COUNT = 512;
     /** How far above 1 the dual value of a pattern is expected to reach. */
     private static final double MAX_EXPECTED_EXCESS = 0.008;
@@ -41,7 +44,7 @@ final class HeuristicPricer {
     /** For each type, how much more excess dual value the reported patterns that hold it may have. */
     private final double[] excessAllowances;
 
-    HeuristicPricer(PackingNode node, double[] prices, SeededRandom random) {
+    public HeuristicPricer(PackingNode node, double[] prices, SeededRandom random) {
         this.random = random;
 
         ranked = new RankedTypes(node, prices);
@@ -75,16 +78,14 @@ final class HeuristicPricer {
         double bestDualValue = minDualValue;
         Pattern bestPattern = null;
         for (int move = 0; move < moveCount; move++) {
-            if (applyMove()
+            if (applyMove(WALK_TOLERANCE, RANDOM_ENTRY_PERCENT)
                     && pattern.getDualValue() > bestDualValue
                     && Math.abs(pattern.getDualValue() - startDualValue) > 1e-12) {
                 bestDualValue = pattern.getDualValue() + 1e-12;
                 bestPattern = pattern.toPattern();
             }
         }
-        while (pattern.size() > 0) {
-            pattern.removeEntry(0);
-        }
+        pattern.clear();
         if (bestPattern != null) {
             sink.accept(bestPattern);
             if (bestDualValue > 1) {
@@ -94,6 +95,24 @@ final class HeuristicPricer {
         budget.charge(pattern.work + (long) MOVE_WORK * moveCount);
         pattern.work = 0;
         return bestDualValue;
+    }
+
+    /**
+     * Completes {@code anchorType} with random types, improves that pattern for about {@code work}, and returns it. Its copies
+     * are not available to later calls.
+     */
+    public Pattern takePattern(int anchorType, long work, WorkBudget budget) {
+        for (int rank = ranked.ranks[anchorType]; rank != NONE; rank = findRandomFit()) {
+            pattern.addEntry(rank);
+        }
+        for (long endWork = pattern.work + work; pattern.work < endWork; pattern.work += MOVE_WORK) {
+            applyMove(0, GREEDY_RANDOM_ENTRY_PERCENT);
+        }
+        budget.charge(pattern.work);
+        pattern.work = 0;
+        Pattern taken = pattern.toPattern();
+        pattern.discardEntries();
+        return taken;
     }
 
     /**
@@ -112,10 +131,10 @@ final class HeuristicPricer {
         }
     }
 
-    /** Returns false, with the pattern unchanged, if no replacement is within the tolerance. */
-    private boolean applyMove() {
-        double minDualValue = pattern.getDualValue() - WALK_TOLERANCE * random.nextDouble();
-        boolean addsRandomEntry = random.nextInt(100) < RANDOM_ENTRY_PERCENT;
+    /** Returns false, with the pattern unchanged, if no replacement loses less than a random part of {@code tolerance}. */
+    private boolean applyMove(double tolerance, int randomEntryPercent) {
+        double minDualValue = pattern.getDualValue() - tolerance * random.nextDouble();
+        boolean addsRandomEntry = random.nextInt(100) < randomEntryPercent;
         int removedCount = Math.min(pattern.size() - 1, addsRandomEntry ? 2 + random.nextInt(2) : 2);
         for (int count = 0; count < removedCount; count++) {
             removedRanks[count] = pattern.removeEntry(1 + random.nextInt(pattern.size() - 1));
@@ -123,7 +142,7 @@ final class HeuristicPricer {
         int keptSize = pattern.size();
         pattern.tabuRank = removedCount > 0 ? removedRanks[0] : NONE;
         if (addsRandomEntry) {
-            addIfPresent(pattern.findFirstFit(random.nextInt(ranked.types.length), Double.NEGATIVE_INFINITY));
+            addIfPresent(findRandomFit());
         }
         boolean hasMoved = addBestPair(minDualValue - pattern.getDualValue());
         pattern.tabuRank = NONE;
@@ -198,6 +217,10 @@ final class HeuristicPricer {
 
         pattern.removeEntry(pattern.size() - 1);
         return second;
+    }
+
+    private int findRandomFit() {
+        return pattern.findFirstFit(random.nextInt(ranked.types.length), Double.NEGATIVE_INFINITY);
     }
 
     private void addIfPresent(int rank) {

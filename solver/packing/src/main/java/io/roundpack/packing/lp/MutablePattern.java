@@ -121,6 +121,23 @@ final class MutablePattern {
         return true;
     }
 
+    void clear() {
+        while (size > 0) {
+            removeEntry(0);
+        }
+    }
+
+    /** Empties the pattern, and keeps its copies from being added again. */
+    void discardEntries() {
+        while (size > 0) {
+            int rank = removeEntry(0);
+            freeCounts[rank]--;
+            if (freeCounts[rank] == 0) {
+                ranked.index.removeType(rank);
+            }
+        }
+    }
+
     void addEntry(int rank) {
         entries[size++] = rank;
         freeCounts[rank]--;

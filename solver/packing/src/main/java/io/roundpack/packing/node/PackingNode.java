@@ -57,6 +57,17 @@ public final class PackingNode {
         return (double) demands[type][dimension] / capacities[dimension];
     }
 
+    /** Returns the total relative demand of each dimension, in hosts. */
+    public double[] computeVolumes() {
+        double[] volumes = new double[capacities.length];
+        for (int type = 0; type < counts.length; type++) {
+            for (int dimension = 0; counts[type] > 0 && dimension < volumes.length; dimension++) {
+                volumes[dimension] += counts[type] * getRelativeDemand(type, dimension);
+            }
+        }
+        return volumes;
+    }
+
     public boolean hasConflict(int firstType, int secondType) {
         return conflicts[firstType].get(secondType);
     }
@@ -180,6 +191,11 @@ public final class PackingNode {
                 typeCounts.clone(),
                 selectedConflicts,
                 Arrays.stream(types).mapToObj(type -> groups[type]).toArray(int[][]::new));
+    }
+
+    /** Returns the subproblem with the same types and {@code typeCounts} copies of them. */
+    public PackingNode withCounts(int[] typeCounts) {
+        return new PackingNode(capacities, demands, typeCounts.clone(), conflicts, groups);
     }
 
     private static void addConflict(BitSet[] rows, int type, int otherType) {

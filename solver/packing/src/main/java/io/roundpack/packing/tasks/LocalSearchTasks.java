@@ -1,11 +1,11 @@
 package io.roundpack.packing.tasks;
 
+import com.google.common.primitives.Doubles;
 import io.roundpack.packing.dive.LpRounding;
 import io.roundpack.packing.hints.NoInput;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskInput;
-import io.roundpack.packing.local.LocalSearch;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
@@ -46,6 +46,6 @@ final class LocalSearchTasks implements TaskKind {
 
     static boolean isVolumeTight(PackingNode root, SearchHints hints) {
         return hints.getPhase() == Phase.SEARCH
-                && hints.getRootLp().getObjective() < MAX_TIGHT_VOLUME_RATIO * LocalSearch.computeVolume(root);
+                && hints.getRootLp().getObjective() < MAX_TIGHT_VOLUME_RATIO * Doubles.max(root.computeVolumes());
     }
 }

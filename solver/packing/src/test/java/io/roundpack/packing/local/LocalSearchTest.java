@@ -63,16 +63,6 @@ class LocalSearchTest {
     }
 
     @Test
-    void ejectionSearchAloneLeavesAtMostOneHostOfItems() {
-        PackingNode node = new PlantedInstance(2, new Shape(50, 8, 8, 9300, 10_000), 5).node;
-        List<Pattern> partial = new EjectionSearch(
-                        new ScaledItems(node), 50, 55, new SeededRandom(1), new WorkBudget(300_000_000))
-                .runPass();
-        assertThat(partial).allMatch(node::isFeasible).hasSizeLessThanOrEqualTo(50);
-        assertThat(FirstFitDecreasing.repairPatterns(node, partial)).hasSizeLessThanOrEqualTo(50);
-    }
-
-    @Test
     void rejectsAnOverloadOfOneUnitAtTheIntegerLimit() {
         long half = Long.MAX_VALUE / 2;
         PackingNode node = new RootTypes(new Instance(
@@ -152,7 +142,7 @@ class LocalSearchTest {
         assertThat(patterns).hasSize(shape.hostCount());
     }
 
-    /** A search that runs both kernels. */
+    /** A search that runs both methods. */
     static final class FixedSearch {
         private FixedSearch() {}
 

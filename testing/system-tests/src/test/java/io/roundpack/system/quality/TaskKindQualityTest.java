@@ -53,11 +53,11 @@ class TaskKindQualityTest {
             count_prover      | CATALOGUE    | 600 | 3      | 82 | 82 | opening pricing_prover
             root_lp           | HEAVY_TAILED | 300 | 2      | 87 | 81 | opening count_prover local_search
             pricing_prover    | HEAVY_TAILED | 300 | 8      | 86 | 86 | opening count_prover pool_tree packing_tree
-            repair            | HEAVY_TAILED | 272 | 4      | 78 | 76 |
+            repair            | HEAVY_TAILED | 275 | 4      | 79 | 78 |
             root_tree         | HEAVY_TAILED | 300 | 6      | 87 | 86 | opening count_prover local_search backtracking_dive recombination
             pool_tree         | SPARSE       | 316 | 5      | 122 | 122 |
             packing_tree      | ODD_CYCLES   | 6   | 4      | 4 | 4 |
-            local_search      | HEAVY_TAILED | 269 | 2      | 74 | 72 | backtracking_dive root_lp pricing_prover count_prover
+            local_search      | MEDIUM       | 600 | 2      | 75 | 75 | opening root_lp count_prover
             backtracking_dive | HEAVY_TAILED | 300 | 3      | 86 | 81 | pricing_prover local_search root_lp packing_tree
             staged_dive       | MEDIUM       | 524 | 5      | 62 | 62 | backtracking_dive local_search pricing_prover count_prover
             recombination     | HEAVY_TAILED | 300 | 5      | 86 | 81 | pricing_prover pool_tree local_search backtracking_dive root_lp packing_tree
