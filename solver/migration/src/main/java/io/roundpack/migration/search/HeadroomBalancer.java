@@ -15,8 +15,15 @@ public final class HeadroomBalancer {
     private static final double SAFE_HEADROOM = 0.03;
 
     private static final long WORK_PER_ITEM = 30_000;
-    private static final int PROPOSALS_PER_BATCH = 256;
-    private static final int PROPOSALS_PER_MOVE = 8;
+    private static final int MAX_PARTNER_COUNT = 1024;
+    /** A pass over all entries that leaves more than this fraction of the risk is the last one. */
+    private static final double STALLED_RISK_FRACTION = 0.98;
+
+    // A size or a room is packed into a long, with one field and one guard bit for each of the first dimensions.
+    private static final int FIELD_COUNT = 5;
+    private static final int FIELD_BITS = 12;
+    private static final int FIELD_SCALE = (1 << (FIELD_BITS - 1)) - 2;
+    private static final long GUARD_BITS = 0x800_800_800_800_800L;
 
     private final Block block;
     private final int dimensionCount;
@@ -24,14 +31,31 @@ public final class HeadroomBalancer {
     private final double[] squareSums;
 
     private final double[] risks;
+    /** The displaced entries and the vacancies. */
+    private final int[] partners;
+    /** By entry, its index in {@link #partners}, if it has one. */
+    private final int[] partnerIndexes;
+    /** By partner, its demands, rounded down. */
+    private final long[] sizes;
+    /** By partner, the capacity that its bin has without it, rounded up. The guard bits are set. */
+    private final long[] rooms;
 
     private HeadroomBalancer(Block block) {
         this.block = block;
         dimensionCount = block.dimensionCount;
         risks = new double[block.binCount];
         squareSums = new double[risks.length * dimensionCount];
+        partners = IntStream.range(0, block.entryCount)
+                .filter(this::isExchangeable)
+                .toArray();
+        partnerIndexes = new int[block.entryCount];
+        for (int index = 0; index < partners.length; index++) {
+            partnerIndexes[partners[index]] = index;
+        }
+        sizes = new long[partners.length];
+        rooms = new long[partners.length];
         for (int bin = 0; bin < risks.length; bin++) {
-            updateRisk(bin);
+            updateBin(bin);
         }
     }
 
@@ -39,63 +63,82 @@ public final class HeadroomBalancer {
     public static void balanceHosts(Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget totalBudget) {
         Block block =
                 Block.selectHosts(fleet, Arrays.stream(hostByItem).distinct().toArray(), hostByItem);
-        int[] entries =
-                IntStream.range(0, block.entryCount).filter(block::isDisplaced).toArray();
-        HeadroomBalancer balancer = new HeadroomBalancer(block);
-        WorkBudget budget = totalBudget.createSlice(WORK_PER_ITEM * entries.length);
-        while (!budget.isExhausted()) {
-            balancer.runBatch(entries, random);
-            budget.charge(PROPOSALS_PER_BATCH * (15L + 2L * block.dimensionCount) + block.takeConflictWork());
-        }
+        new HeadroomBalancer(block).reduceRisk(random, totalBudget);
         block.writeHosts(block.copyBins(), hostByItem);
     }
 
-    private void runBatch(int[] entries, SeededRandom random) {
-        for (int proposal = 0; proposal < PROPOSALS_PER_BATCH; proposal++) {
-            trySwap(
-                    entries[random.nextInt(entries.length)],
-                    proposal % PROPOSALS_PER_MOVE == 0
-                            ? block.getMembers(random.nextInt(block.binCount))[0]
-                            : entries[random.nextInt(entries.length)]);
-        }
+    private void reduceRisk(SeededRandom random, WorkBudget totalBudget) {
+        WorkBudget budget = totalBudget.createSlice(WORK_PER_ITEM * (partners.length - block.binCount));
+        int[] entries = partners.clone();
+        double previousRisk;
+        do {
+            previousRisk = Arrays.stream(risks).sum();
+            random.shuffle(entries, entries.length);
+            for (int entry : entries) {
+                if (block.isDisplaced(entry) && risks[block.getBin(entry)] > 0 && !budget.isExhausted()) {
+                    exchangeEntry(entry, random.nextInt(partners.length), budget);
+                }
+            }
+        } while (Arrays.stream(risks).sum() < STALLED_RISK_FRACTION * previousRisk);
     }
 
-    private void trySwap(int entry, int partner) {
+    /** Makes each exchange of {@code entry} with the partners from {@code firstIndex} on that reduces the risk. */
+    private void exchangeEntry(int entry, int firstIndex, WorkBudget budget) {
+        int endIndex = firstIndex + Math.min(MAX_PARTNER_COUNT, partners.length);
+        int index = findFit(entry, firstIndex, endIndex);
+        long fitCount = 0;
+        while (index < endIndex) {
+            fitCount++;
+            if (trySwap(entry, partners[index % partners.length])
+                    && !(block.isDisplaced(entry) && risks[block.getBin(entry)] > 0)) {
+                break;
+            }
+            index = findFit(entry, index + 1, endIndex);
+        }
+        budget.charge(2L * (index - firstIndex) + fitCount * (20 + 8L * dimensionCount) + block.takeConflictWork());
+    }
+
+    /**
+     * Returns the first index of a partner whose exchange with {@code entry} may overload no bin, or {@code endIndex}.
+     * Indexes wrap around. Nearly all exchanges fail this test, which is much cheaper than their risk.
+     */
+    private int findFit(int entry, int firstIndex, int endIndex) {
+        long size = sizes[partnerIndexes[entry]];
+        long room = rooms[partnerIndexes[entry]];
+        for (int index = firstIndex; index < endIndex; index++) {
+            int wrapped = index < sizes.length ? index : index - sizes.length;
+            if (((room - sizes[wrapped]) & (rooms[wrapped] - size) & GUARD_BITS) == GUARD_BITS) {
+                return index;
+            }
+        }
+        return endIndex;
+    }
+
+    private boolean isExchangeable(int entry) {
+        return block.isVacancy(entry) || block.isDisplaced(entry);
+    }
+
+    private boolean trySwap(int entry, int partner) {
         int bin = block.getBin(entry);
         int otherBin = block.getBin(partner);
-        if (bin == otherBin
-                || !block.isDisplaced(entry)
-                || !(block.isVacancy(partner) || block.isDisplaced(partner))
-                || !reducesRisk(bin, entry, otherBin, partner)
+        if (bin == otherBin || !isExchangeable(partner)) {
+            return false;
+        }
+        double totalRisk = risks[bin] + risks[otherBin];
+        double risk = computeRisk(bin, entry, partner);
+        if (risk >= totalRisk
+                || risk + computeRisk(otherBin, partner, entry) >= totalRisk
                 || block.hasConflict(entry, otherBin, partner, Block.NONE)
                 || block.hasConflict(partner, bin, entry, Block.NONE)) {
-            return;
+            return false;
         }
         moveEntries(entry, otherBin, partner, bin);
         // The risk rests on rounded demands.
         if (block.isOverloaded(bin) || block.isOverloaded(otherBin)) {
             moveEntries(entry, bin, partner, otherBin);
         }
-        updateRisk(bin);
-        updateRisk(otherBin);
-    }
-
-    private boolean reducesRisk(int bin, int entry, int otherBin, int partner) {
-        double totalRisk = risks[bin] + risks[otherBin];
-        // Nearly all proposals overload a bin, which is much cheaper to see than their risk.
-        return totalRisk > 0
-                && canExchange(bin, entry, otherBin, partner)
-                && computeRisk(bin, entry, partner) + computeRisk(otherBin, partner, entry) < totalRisk;
-    }
-
-    private boolean canExchange(int bin, int entry, int otherBin, int partner) {
-        for (int dimension = 0; dimension < dimensionCount; dimension++) {
-            double change = (double) block.demands[partner * dimensionCount + dimension]
-                    - block.demands[entry * dimensionCount + dimension];
-            if (Math.abs(change) > -block.getExcess(change > 0 ? bin : otherBin, dimension)) {
-                return false;
-            }
-        }
+        updateBin(bin);
+        updateBin(otherBin);
         return true;
     }
 
@@ -127,7 +170,7 @@ public final class HeadroomBalancer {
         return risk;
     }
 
-    private void updateRisk(int bin) {
+    private void updateBin(int bin) {
         int[] members = block.getMembers(bin);
         for (int dimension = 0; dimension < dimensionCount; dimension++) {
             double squareSum = 0;
@@ -138,5 +181,22 @@ public final class HeadroomBalancer {
             squareSums[bin * dimensionCount + dimension] = squareSum;
         }
         risks[bin] = computeRisk(bin, members[0], members[0]);
+        for (int member = 0; member < block.countMembers(bin); member++) {
+            if (isExchangeable(members[member])) {
+                packFields(members[member], bin);
+            }
+        }
+    }
+
+    private void packFields(int entry, int bin) {
+        long size = 0;
+        long room = GUARD_BITS;
+        for (int field = 0; field < Math.min(FIELD_COUNT, dimensionCount); field++) {
+            float demand = block.demands[entry * dimensionCount + field];
+            size |= (long) (FIELD_SCALE * demand) << (FIELD_BITS * field);
+            room |= (long) (FIELD_SCALE * (demand - block.getExcess(bin, field)) + 1) << (FIELD_BITS * field);
+        }
+        sizes[partnerIndexes[entry]] = size;
+        rooms[partnerIndexes[entry]] = room;
     }
 }
