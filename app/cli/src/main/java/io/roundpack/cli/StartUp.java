@@ -19,17 +19,28 @@ final class StartUp {
     /** Returns the completion of the logging setup, before which nothing may log. */
     static CompletableFuture<Void> prepareCommand(List<String> arguments) {
         boolean isSolve = arguments.indexOf("solve") == 0;
-        if (isSolve && usesLocalWorkers(arguments)) {
+        // picocli would search all jars for Groovy, and load java.sql for converters that no option has.
+        if (!Boolean.getBoolean("x.nopico")) {
+        System.setProperty("picocli.disable.closures", "true");
+        System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+        }
+        if (isSolve && usesLocalWorkers(arguments) && !Boolean.getBoolean("x.sblate") && !Boolean.getBoolean("x.nosb")) {
             StandbyWorker.startWorker(guessWorkerCount(arguments));
         }
         if (isSolve) {
             WarmUp.startInput();
+            if (!Boolean.getBoolean("x.noplat")) WarmUp.startPlatform();
         }
-        // This opens every jar, which takes about as long as building the parser.
         return CompletableFuture.runAsync(() -> {
             Logging.redirectLog(OutputStream.nullOutputStream());
             startWarmUp(arguments);
         });
+    }
+
+    static void afterParser(List<String> arguments) {
+        if (Boolean.getBoolean("x.sblate") && usesLocalWorkers(arguments)) StandbyWorker.startWorker(guessWorkerCount(arguments));
+        if (Boolean.getBoolean("x.outlate")) WarmUp.startOutput();
+        if (Boolean.getBoolean("x.twlate") && usesLocalWorkers(arguments)) WarmUp.startTransport(false);
     }
 
     private static boolean usesLocalWorkers(List<String> arguments) {
@@ -50,10 +61,10 @@ final class StartUp {
         boolean usesCluster = arguments.stream().anyMatch(argument -> argument.startsWith("--cluster"));
         boolean writesResult =
                 !arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0));
-        if (writesResult) {
+        if (writesResult && !Boolean.getBoolean("x.outlate")) {
             WarmUp.startOutput();
         }
-        if (writesResult || usesCluster) {
+        if (writesResult && !Boolean.getBoolean("x.twlate") && !Boolean.getBoolean("x.notw") || usesCluster) {
             WarmUp.startTransport(usesCluster);
         }
     }

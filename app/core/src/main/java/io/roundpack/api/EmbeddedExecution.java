@@ -1,6 +1,7 @@
 package io.roundpack.api;
 
 import io.roundpack.batch.BatchBackend;
+import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.WorkerJvm;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.batch.slurm.SlurmBackend;
@@ -69,10 +70,13 @@ final class EmbeddedExecution implements Execution {
             // Its compilation of the solver would take the cores from the first job.
             var unused = StandbyWorker.takeWorker().thenAcceptAsync(worker -> worker.ifPresent(WorkerJvm::killProcess));
         }
-        BatchBackend cluster =
-                workers.startCluster(local, runFile.getDefinition().getSpec().getSlotCount());
+        LocalCluster cluster =
+                workers.getCluster(local, runFile.getDefinition().getSpec().getSlotCount());
+        if (!startsInProcess || Boolean.getBoolean("x.eager")) {
+            cluster.startWorkers();
+        }
         BatchBackend backend = startsInProcess
-                ? new InProcessFirstJob(cluster, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
+                ? new InProcessFirstJob(cluster, cluster::startWorkers, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
                 : cluster;
         return new EmbeddedExecution(
                 directory, runFile, deadlines, backend, sharedWorkers == null ? workers::close : () -> {});

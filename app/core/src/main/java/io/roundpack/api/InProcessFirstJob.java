@@ -39,27 +39,31 @@ import java.util.stream.IntStream;
  * completes an easy instance. Otherwise the workers run the whole job, and since a task is a pure function of its input,
  * the round is the same either way. See journal/cold-start.md.
  */
-final class InProcessFirstJob implements BatchBackend {
+public final class InProcessFirstJob implements BatchBackend {
     static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(300);
+    private static final int WORKER_DELAY_DIVISOR = 3;
     // Outside these limits, the first round takes longer than the timeout.
     private static final int MAX_ITEM_COUNT = 1500;
     private static final int MIN_ITEMS_PER_HOST = 18;
 
     private final BatchBackend workers;
+    private final Runnable workerStarter;
     private final TaskFunction function;
     private final Duration timeout;
     private final AtomicBoolean isFirstJob = new AtomicBoolean(true);
 
     private record CompleteAttempt(TaskOutput output, Duration runTime) {}
 
-    InProcessFirstJob(BatchBackend workers, TaskFunction function, Duration timeout) {
+    /** Calls {@code workerStarter} only if the job is slow, because starting workers take the cores from it. */
+    InProcessFirstJob(BatchBackend workers, Runnable workerStarter, TaskFunction function, Duration timeout) {
+        this.workerStarter = workerStarter;
         this.timeout = timeout;
         this.workers = workers;
         this.function = function;
     }
 
     /** Returns whether a short local search is likely to be the whole run: many small VMs, and no moves to plan. */
-    static boolean isSuitable(Workload workload) {
+    public static boolean isSuitable(Workload workload) {
         Instance instance = workload.getInstance();
         int itemCount = instance.getItemCount();
         double volumeBound = IntStream.range(0, instance.getDimensionCount())
@@ -104,6 +108,11 @@ final class InProcessFirstJob implements BatchBackend {
                 .setDaemon(true)
                 .build());
         try {
+            var unused = executor.submit(() -> {
+                Thread.sleep(timeout.toMillis() / WORKER_DELAY_DIVISOR);
+                workerStarter.run();
+                return null;
+            });
             return Optional.of(collectResults(
                     executor.invokeAll(attempts, timeout.toNanos(), TimeUnit.NANOSECONDS), stopwatch.elapsed()));
         } catch (ExecutionException | CancellationException e) {

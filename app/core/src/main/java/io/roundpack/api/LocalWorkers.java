@@ -27,8 +27,8 @@ final class LocalWorkers implements AutoCloseable {
         maxVmCount = Math.max(maxVmCount, vmCount);
     }
 
-    /** Starts the workers on the first call, and returns the same cluster on later ones. */
-    synchronized LocalCluster startCluster(Backend.Local local, int slotCount) throws IOException {
+    /** Creates the cluster on the first call, and returns the same one on later calls. */
+    synchronized LocalCluster getCluster(Backend.Local local, int slotCount) throws IOException {
         if (cluster == null) {
             LocalClusterOptions options = new LocalClusterOptions(
                     LocalWorkerMain::createCommand,
@@ -36,7 +36,7 @@ final class LocalWorkers implements AutoCloseable {
                     WorkerHeap.computeBytesPerSlot(maxVmCount),
                     MachineCapacity.getTotalHeapBytes(),
                     OutputDirectory.getLogDirectory(outputDirectory).resolve("workers.log"));
-            cluster = LocalCluster.start(options, local.scheduler(), StandbyWorker.takeWorker());
+            cluster = LocalCluster.create(options, local.scheduler(), StandbyWorker.takeWorker());
         }
         return cluster;
     }

@@ -238,23 +238,25 @@ public final class ResultFiles {
         if (Files.deleteIfExists(path.resolve(RESULT_FILE_NAME))) {
             AtomicFiles.syncPath(path);
         }
-        AtomicFiles.writeFile(path.resolve(PlanCsv.PLACEMENT_FILE_NAME), placement);
+        AtomicFiles.replaceFile(path.resolve(PlanCsv.PLACEMENT_FILE_NAME), placement);
         if (plan.getWorkload().hasCurrentHosts()) {
-            AtomicFiles.writeFile(path.resolve(PlanCsv.MIGRATIONS_FILE_NAME), PlanCsv.formatMigrations(plan));
-            AtomicFiles.writeFile(path.resolve(PlanCsv.HOSTS_FILE_NAME), PlanCsv.formatHosts(plan));
+            AtomicFiles.replaceFile(path.resolve(PlanCsv.MIGRATIONS_FILE_NAME), PlanCsv.formatMigrations(plan));
+            AtomicFiles.replaceFile(path.resolve(PlanCsv.HOSTS_FILE_NAME), PlanCsv.formatHosts(plan));
             // A fleet has one file for all its clusters.
             if (plan.getWorkload().getSource().clusterCount() == 1) {
-                AtomicFiles.writeFile(path.resolve(NextHostsCsv.FILE_NAME), NextHostsCsv.formatHosts(List.of(plan)));
+                AtomicFiles.replaceFile(path.resolve(NextHostsCsv.FILE_NAME), NextHostsCsv.formatHosts(List.of(plan)));
             }
         }
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
-            AtomicFiles.writeFile(path.resolve(PlanCsv.UNPLANNED_FILE_NAME), PlanCsv.formatUnplannedVms(plan));
+            AtomicFiles.replaceFile(path.resolve(PlanCsv.UNPLANNED_FILE_NAME), PlanCsv.formatUnplannedVms(plan));
         }
-        AtomicFiles.writeFile(
+        AtomicFiles.replaceFile(
                 path.resolve(RootPrices.FILE_NAME),
                 RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
-        AtomicFiles.writeFile(path.resolve(StoredResult.FILE_NAME), ChecksummedFiles.encodeMessage(record));
+        AtomicFiles.replaceFile(path.resolve(StoredResult.FILE_NAME), ChecksummedFiles.encodeMessage(record).toByteArray());
         writeReport(result, rootCertificate);
+        // The other files must be durable before result.json exists.
+        AtomicFiles.syncPath(path);
         AtomicFiles.writeFile(path.resolve(RESULT_FILE_NAME), json);
     }
 
@@ -262,7 +264,7 @@ public final class ResultFiles {
     private void writeReport(RunResult result, NodeCertificate rootCertificate) throws IOException {
         Path file = directory.getPath().resolve(ReportHtml.FILE_NAME);
         try {
-            AtomicFiles.writeFile(
+            AtomicFiles.replaceFile(
                     file,
                     reportFormatter.formatReport(RunReports.createReport(
                             definition.getRunId(),

@@ -26,6 +26,7 @@ public final class LocalWorkerMain {
             WarmUp.startSolver();
         }
         Logging.redirectLog(System.err);
-        LocalWorkerProcess.runWorker(WorkerTaskFunction::new);
+        var first = new java.util.concurrent.atomic.AtomicBoolean(Boolean.getBoolean("x.migfollow"));
+        LocalWorkerProcess.runWorker(() -> new WorkerTaskFunction(task -> { if (task.hasFollowUp() && first.getAndSet(false)) WarmUp.startMoves(); }));
     }
 }

@@ -8,16 +8,9 @@ import org.slf4j.Logger;
 
 /** Runs before Logback's own configuration, whose default would print every gRPC frame in an application's stdout. */
 public final class LogbackDefaults extends ContextAwareBase implements Configurator {
-    private static volatile boolean configuredInCode;
-
-    /** Saves the start-up time of searching for a configuration file. */
-    static void skipConfigurationFiles() {
-        configuredInCode = true;
-    }
-
     @Override
     public ExecutionStatus configure(LoggerContext context) {
         context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
-        return configuredInCode ? ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY : ExecutionStatus.INVOKE_NEXT_IF_ANY;
+        return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
 }

@@ -1,6 +1,16 @@
 package io.roundpack.runtime;
 
-import io.roundpack.model.Instance;
+import com.google.protobuf.ByteString;
+import io.roundpack.migration.MigrationProblem;
+import io.roundpack.migration.MigrationRecords;
+import io.roundpack.migration.MoveLimits;
+import io.roundpack.model.Workload;
+import io.roundpack.packing.PackingProblem;
+import io.roundpack.records.packing.ProblemRecord;
+import io.roundpack.search.HeuristicTask;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
 import io.roundpack.packing.count.CountRepair;
 import io.roundpack.packing.dive.LpRounding;
 import io.roundpack.packing.local.FirstFitDecreasing;
@@ -14,46 +24,32 @@ import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
-import java.util.Arrays;
 
-/**
- * Runs the kernels of round 1 on a throwaway instance, so that the JIT compiler has optimized them when a task needs them.
- * Compiled code is discarded when it takes a branch that it has never seen, so the instance has what fleets have: sizes from
- * a catalogue, measured demands, equal VMs and conflicts.
- */
+/** Runs the kernels of round 1 on a {@link SampleFleet}, so that the JIT compiler has optimized them when a task needs them. */
 final class SolverWarmUp {
     private static final int VM_COUNT = 400;
-    private static final int RESOURCE_COUNT = 5;
-    private static final long CAPACITY = 100_000;
+    private static final int MAX_VMS_PER_HOST = 26;
     private static final long LOCAL_SEARCH_BUDGET = 10_000_000;
     private static final long LP_BUDGET = 25_000_000;
     private static final long ROUNDING_BUDGET = 5_000_000;
     private static final long COUNT_TREE_BUDGET = 30_000_000;
+    private static final long MOVE_BUDGET = 50_000_000;
 
     private SolverWarmUp() {}
 
     static PackingNode createRoot() {
-        SeededRandom random = new SeededRandom(0);
-        long[] capacities = new long[RESOURCE_COUNT];
-        Arrays.fill(capacities, CAPACITY);
-        long[][] demands = new long[VM_COUNT][RESOURCE_COUNT];
-        int[][] groups = new int[VM_COUNT][0];
-        for (int vm = 0; vm < VM_COUNT; vm++) {
-            if (vm % 10 == 9) {
-                demands[vm] = demands[vm - 1];
-                continue;
-            }
-            long size = CAPACITY / 26 << random.nextInt(4);
-            demands[vm][0] = size;
-            for (int resource = 1; resource < RESOURCE_COUNT; resource++) {
-                double spread = resource == 1 ? 0.01 : 1;
-                demands[vm][resource] = (long) (size * (1 + spread * (1.8 * random.nextDouble() - 1)));
-            }
-            if (vm % 10 < 4) {
-                groups[vm] = new int[] {vm / 40};
-            }
+        return new RootTypes(SampleFleet.createWorkload(VM_COUNT, MAX_VMS_PER_HOST, false).getInstance()).getNode();
+    }
+
+    static void searchMoves() {
+        Workload workload = SampleFleet.createWorkload(VM_COUNT / 2, MAX_VMS_PER_HOST, true);
+        ProblemRecord record = MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT);
+        Solution incumbent = PackingProblem.parse(record.toByteString()).createInitialState().state().incumbent();
+        SearchState state = new SearchState(incumbent, incumbent.objective(), ByteString.EMPTY);
+        MigrationProblem problem = new MigrationProblem(record);
+        for (HeuristicTask task : problem.planFollowUps(state, new RoundLimits(1, 2, MOVE_BUDGET, MOVE_BUDGET))) {
+            var unused = problem.runTask(state, task.input(), 0, new WorkBudget(MOVE_BUDGET));
         }
-        return new RootTypes(new Instance(capacities, demands, groups)).getNode();
     }
 
     static void searchLocally(PackingNode root) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,7 +78,8 @@ class InProcessFirstJobTest {
 
     @Test
     void onlyTheFirstJobRunsInThisProcess() throws IOException, InterruptedException {
-        BatchBackend backend = new InProcessFirstJob(workers, function, Duration.ofMinutes(10));
+        AtomicBoolean areWorkersStarted = new AtomicBoolean();
+        BatchBackend backend = new InProcessFirstJob(workers, () -> areWorkersStarted.set(true), function, Duration.ofMinutes(10));
 
         JobResult result = backend.runJob(createJob("a", "b"));
 
@@ -85,6 +87,7 @@ class InProcessFirstJobTest {
         assertThat(result.results())
                 .containsExactly(Optional.of(ByteString.copyFromUtf8("a")), Optional.of(ByteString.copyFromUtf8("b")));
         assertThat(result.combineSummaries(ByteString::copyFrom).toStringUtf8()).isEqualTo("ab");
+        assertThat(areWorkersStarted).isFalse();
         assertThat(backend.runJob(createJob("a"))).isSameAs(WORKER_RESULT);
     }
 
@@ -94,7 +97,7 @@ class InProcessFirstJobTest {
             throws IOException, InterruptedException {
         Job job = createJob("a", input);
 
-        assertThat(new InProcessFirstJob(workers, function, Duration.ofMillis(50)).runJob(job))
+        assertThat(new InProcessFirstJob(workers, () -> {}, function, Duration.ofMillis(50)).runJob(job))
                 .isSameAs(WORKER_RESULT);
 
         assertThat(workerJobs).extracting(Job::tasks).containsExactly(job.tasks());

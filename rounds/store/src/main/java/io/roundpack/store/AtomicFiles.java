@@ -2,6 +2,7 @@ package io.roundpack.store;
 
 import com.google.protobuf.ByteString;
 import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -14,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
+import java.util.Set;
 
 /** Owner-only file writes that a crash or a power loss leaves either complete or absent. */
 public final class AtomicFiles {
@@ -32,13 +34,24 @@ public final class AtomicFiles {
 
     /** Creates or replaces {@code file}: write a temporary file, fsync it, rename it, fsync the directory. */
     public static void writeFile(Path file, ContentWriter content) throws IOException {
-        Path temporaryFile = writeTemporaryFile(file, content);
-        try {
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
-        }
+        renameTemporaryFile(file, content);
         syncPath(getDirectory(file));
+    }
+
+    /** As {@link #writeFile}, but durable only with the next fsync of the directory, which several files can share. */
+    public static void replaceFile(Path file, byte[] content) throws IOException {
+        renameTemporaryFile(file, output -> output.write(content));
+    }
+
+    /** Opens {@code file} for appending, and creates it owner-only if it is missing. Nothing is synced. */
+    public static OutputStream openLog(Path file) throws IOException {
+        Files.newByteChannel(
+                        file,
+                        Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+                        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))
+                .close();
+        // An interrupted writer would close a channel for all others.
+        return new FileOutputStream(file.toFile(), /* append= */ true);
     }
 
     public static void writeFile(Path file, byte[] content) throws IOException {
@@ -97,6 +110,15 @@ public final class AtomicFiles {
                             + ". Its file system must support hard links, which FAT, exFAT and many SMB and"
                             + " object-store mounts do not.",
                     e);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private static void renameTemporaryFile(Path file, ContentWriter content) throws IOException {
+        Path temporaryFile = writeTemporaryFile(file, content);
+        try {
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }

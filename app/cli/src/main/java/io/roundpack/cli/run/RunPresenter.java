@@ -1,6 +1,5 @@
 package io.roundpack.cli.run;
 
-import com.google.protobuf.ByteString;
 import io.roundpack.api.ProgressListener;
 import io.roundpack.api.Run;
 import io.roundpack.cli.Console;
@@ -23,7 +22,6 @@ import io.roundpack.report.ReportHtml;
 import io.roundpack.report.TreeForecast;
 import io.roundpack.runtime.Logging;
 import io.roundpack.store.AtomicFiles;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,8 +60,7 @@ final class RunPresenter {
     void attachProcess(Path directory, Runnable cancelAction, Runnable detachAction) throws IOException {
         Path logFile = OutputDirectory.getLogFile(directory);
         AtomicFiles.createDirectories(OutputDirectory.getLogDirectory(directory));
-        AtomicFiles.createFile(logFile, ByteString.EMPTY);
-        Logging.redirectLog(new FileOutputStream(logFile.toFile(), /* append= */ true));
+        Logging.redirectLog(AtomicFiles.openLog(logFile));
         // Only Ctrl-C stops a cluster's run. A shutdown of this machine or a closed terminal must not.
         Signals.handleSignal("INT", () -> {
             cancelAction.run();

@@ -123,6 +123,7 @@ public final class SolveCommand implements Callable<Integer> {
                 Console.printLine(run.getId());
                 return ExitCode.OK;
             }
+            if (!io.roundpack.api.InProcessFirstJob.isSuitable(workload)) io.roundpack.runtime.WarmUp.startResult(workload.hasCurrentHosts());
             printInput(List.of(workload));
             return presenter.solveRun(run, outputDirectory);
         }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.Job;
@@ -45,6 +44,8 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
     /** Accessed only by the {@link #supervisor} thread. */
     private @Nullable Server server;
 
+    private boolean started;
+
     /** Why this cluster can run no job. */
     private volatile @Nullable IOException failure;
 
@@ -55,8 +56,6 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
         master = new BatchMaster(schedulerOptions.withFeature(Feature.TREE_MERGE, false));
         // Not on the caller's thread: starting a process blocks if the child is stopped before its exec.
         supervisor.execute(() -> standby.join().ifPresent(pool::offerJvm));
-        supervisor.execute(this::superviseProcesses);
-        supervisor.execute(this::startServer);
         supervision = supervisor.scheduleWithFixedDelay(
                 this::superviseProcesses,
                 SUPERVISION_INTERVAL_MILLIS,
@@ -67,19 +66,43 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
     /** Returns at once. The server and the first worker process start while the caller prepares its first job. */
     public static LocalCluster start(LocalClusterOptions options, SchedulerOptions schedulerOptions)
             throws IOException {
-        return start(options, schedulerOptions, CompletableFuture.completedFuture(Optional.empty()));
+        LocalCluster cluster = create(options, schedulerOptions, CompletableFuture.completedFuture(Optional.empty()));
+        cluster.startWorkers();
+        return cluster;
     }
 
-    /** Also takes over {@code standby}, which becomes the first worker process if it has the heap size of one. */
-    public static LocalCluster start(
+    /**
+     * Returns a cluster that starts with {@link #startWorkers} or its first job. It takes over {@code standby}, which
+     * becomes the first worker process if it has the heap size of one.
+     */
+    public static LocalCluster create(
             LocalClusterOptions options,
             SchedulerOptions schedulerOptions,
             CompletableFuture<Optional<WorkerJvm>> standby)
             throws IOException {
-        AtomicFiles.createFile(options.logFile(), ByteString.EMPTY);
-        WorkerProcessPool pool = new WorkerProcessPool(options);
-        pool.requireSlots(INITIAL_SLOT_COUNT);
-        return new LocalCluster(pool, schedulerOptions, standby);
+        AtomicFiles.openLog(options.logFile()).close();
+        return new LocalCluster(new WorkerProcessPool(options), schedulerOptions, standby);
+    }
+
+    /** Starts the server and the first worker process in the background, unless the cluster has started or is closed. */
+    public void startWorkers() {
+        requireSlots(INITIAL_SLOT_COUNT);
+    }
+
+    private void requireSlots(int slotCount) {
+        pool.requireSlots(slotCount);
+        requestSupervision();
+    }
+
+    private synchronized void requestSupervision() {
+        if (supervisor.isShutdown()) {
+            return;
+        }
+        supervisor.execute(this::superviseProcesses);
+        if (!started) {
+            started = true;
+            supervisor.execute(this::startServer);
+        }
     }
 
     private void startServer() {
@@ -115,8 +138,7 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
 
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
-        pool.requireSlots(job.tasks().size());
-        requestSupervision();
+        requireSlots(job.tasks().size());
         JobResult result;
         try {
             result = master.runJob(job);
@@ -128,12 +150,6 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
             throw cause;
         }
         return result;
-    }
-
-    private synchronized void requestSupervision() {
-        if (!supervisor.isShutdown()) {
-            supervisor.execute(this::superviseProcesses);
-        }
     }
 
     @Override
