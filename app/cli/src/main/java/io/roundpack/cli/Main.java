@@ -73,7 +73,7 @@ public final class Main {
         CompletableFuture<Void> logging = StartUp.prepareCommand(List.of(arguments));
         CommandLine commandLine = createCommandLine(arguments);
         logging.join();
-        StartUp.afterParser(List.of(arguments));
+        StartUp.prepareWorkers(List.of(arguments));
         int exitStatus = executeCommand(commandLine, arguments);
         // The shutdown aborts any call of a warm-up thread, which gRPC would log as errors.
         Logging.endLog();

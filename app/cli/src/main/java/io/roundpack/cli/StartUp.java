@@ -16,31 +16,50 @@ import java.util.regex.Pattern;
 final class StartUp {
     private StartUp() {}
 
-    /** Returns the completion of the logging setup, before which nothing may log. */
+    /** Starts what runs while the parser is built. Returns the completion of the logging setup, before which nothing may log. */
     static CompletableFuture<Void> prepareCommand(List<String> arguments) {
-        boolean isSolve = arguments.indexOf("solve") == 0;
         // picocli would search all jars for Groovy, and load java.sql for converters that no option has.
-        if (!Boolean.getBoolean("x.nopico")) {
         System.setProperty("picocli.disable.closures", "true");
         System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+        if (usesCluster(arguments)) {
+            WarmUp.startTlsProvider();
         }
-        if (isSolve && usesLocalWorkers(arguments) && !Boolean.getBoolean("x.sblate") && !Boolean.getBoolean("x.nosb")) {
-            StandbyWorker.startWorker(guessWorkerCount(arguments));
-        }
-        if (isSolve) {
+        if (isSolve(arguments)) {
             WarmUp.startInput();
-            if (!Boolean.getBoolean("x.noplat")) WarmUp.startPlatform();
+            WarmUp.startPlatform();
         }
         return CompletableFuture.runAsync(() -> {
             Logging.redirectLog(OutputStream.nullOutputStream());
-            startWarmUp(arguments);
+            if (usesCluster(arguments)) {
+                WarmUp.startTlsLibrary();
+                WarmUp.startTransport();
+            }
+            if (writesResult(arguments)) {
+                WarmUp.startOutput();
+            }
         });
     }
 
-    static void afterParser(List<String> arguments) {
-        if (Boolean.getBoolean("x.sblate") && usesLocalWorkers(arguments)) StandbyWorker.startWorker(guessWorkerCount(arguments));
-        if (Boolean.getBoolean("x.outlate")) WarmUp.startOutput();
-        if (Boolean.getBoolean("x.twlate") && usesLocalWorkers(arguments)) WarmUp.startTransport(false);
+    /** Starts what only local workers need. Any earlier, it would take the cores from the parser and the input. */
+    static void prepareWorkers(List<String> arguments) {
+        if (isSolve(arguments) && usesLocalWorkers(arguments)) {
+            StandbyWorker.startWorker(guessWorkerCount(arguments));
+        }
+        if (writesResult(arguments) && !usesCluster(arguments)) {
+            WarmUp.startTransport();
+        }
+    }
+
+    private static boolean isSolve(List<String> arguments) {
+        return arguments.indexOf("solve") == 0;
+    }
+
+    private static boolean writesResult(List<String> arguments) {
+        return !arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0));
+    }
+
+    private static boolean usesCluster(List<String> arguments) {
+        return (" " + String.join(" ", arguments)).contains(" --cluster");
     }
 
     private static boolean usesLocalWorkers(List<String> arguments) {
@@ -55,17 +74,5 @@ final class StartUp {
     private static int guessWorkerCount(List<String> arguments) {
         Matcher option = Pattern.compile(" --workers[ =]([1-9]\\d{0,8})").matcher(String.join(" ", arguments));
         return option.find() ? Integer.parseInt(option.group(1)) : Integer.MAX_VALUE;
-    }
-
-    private static void startWarmUp(List<String> arguments) {
-        boolean usesCluster = arguments.stream().anyMatch(argument -> argument.startsWith("--cluster"));
-        boolean writesResult =
-                !arguments.isEmpty() && List.of("solve", "resume", "fetch").contains(arguments.get(0));
-        if (writesResult && !Boolean.getBoolean("x.outlate")) {
-            WarmUp.startOutput();
-        }
-        if (writesResult && !Boolean.getBoolean("x.twlate") && !Boolean.getBoolean("x.notw") || usesCluster) {
-            WarmUp.startTransport(usesCluster);
-        }
     }
 }

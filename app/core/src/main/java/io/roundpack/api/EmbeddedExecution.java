@@ -72,11 +72,12 @@ final class EmbeddedExecution implements Execution {
         }
         LocalCluster cluster =
                 workers.getCluster(local, runFile.getDefinition().getSpec().getSlotCount());
-        if (!startsInProcess || Boolean.getBoolean("x.eager")) {
+        if (!startsInProcess) {
             cluster.startWorkers();
         }
         BatchBackend backend = startsInProcess
-                ? new InProcessFirstJob(cluster, cluster::startWorkers, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
+                ? new InProcessFirstJob(
+                        cluster, cluster::startWorkers, new WorkerTaskFunction(), InProcessFirstJob.DEFAULT_TIMEOUT)
                 : cluster;
         return new EmbeddedExecution(
                 directory, runFile, deadlines, backend, sharedWorkers == null ? workers::close : () -> {});

@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
  * completes an easy instance. Otherwise the workers run the whole job, and since a task is a pure function of its input,
  * the round is the same either way. See journal/cold-start.md.
  */
-public final class InProcessFirstJob implements BatchBackend {
+final class InProcessFirstJob implements BatchBackend {
     static final Duration DEFAULT_TIMEOUT = Duration.ofMillis(300);
     private static final int WORKER_DELAY_DIVISOR = 3;
     // Outside these limits, the first round takes longer than the timeout.
@@ -63,7 +63,7 @@ public final class InProcessFirstJob implements BatchBackend {
     }
 
     /** Returns whether a short local search is likely to be the whole run: many small VMs, and no moves to plan. */
-    public static boolean isSuitable(Workload workload) {
+    static boolean isSuitable(Workload workload) {
         Instance instance = workload.getInstance();
         int itemCount = instance.getItemCount();
         double volumeBound = IntStream.range(0, instance.getDimensionCount())

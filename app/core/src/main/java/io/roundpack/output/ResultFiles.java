@@ -253,7 +253,9 @@ public final class ResultFiles {
         AtomicFiles.replaceFile(
                 path.resolve(RootPrices.FILE_NAME),
                 RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
-        AtomicFiles.replaceFile(path.resolve(StoredResult.FILE_NAME), ChecksummedFiles.encodeMessage(record).toByteArray());
+        AtomicFiles.replaceFile(
+                path.resolve(StoredResult.FILE_NAME),
+                ChecksummedFiles.encodeMessage(record).toByteArray());
         writeReport(result, rootCertificate);
         // The other files must be durable before result.json exists.
         AtomicFiles.syncPath(path);

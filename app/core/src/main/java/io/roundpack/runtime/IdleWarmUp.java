@@ -20,11 +20,9 @@ public final class IdleWarmUp implements TaskFunction {
         this.function = function;
         thread = WarmUp.startThread("idle", () -> {
             Thread.sleep(DELAY.toMillis());
-            for (int pass = 0; pass < Integer.getInteger("x.pass", 1); pass++) {
             SolverWarmUp.searchLocally(SolverWarmUp.createRoot());
             SolverWarmUp.proveBound(SolverWarmUp.createRoot());
             SolverWarmUp.searchMoves();
-            }
         });
     }
 

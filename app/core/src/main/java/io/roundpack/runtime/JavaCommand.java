@@ -63,10 +63,6 @@ public final class JavaCommand {
         String classArchive = System.getProperty("roundpack.class.archive");
         if (classArchive != null) {
             command.add("-XX:SharedArchiveFile=" + classArchive);
-            // As in bin/roundpack.
-            if (!Boolean.getBoolean("x.reloc"))
-            command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
-            if (System.getProperty("x.child") != null) command.addAll(List.of(System.getProperty("x.child").split(",")));
         }
         command.addAll(jvmOptions);
         String classPath = String.join(File.pathSeparator, listClassPath(mainClass.getClassLoader()));

@@ -4,6 +4,7 @@ import io.roundpack.batch.cluster.local.LocalWorkerProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The entry point of the worker processes of a run without a cluster. */
 public final class LocalWorkerMain {
@@ -26,7 +27,11 @@ public final class LocalWorkerMain {
             WarmUp.startSolver();
         }
         Logging.redirectLog(System.err);
-        var first = new java.util.concurrent.atomic.AtomicBoolean(Boolean.getBoolean("x.migfollow"));
-        LocalWorkerProcess.runWorker(() -> new WorkerTaskFunction(task -> { if (task.hasFollowUp() && first.getAndSet(false)) WarmUp.startMoves(); }));
+        AtomicBoolean hadFollowUp = new AtomicBoolean();
+        LocalWorkerProcess.runWorker(() -> new WorkerTaskFunction(task -> {
+            if (task.hasFollowUp() && !hadFollowUp.getAndSet(true)) {
+                WarmUp.startMoves();
+            }
+        }));
     }
 }

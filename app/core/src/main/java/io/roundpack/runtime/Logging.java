@@ -24,7 +24,6 @@ public final class Logging {
     /** Sends all later log records to {@code output}. ROUNDPACK_LOG_LEVEL sets the level of Roundpack's loggers. */
     public static void redirectLog(OutputStream output) {
         System.setProperty("slf4j.internal.verbosity", "WARN");
-        if (!Boolean.getBoolean("x.nolog"))
         System.setProperty(LoggerFactory.PROVIDER_PROPERTY_KEY, UnconfiguredLogback.class.getName());
         LoggerContext context = getContext();
         OutputStreamAppender<ILoggingEvent> appender = new OutputStreamAppender<>();

@@ -79,7 +79,8 @@ class InProcessFirstJobTest {
     @Test
     void onlyTheFirstJobRunsInThisProcess() throws IOException, InterruptedException {
         AtomicBoolean areWorkersStarted = new AtomicBoolean();
-        BatchBackend backend = new InProcessFirstJob(workers, () -> areWorkersStarted.set(true), function, Duration.ofMinutes(10));
+        BatchBackend backend =
+                new InProcessFirstJob(workers, () -> areWorkersStarted.set(true), function, Duration.ofMinutes(10));
 
         JobResult result = backend.runJob(createJob("a", "b"));
 

@@ -19,8 +19,9 @@ class SolverWarmUpTest {
 
     /** A worker ignores a failed warm-up, and would only be slower. */
     @Test
-    void bothPartsRunToTheirEnd() {
+    void allPartsRunToTheirEnd() {
         assertThatNoException().isThrownBy(() -> SolverWarmUp.searchLocally(root));
         assertThatNoException().isThrownBy(() -> SolverWarmUp.proveBound(root));
+        assertThatNoException().isThrownBy(SolverWarmUp::searchMoves);
     }
 }

@@ -92,7 +92,10 @@ public final class WorkerCommand implements Callable<Integer> {
         NodeLifecycle lifecycle = new NodeLifecycle();
         metrics.startEndpoint();
         try (Worker unused = Worker.start(
-                options, Credentials.readFiles(cluster.credentialsDirectory()), new IdleWarmUp(function), Worker::haltProcess)) {
+                options,
+                Credentials.readFiles(cluster.credentialsDirectory()),
+                new IdleWarmUp(function),
+                Worker::haltProcess)) {
             lifecycle.awaitStopRequest();
         }
         return ExitCode.OK;
