@@ -176,7 +176,7 @@ class LocalClusterTest {
     /** Returns the names of the workers. */
     private List<String> runJobWithStandby(WorkerJvm standby) throws Exception {
         Job job = WordCount.createJob(1, 1, TIMEOUT);
-        try (LocalCluster cluster = LocalCluster.start(
+        try (LocalCluster cluster = LocalCluster.create(
                 createOptions(directory, 1, 2 * HEAP_BYTES_PER_SLOT, WordCount.class),
                 SchedulerOptions.DEFAULT,
                 CompletableFuture.completedFuture(Optional.of(standby)))) {
