@@ -158,7 +158,7 @@ public final class PlanCsv {
     }
 
     public static String unescapeField(String field) {
-        return ESCAPE.matcher(field).replaceAll("");
+        return field.indexOf('\'') < 0 ? field : ESCAPE.matcher(field).replaceAll("");
     }
 
     public static byte[] formatTable(List<String> header, List<List<String>> rows) {
