@@ -21,7 +21,7 @@ final class StartUp {
         // picocli would search all jars for Groovy, and load java.sql for converters that no option has.
         System.setProperty("picocli.disable.closures", "true");
         System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
-        if (usesCluster(arguments)) {
+        if (usesCluster(arguments) && !Boolean.getBoolean("x.noprov")) {
             WarmUp.startTlsProvider();
         }
         if (isSolve(arguments)) {
@@ -32,7 +32,10 @@ final class StartUp {
             Logging.redirectLog(OutputStream.nullOutputStream());
             if (usesCluster(arguments)) {
                 WarmUp.startTlsLibrary();
-                WarmUp.startTransport();
+                if (!Boolean.getBoolean("x.notw")) WarmUp.startTransport();
+                if (Boolean.getBoolean("x.tasks")) WarmUp.startTasks();
+            } else if (writesResult(arguments)) {
+                WarmUp.startTasks();
             }
             if (writesResult(arguments)) {
                 WarmUp.startOutput();

@@ -19,6 +19,7 @@ public final class LocalWorkerMain {
         // Less inlining compiles the solver sooner, to slightly slower code. A cluster's workers live too long for
         // that.
         options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+        if (System.getProperty("x.child") != null) options.addAll(List.of(System.getProperty("x.child").split(",")));
         return JavaCommand.createCommand(LocalWorkerMain.class, options);
     }
 
@@ -29,7 +30,7 @@ public final class LocalWorkerMain {
         Logging.redirectLog(System.err);
         AtomicBoolean hadFollowUp = new AtomicBoolean();
         LocalWorkerProcess.runWorker(() -> new WorkerTaskFunction(task -> {
-            if (task.hasFollowUp() && !hadFollowUp.getAndSet(true)) {
+            if (task.hasFollowUp() && !Boolean.getBoolean("x.nomig") && !hadFollowUp.getAndSet(true)) {
                 WarmUp.startMoves();
             }
         }));

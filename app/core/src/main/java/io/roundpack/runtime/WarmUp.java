@@ -126,12 +126,16 @@ public final class WarmUp {
         startThread("lp", () -> SolverWarmUp.proveBound(SolverWarmUp.createRoot()));
     }
 
-    /** Loads the driver, the task code and the writers of the output directory. */
-    public static void startOutput() {
+    /** Loads the driver and the task code. */
+    public static void startTasks() {
         startThread(
                 "tasks",
                 () -> solveWorkload(
                         SampleFleet.createWorkload(SMALL_VM_COUNT, LARGE_VMS_PER_HOST, false), SMALL_BUDGET, 1));
+    }
+
+    /** Loads round 0, which a cluster's client may have to compute, and the writers of the output directory. */
+    public static void startOutput() {
         startThread("output", () -> {
             Workload workload = SampleFleet.createWorkload(
                     HAS_SPARE_CORES ? MEDIUM_VM_COUNT : SMALL_VM_COUNT, SMALL_VMS_PER_HOST, false);

@@ -117,7 +117,7 @@ public final class SolveCommand implements Callable<Integer> {
     /** All clients of a process share one connection, so its handshake can overlap with reading the input. */
     private static @Nullable ClusterClient connectEarly(Backend backend) {
         try {
-            return backend instanceof Backend.Cluster cluster ? cluster.openClient() : null;
+            return !Boolean.getBoolean("x.noearly") && backend instanceof Backend.Cluster cluster ? cluster.openClient() : null;
         } catch (IOException e) {
             // The run reports it, unless the input is bad.
             return null;
