@@ -21,9 +21,6 @@ final class StartUp {
         // picocli would search all jars for Groovy, and load java.sql for converters that no option has.
         System.setProperty("picocli.disable.closures", "true");
         System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
-        if (usesCluster(arguments) && !Boolean.getBoolean("x.noprov")) {
-            WarmUp.startTlsProvider();
-        }
         if (isSolve(arguments)) {
             WarmUp.startInput();
             WarmUp.startPlatform();
@@ -31,9 +28,7 @@ final class StartUp {
         return CompletableFuture.runAsync(() -> {
             Logging.redirectLog(OutputStream.nullOutputStream());
             if (usesCluster(arguments)) {
-                WarmUp.startTlsLibrary();
-                if (!Boolean.getBoolean("x.notw")) WarmUp.startTransport();
-                if (Boolean.getBoolean("x.tasks")) WarmUp.startTasks();
+                WarmUp.startTransport(/* usesTls= */ true);
             } else if (writesResult(arguments)) {
                 WarmUp.startTasks();
             }
@@ -49,7 +44,7 @@ final class StartUp {
             StandbyWorker.startWorker(guessWorkerCount(arguments));
         }
         if (writesResult(arguments) && !usesCluster(arguments)) {
-            WarmUp.startTransport();
+            WarmUp.startTransport(/* usesTls= */ false);
         }
     }
 

@@ -4,7 +4,6 @@ import io.roundpack.batch.cluster.local.LocalWorkerProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The entry point of the worker processes of a run without a cluster. */
 public final class LocalWorkerMain {
@@ -19,7 +18,6 @@ public final class LocalWorkerMain {
         // Less inlining compiles the solver sooner, to slightly slower code. A cluster's workers live too long for
         // that.
         options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
-        if (System.getProperty("x.child") != null) options.addAll(List.of(System.getProperty("x.child").split(",")));
         return JavaCommand.createCommand(LocalWorkerMain.class, options);
     }
 
@@ -28,11 +26,6 @@ public final class LocalWorkerMain {
             WarmUp.startSolver();
         }
         Logging.redirectLog(System.err);
-        AtomicBoolean hadFollowUp = new AtomicBoolean();
-        LocalWorkerProcess.runWorker(() -> new WorkerTaskFunction(task -> {
-            if (task.hasFollowUp() && !Boolean.getBoolean("x.nomig") && !hadFollowUp.getAndSet(true)) {
-                WarmUp.startMoves();
-            }
-        }));
+        LocalWorkerProcess.runWorker(WorkerTaskFunction::new);
     }
 }

@@ -26,17 +26,13 @@ import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.verifier.certificate.RootPrices;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -58,27 +54,16 @@ public final class WarmUp {
     static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
 
     interface Action {
-        void run() throws IOException, InterruptedException, GeneralSecurityException;
+        void run() throws IOException, InterruptedException;
     }
 
     private WarmUp() {}
 
-    public static void startTransport() {
+    public static void startTransport(boolean usesTls) {
         startThread("transport", Transport::warmUp);
-    }
-
-    public static void startTlsLibrary() {
-        startThread("tls", Transport::loadTlsLibrary);
-    }
-
-    /** Loads the JDK's TLS classes, for which Netty's library would otherwise wait. It does not log. */
-    public static void startTlsProvider() {
-        startThread("tls-provider", () -> {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, new TrustManager[0], null);
-            var unused = context.createSSLEngine().getSupportedProtocols();
-            var unusedFactory = CertificateFactory.getInstance("X.509");
-        });
+        if (usesTls) {
+            startThread("tls", Transport::loadTlsLibrary);
+        }
     }
 
     /** Loads and compiles the driver and the task code, for a node's first run and for a follower that becomes the leader. */
@@ -108,13 +93,6 @@ public final class WarmUp {
             var unusedEquality =
                     SchedulerOptions.DEFAULT.equals(SchedulerOptions.DEFAULT.withLaunchDelay(Duration.ZERO));
         });
-    }
-
-    /** Compiles the search for moves, while the tasks that will run it still search for hosts. */
-    static void startMoves() {
-        if (HAS_SPARE_CORES) {
-            startThread("moves", SolverWarmUp::searchMoves);
-        }
     }
 
     /** Compiles the kernels of round 1, unless that would take the cores from its tasks. */
@@ -183,7 +161,7 @@ public final class WarmUp {
                 () -> {
                     try {
                         action.run();
-                    } catch (IOException | InterruptedException | GeneralSecurityException | RuntimeException e) {
+                    } catch (IOException | InterruptedException | RuntimeException e) {
                         // For example, the command ended first and shut down the transport.
                         LoggerFactory.getLogger(WarmUp.class).trace("A warm-up ended early", e);
                     }

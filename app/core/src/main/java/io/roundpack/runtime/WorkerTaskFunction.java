@@ -15,21 +15,10 @@ import io.roundpack.verifier.proto.ProofResult;
 import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The code of all workers, which run the tasks of searches and of full verifications. */
 public final class WorkerTaskFunction implements TaskFunction {
     private final SearchTaskFunction search = TaskCode.createTaskFunction();
-    private final Consumer<TaskInput> taskListener;
-
-    public WorkerTaskFunction() {
-        this(task -> {});
-    }
-
-    /** Calls {@code taskListener} at the start of each task. */
-    public WorkerTaskFunction(Consumer<TaskInput> taskListener) {
-        this.taskListener = taskListener;
-    }
 
     /** Returns the input of a batch task whose result is a {@link ProofResult}. */
     public static ByteString encodeProofTask(ProofTask task) {
@@ -44,7 +33,6 @@ public final class WorkerTaskFunction implements TaskFunction {
     @Override
     public TaskOutput runTask(ByteString input, BlobReader sharedInputs) throws IOException {
         TaskInput taskInput = TaskInput.parseFrom(input);
-        taskListener.accept(taskInput);
         if (!taskInput.hasProofTask()) {
             return search.runTask(input, sharedInputs);
         }

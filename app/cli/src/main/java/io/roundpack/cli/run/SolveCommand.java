@@ -10,7 +10,6 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.planning.InputSummary;
-import io.roundpack.service.client.ClusterClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -109,22 +108,6 @@ public final class SolveCommand implements Callable<Integer> {
         if (workerCount != null) {
             options.setWorkerCount(workerCount);
         }
-        try (ClusterClient unused = connectEarly(backend)) {
-            return solveFile(options);
-        }
-    }
-
-    /** All clients of a process share one connection, so its handshake can overlap with reading the input. */
-    private static @Nullable ClusterClient connectEarly(Backend backend) {
-        try {
-            return !Boolean.getBoolean("x.noearly") && backend instanceof Backend.Cluster cluster ? cluster.openClient() : null;
-        } catch (IOException e) {
-            // The run reports it, unless the input is bad.
-            return null;
-        }
-    }
-
-    private int solveFile(SolveOptions options) throws IOException, InterruptedException {
         List<Workload> workloads = WorkloadReader.readFleet(inputFile, inputOptions.toInputOptions());
         return workloads.get(0).getSource().clusterCount() == 1
                 ? solveWorkload(workloads.get(0), options)
