@@ -18,12 +18,11 @@ import java.util.List;
 final class SampleFleet {
     private static final int RESOURCE_COUNT = 5;
     private static final long CAPACITY = 100_000;
-    private static final double CURRENT_LOAD = 0.95;
 
     private SampleFleet() {}
 
     /** The largest VMs are eight times the smallest, of which a host holds {@code maxVmsPerHost}. */
-    static Workload createWorkload(int vmCount, int maxVmsPerHost, boolean hasCurrentHosts) {
+    static Workload createWorkload(int vmCount, int maxVmsPerHost) {
         List<Resource> resources = new ArrayList<>();
         for (int index = 0; index < RESOURCE_COUNT; index++) {
             resources.add(new Resource(
@@ -31,17 +30,15 @@ final class SampleFleet {
         }
         SeededRandom random = new SeededRandom(0);
         List<Vm> vms = new ArrayList<>();
-        long totalSize = 0;
         for (int index = 0; index < vmCount; index++) {
             List<Long> demands = index % 10 == 9 ? vms.get(index - 1).demands() : createDemands(maxVmsPerHost, random);
-            totalSize += demands.get(0);
             vms.add(new Vm(
                     "vm" + index,
                     index,
                     demands,
                     null,
                     index % 10 < 4 ? List.of("g" + index / 100 + "-" + index % 10) : List.of(),
-                    hasCurrentHosts ? "h" + (int) (totalSize / (CURRENT_LOAD * CAPACITY)) : null));
+                    null));
         }
         return new Workload(new InputSource("", InputOptions.NONE, List.of()), resources, vms);
     }

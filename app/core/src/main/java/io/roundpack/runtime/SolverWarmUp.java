@@ -1,11 +1,5 @@
 package io.roundpack.runtime;
 
-import com.google.protobuf.ByteString;
-import io.roundpack.migration.MigrationProblem;
-import io.roundpack.migration.MigrationRecords;
-import io.roundpack.migration.MoveLimits;
-import io.roundpack.model.Workload;
-import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.count.CountRepair;
 import io.roundpack.packing.dive.LpRounding;
 import io.roundpack.packing.local.FirstFitDecreasing;
@@ -18,11 +12,6 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.PriceVector;
-import io.roundpack.records.packing.ProblemRecord;
-import io.roundpack.search.HeuristicTask;
-import io.roundpack.search.RoundLimits;
-import io.roundpack.search.SearchState;
-import io.roundpack.search.Solution;
 import io.roundpack.search.WorkBudget;
 
 /** Runs the kernels of round 1 on a {@link SampleFleet}, so that the JIT compiler has optimized them when a task needs them. */
@@ -33,28 +22,13 @@ final class SolverWarmUp {
     private static final long LP_BUDGET = 25_000_000;
     private static final long ROUNDING_BUDGET = 5_000_000;
     private static final long COUNT_TREE_BUDGET = 30_000_000;
-    private static final long MOVE_BUDGET = 50_000_000;
 
     private SolverWarmUp() {}
 
     static PackingNode createRoot() {
-        return new RootTypes(SampleFleet.createWorkload(VM_COUNT, MAX_VMS_PER_HOST, false)
-                        .getInstance())
+        return new RootTypes(
+                        SampleFleet.createWorkload(VM_COUNT, MAX_VMS_PER_HOST).getInstance())
                 .getNode();
-    }
-
-    static void searchMoves() {
-        Workload workload = SampleFleet.createWorkload(VM_COUNT / 2, MAX_VMS_PER_HOST, true);
-        ProblemRecord record = MigrationRecords.createProblemRecord(workload, MoveLimits.DEFAULT);
-        Solution incumbent = PackingProblem.parse(record.toByteString())
-                .createInitialState()
-                .state()
-                .incumbent();
-        SearchState state = new SearchState(incumbent, incumbent.objective(), ByteString.EMPTY);
-        MigrationProblem problem = new MigrationProblem(record);
-        for (HeuristicTask task : problem.planFollowUps(state, new RoundLimits(1, 2, MOVE_BUDGET, MOVE_BUDGET))) {
-            var unused = problem.runTask(state, task.input(), 0, new WorkBudget(MOVE_BUDGET));
-        }
     }
 
     static void searchLocally(PackingNode root) {

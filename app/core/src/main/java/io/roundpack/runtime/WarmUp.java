@@ -51,9 +51,9 @@ public final class WarmUp {
     private static final int LARGE_VMS_PER_HOST = 15;
 
     /** With fewer cores, compiling ahead would take them from the command itself. */
-    static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
+    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
 
-    interface Action {
+    private interface Action {
         void run() throws IOException, InterruptedException;
     }
 
@@ -70,8 +70,7 @@ public final class WarmUp {
     public static void startSearch() {
         startThread(
                 "search",
-                () -> solveWorkload(
-                        SampleFleet.createWorkload(LARGE_VM_COUNT, LARGE_VMS_PER_HOST, false), LARGE_BUDGET, 1));
+                () -> solveWorkload(SampleFleet.createWorkload(LARGE_VM_COUNT, LARGE_VMS_PER_HOST), LARGE_BUDGET, 1));
     }
 
     /** Loads and compiles the reader of input files. It does not log. */
@@ -108,15 +107,14 @@ public final class WarmUp {
     public static void startTasks() {
         startThread(
                 "tasks",
-                () -> solveWorkload(
-                        SampleFleet.createWorkload(SMALL_VM_COUNT, LARGE_VMS_PER_HOST, false), SMALL_BUDGET, 1));
+                () -> solveWorkload(SampleFleet.createWorkload(SMALL_VM_COUNT, LARGE_VMS_PER_HOST), SMALL_BUDGET, 1));
     }
 
     /** Loads round 0, which a cluster's client may have to compute, and the writers of the output directory. */
     public static void startOutput() {
         startThread("output", () -> {
-            Workload workload = SampleFleet.createWorkload(
-                    HAS_SPARE_CORES ? MEDIUM_VM_COUNT : SMALL_VM_COUNT, SMALL_VMS_PER_HOST, false);
+            Workload workload =
+                    SampleFleet.createWorkload(HAS_SPARE_CORES ? MEDIUM_VM_COUNT : SMALL_VM_COUNT, SMALL_VMS_PER_HOST);
             InstanceJson.formatWorkload(workload);
             formatResult(workload, solveWorkload(workload, SMALL_BUDGET, 0));
         });
@@ -156,7 +154,7 @@ public final class WarmUp {
         return new CommittedRun(store);
     }
 
-    static Thread startThread(String name, Action action) {
+    private static void startThread(String name, Action action) {
         Thread thread = new Thread(
                 () -> {
                     try {
@@ -169,6 +167,5 @@ public final class WarmUp {
                 "warm-up-" + name);
         thread.setDaemon(true);
         thread.start();
-        return thread;
     }
 }

@@ -19,9 +19,8 @@ class SolverWarmUpTest {
 
     /** A worker ignores a failed warm-up, and would only be slower. */
     @Test
-    void allPartsRunToTheirEnd() {
+    void bothPartsRunToTheirEnd() {
         assertThatNoException().isThrownBy(() -> SolverWarmUp.searchLocally(root));
         assertThatNoException().isThrownBy(() -> SolverWarmUp.proveBound(root));
-        assertThatNoException().isThrownBy(SolverWarmUp::searchMoves);
     }
 }

@@ -9,7 +9,7 @@ import io.roundpack.batch.cluster.worker.WorkerOptions.PeerAddress;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.model.BadInputException;
 import io.roundpack.rpc.Credentials;
-import io.roundpack.runtime.IdleWarmUp;
+import io.roundpack.runtime.WarmUp;
 import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.runtime.WorkerTaskFunction;
 import io.roundpack.service.client.ClusterClient;
@@ -90,12 +90,10 @@ public final class WorkerCommand implements Callable<Integer> {
                 Optional.of(new PeerAddress(
                         Objects.requireNonNullElse(bindAddress, HostAndPort.fromParts(host, 0)), host)));
         NodeLifecycle lifecycle = new NodeLifecycle();
+        WarmUp.startSolver();
         metrics.startEndpoint();
         try (Worker unused = Worker.start(
-                options,
-                Credentials.readFiles(cluster.credentialsDirectory()),
-                new IdleWarmUp(function),
-                Worker::haltProcess)) {
+                options, Credentials.readFiles(cluster.credentialsDirectory()), function, Worker::haltProcess)) {
             lifecycle.awaitStopRequest();
         }
         return ExitCode.OK;
