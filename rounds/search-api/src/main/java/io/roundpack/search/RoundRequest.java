@@ -11,8 +11,8 @@ import java.util.function.LongUnaryOperator;
  * @param heuristics any number of tasks, which workers take longest first
  * @param mainTreeSlotCount slots that the engine fills with subtrees of the main tree
  * @param boundTreeSlotCount slots that the engine fills with subtrees of bound trees
- * @param minMainTaskShare the least share of {@code budget} for a task of the main tree, if starting a subtree is
- *     costly, or else 0. Such a tree is widened only until every task has a subtree.
+ * @param minMainTaskShare the share of {@code budget} that starting a subtree of the main tree takes, if the problem
+ *     gives {@link OpenSubtree#estimatedWork estimates}, or else 0. Each task of such a tree has one subtree.
  */
 public record RoundRequest(
         long budget,

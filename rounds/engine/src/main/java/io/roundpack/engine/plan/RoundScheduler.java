@@ -161,14 +161,33 @@ public final class RoundScheduler {
             return;
         }
         BitSet blocked = state.proof().findBlockedNodes();
+        if (request.minMainTaskShare() > 0) {
+            scheduleEstimatedTree(blocked, slotCount);
+            return;
+        }
         int subtreeCount =
                 state.proof().frontier().findTree(OpenRange.MAIN_TREE_ID).getSize() - blocked.cardinality();
-        long minTaskBudget = Longs.max(
-                MIN_TASK_BUDGET, MIN_MAIN_NODES_PER_TASK * state.feedback().getMainNodeCost(), (long)
-                        (request.minMainTaskShare() * request.budget()));
+        long minTaskBudget = Math.max(
+                MIN_TASK_BUDGET, MIN_MAIN_NODES_PER_TASK * state.feedback().getMainNodeCost());
         List<Long> budgets =
                 divideBudget(request.budget(), slotCount, minTaskBudget, Math.max(1, subtreeCount / slotCount));
         scheduleTree(OpenRange.MAIN_TREE_ID, blocked, budgets, state.feedback().getMainTaskWidth());
+    }
+
+    private void scheduleEstimatedTree(BitSet blocked, int slotCount) {
+        Frontier frontier = state.proof().frontier();
+        EstimatedTasks tasks = new EstimatedTasks(
+                SubtreeAssigner.selectWindow(
+                        frontier, frontier.findTree(OpenRange.MAIN_TREE_ID), blocked, Long.MAX_VALUE),
+                slotCount,
+                request.budget(),
+                Math.max(1, (long) (request.minMainTaskShare() * request.budget())));
+        boolean widens = options.isEnabled(PlanningOptions.Policy.WIDENING) && !nearByteLimit;
+        tasks.planBudgets().forEach((subtree, budget) -> {
+            TaskInput.Builder input = createInput(budget).setMaxSubtreeWork(widens ? tasks.getMaxSubtreeWork() : 0);
+            drafts.add(new Draft(MAIN_TREE_KIND, input, List.of(inputs.size())));
+            inputs.add(subtree);
+        });
     }
 
     /**
@@ -231,11 +250,9 @@ public final class RoundScheduler {
         if (!limitsWindow) {
             windowSize += window.size();
         }
-        // Where starting a subtree is costly, one for each task is enough.
-        boolean isStartCostly = treeId == OpenRange.MAIN_TREE_ID && request.minMainTaskShare() > 0;
         boolean widens = options.isEnabled(PlanningOptions.Policy.WIDENING)
                 && !nearByteLimit
-                && window.size() < (isStartCostly ? budgets.size() : windowSize)
+                && window.size() < windowSize
                 && request.mainTreeSlotCount() + request.boundTreeSlotCount() > 1;
         if (widens) {
             window = SubtreeAssigner.splitRanges(window, windowSize - window.size());
@@ -248,9 +265,7 @@ public final class RoundScheduler {
                     createTreeInput(treeId, budget, widens ? windowSize / window.size() : 0),
                     new ArrayList<>()));
         }
-        int[] tasks = isStartCostly
-                ? SubtreeAssigner.assignTasksBySize(window, taskCount)
-                : SubtreeAssigner.assignTasks(window.size(), taskCount, random);
+        int[] tasks = SubtreeAssigner.assignTasks(window.size(), taskCount, random);
         for (int index = 0; index < tasks.length; index++) {
             drafts.get(firstDraft + tasks[index]).inputIndexes().add(inputs.size());
             inputs.add(window.get(index));

@@ -7,7 +7,6 @@ import io.roundpack.engine.tree.OpenRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -80,23 +79,6 @@ final class SubtreeAssigner {
             parts.add(
                     new RoundSchedule.Input(input.frontierIndex(), input.open().withRange(subrange)));
         }
-    }
-
-    /**
-     * Returns the task of each subtree: equal shares, with the largest subtrees in the first tasks. Those are the longest, so
-     * the short tasks at the end of a round get subtrees that they can finish.
-     */
-    static int[] assignTasksBySize(List<RoundSchedule.Input> window, int taskCount) {
-        List<Integer> order = IntStream.range(0, window.size())
-                .boxed()
-                .sorted(Comparator.comparingInt(
-                        index -> -window.get(index).open().getSizeRank()))
-                .toList();
-        int[] tasks = new int[order.size()];
-        for (int position = 0; position < tasks.length; position++) {
-            tasks[order.get(position)] = (int) ((long) position * taskCount / tasks.length);
-        }
-        return tasks;
     }
 
     /** Returns the task of each subtree: equal shares, shuffled, because neighbours have similar sizes. */

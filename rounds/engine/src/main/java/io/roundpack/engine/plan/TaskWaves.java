@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class TaskWaves {
     /** Each wave takes this share of the remaining budget, so a worker at that relative speed delays nothing. */
-    private static final double WAVE_SHARE = 0.4;
+    static final double WAVE_SHARE = 0.4;
     /** A round in which a task is lost or work is scarce lasts at least as long as its longest task. */
     private static final double MAX_TASK_SHARE = 0.3;
 

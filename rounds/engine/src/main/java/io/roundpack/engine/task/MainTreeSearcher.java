@@ -48,7 +48,11 @@ record MainTreeSearcher(SearchTask task, CertificateSink certificates, TaskResul
             NodeRange range = NodeRange.fromSubtree(open.subtree(), reference);
             int minVisitCount = open.subtree().equals(subtree) ? input.visitCount() + 1 : 0;
             List<OpenRange> target = blockedNodes.removeIf(open.subtree()::equals) ? outcome.blocked() : outcome.open();
-            target.add(new OpenRange(input.treeId(), range, Math.max(open.visitCount(), minVisitCount), 0));
+            target.add(new OpenRange(
+                    input.treeId(),
+                    range,
+                    Math.max(open.visitCount(), minVisitCount),
+                    OpenRange.encodeEstimate(open.estimatedWork())));
             reference = range.path();
         }
         checkState(blockedNodes.isEmpty(), "Bound trees were opened for nodes that are not open: %s.", blockedNodes);

@@ -46,7 +46,7 @@ public record RoundContext(SearchProblem problem, SearchState state, Map<Integer
                     : new BoundTreeSearcher(task, requireNonNull(trees.get(treeId)), result);
             List<OpenRange> inputs = TreeRecords.decodeOpenRanges(input.getSubtrees());
             new SliceScheduler(searcher, inputs, budget)
-                    .searchInputs(input.getWideningSliceCount(), input.getClosesSmallSubtrees())
+                    .searchInputs(input)
                     .ifPresent(covers -> result.setCovers(TreeRecords.encodeCovers(inputs, covers)));
         } else {
             task.runHeuristic(input.getHeuristic(), budget);

@@ -1,6 +1,7 @@
 package io.roundpack.engine.task;
 
 import com.google.common.collect.Lists;
+import io.roundpack.engine.proto.TaskInput;
 import io.roundpack.engine.tree.ClosedRange;
 import io.roundpack.engine.tree.Cover;
 import io.roundpack.engine.tree.NodeRange;
@@ -19,7 +20,8 @@ import java.util.stream.IntStream;
 /**
  * Divides the budget of one task among its input subtrees and the subtrees that their searches return.
  *
- * <p>A task first widens, if the plan asks for it, by searching its largest subtrees for a slice each. It then searches
+ * <p>A task first widens, if the plan asks for it, by searching its largest subtrees for a slice each, or for a node each
+ * until their estimates are small enough. It then searches
  * its smallest subtrees first. An interrupted search returns siblings at every level, most of them tiny, and each would
  * cost the driver more to handle than the worker to search. So the task reserves part of its budget to close them, and
  * stops between two subtrees.
@@ -59,7 +61,16 @@ final class SliceScheduler {
     }
 
     /** Returns one cover for each input, or nothing if the tree was refuted. Searches at least once. */
-    Optional<List<Cover>> searchInputs(int wideningSliceCount, boolean closesSmallSubtrees) {
+    Optional<List<Cover>> searchInputs(TaskInput input) {
+        while (input.getMaxSubtreeWork() > 0 && canContinue()) {
+            Pending largest = Collections.max(queue, BY_SIZE);
+            boolean isRoot = largest.isInput() && largest.open().getDepth() == 0;
+            if (!isRoot && largest.open().getEstimatedWork() <= input.getMaxSubtreeWork()) {
+                break;
+            }
+            searchPending(largest, 1);
+        }
+        int wideningSliceCount = input.getWideningSliceCount();
         long wideningUnits = (long) (budget.getRemaining() * WIDENING_SHARE);
         for (int slice = 0; slice < wideningSliceCount && canContinue(); slice++) {
             Pending largest = Collections.max(queue, BY_SIZE);
@@ -67,7 +78,7 @@ final class SliceScheduler {
         }
         long stopUnits = Long.MAX_VALUE;
         while (canContinue() && budget.getUsed() < stopUnits) {
-            long reserveUnits = closesSmallSubtrees ? budget.getRemaining() / RESERVE_DIVISOR : 0;
+            long reserveUnits = input.getClosesSmallSubtrees() ? budget.getRemaining() / RESERVE_DIVISOR : 0;
             List<OpenRange> remainder = searchPending(queue.getFirst(), budget.getRemaining() - reserveUnits);
             if (!remainder.isEmpty() && budget.getRemaining() <= reserveUnits) {
                 stopUnits = budget.getUsed() + reserveUnits / STOP_DIVISOR;
@@ -98,11 +109,11 @@ final class SliceScheduler {
         return outcome.get().open();
     }
 
-    /** Sets the size class of each subtree to its height above the deepest one. */
+    /** Sets the size class of each subtree without an estimate to its height above the deepest one. */
     private static List<OpenRange> classifyRanges(List<OpenRange> ranges) {
         int maxDepth = ranges.stream().mapToInt(OpenRange::getDepth).max().orElse(0);
         return ranges.stream()
-                .map(open -> open.withSizeClass(maxDepth - open.getDepth()))
+                .map(open -> open.hasEstimate() ? open : open.withSizeClass(maxDepth - open.getDepth()))
                 .toList();
     }
 
