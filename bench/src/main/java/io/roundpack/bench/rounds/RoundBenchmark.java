@@ -64,6 +64,9 @@ public final class RoundBenchmark implements Callable<Integer> {
     @Option(names = "--stalled-night", paramLabel = "FILE", description = "Plan heuristics for this open VBP night.")
     private @Nullable Path nightFile;
 
+    @Option(names = "--pool-levels", defaultValue = "0", description = "Give that night a model of a pool tree.")
+    private double poolLevelCount;
+
     @Option(names = "--solver-parameter", paramLabel = "NAME=VALUE", description = "For that night.")
     private final List<String> solverParameters = new ArrayList<>();
 
@@ -121,7 +124,7 @@ public final class RoundBenchmark implements Callable<Integer> {
     private Workload createWorkload(long seed) throws IOException {
         double totalUnits = hours * UNITS_PER_HOUR;
         if (nightFile != null) {
-            return new Workload(new StalledNightProblem(nightFile, solverParameters), 0);
+            return new Workload(new StalledNightProblem(nightFile, solverParameters, poolLevelCount), 0);
         }
         if (outputDirectory != null) {
             return new Workload(

@@ -1,15 +1,12 @@
 package io.roundpack.bench.rounds;
 
-import com.google.protobuf.ByteString;
 import io.roundpack.engine.testing.ForwardingProblem;
-import io.roundpack.engine.testing.ForwardingTask;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.packing.ParameterParser;
 import io.roundpack.packing.hints.SearchHints;
-import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.SearchTask;
 import io.roundpack.search.WorkBudget;
@@ -23,37 +20,26 @@ import java.util.List;
 final class StalledNightProblem extends ForwardingProblem {
     private static final long MAX_REAL_STALLED_WORK = 10 * WorkBudget.UNITS_PER_SECOND;
 
-    StalledNightProblem(Path inputFile, List<String> solverParameters) {
+    private final double poolLevelCount;
+
+    /** @param poolLevelCount the depth of a {@link ModelPoolTask model of a pool tree}, or 0 for none */
+    StalledNightProblem(Path inputFile, List<String> solverParameters, double poolLevelCount) {
         super(new PackingProblem(
                 PackingRecords.toRecord(WorkloadReader.readWorkload(inputFile, InputOptions.NONE)
                                 .getInstance())
                         .toBuilder()
                         .setParameters(ParameterParser.parseAssignments(solverParameters).toBuilder()
-                                .addDisabledKinds("pool_tree")
+                                .addAllDisabledKinds(poolLevelCount > 0 ? List.of() : List.of("pool_tree"))
                                 .addDisabledKinds("packing_tree"))
                         .build()));
+        this.poolLevelCount = poolLevelCount;
     }
 
     @Override
     public SearchTask createTask(SearchState state, long seed) {
         SearchTask task = super.createTask(state, seed);
         SearchHints hints = PackingRecords.parseMessage(SearchHints.parser(), state.hints());
-        if (hints.getStalledWork() <= MAX_REAL_STALLED_WORK || hints.hasProof()) {
-            return task;
-        }
-        return new ForwardingTask(task) {
-            private long work;
-
-            @Override
-            public void runHeuristic(ByteString heuristic, WorkBudget budget) {
-                work = budget.getRemaining();
-                budget.charge(work);
-            }
-
-            @Override
-            public ByteString getSummary() {
-                return TaskSummary.newBuilder().setWork(work).build().toByteString();
-            }
-        };
+        boolean isStalled = hints.getStalledWork() > MAX_REAL_STALLED_WORK && !hints.hasProof();
+        return new ModelPoolTask(task, isStalled, hints.getPoolTree(), poolLevelCount);
     }
 }

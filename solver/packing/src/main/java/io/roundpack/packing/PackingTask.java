@@ -7,6 +7,7 @@ import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.node.Incumbent;
 import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.pool.CutProof;
 import io.roundpack.packing.strategy.Strategy;
 import io.roundpack.packing.strategy.TaskContext;
 import io.roundpack.packing.tree.PackingTreeSearch;
@@ -93,8 +94,10 @@ final class PackingTask implements SearchTask {
         if (lastBoundTree == null || !lastBoundTree.tree().equals(tree)) {
             TreeNode node = root.followPath(tree.nodePath());
             BoundCertificate certificate = PackingRecords.parseMessage(BoundCertificate.parser(), tree.definition());
-            lastBoundTree =
-                    new LoadedBoundTree(tree, node, CertificateTrees.createSearcher(node.getProblem(), certificate));
+            CertificateTrees.Searcher searcher = certificate.getPrices().getCutsCount() > 0
+                    ? (part, slice, counterexamples) -> CutProof.searchTree(node.getProblem(), certificate, part, slice)
+                    : CertificateTrees.createSearcher(node.getProblem(), certificate);
+            lastBoundTree = new LoadedBoundTree(tree, node, searcher);
         }
         TreeNode node = lastBoundTree.node();
         return lastBoundTree

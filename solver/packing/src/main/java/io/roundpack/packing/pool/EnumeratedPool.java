@@ -45,13 +45,12 @@ record EnumeratedPool(
             int target,
             WorkBudget budget) {
         PoolPrices prices = PoolPrices.fromArgument(definition.getPrices());
-        CutIndex index = new CutIndex(root.getTypeCount(), prices.cuts(), cut -> true);
         PoolEnumerator.Enumeration enumeration = PoolEnumerator.enumeratePatterns(
                 root,
                 definition.getPrices(),
                 definition.getMinDualValue(),
                 MAX_SIZE,
-                pattern -> index.computePenalty(pattern.toArray(), 0, pattern.size(), prices.penalties()),
+                prices.createPenalties(),
                 pattern -> decisions.stream().allMatch(decision -> decision.admitsPattern(pattern)),
                 budget);
         LpStart start = previous.replacePatterns(enumeration.patterns(), new int[0], budget);

@@ -20,6 +20,9 @@ final class NodeRelaxation {
     /** A node enumerates this share of the core's gap beyond its own, which patterns outside the core may raise. */
     private static final double EXTRA_GAP_SHARE = 0.2;
 
+    /** Outside a wider core, hardly any pattern gets a negative reduced cost. */
+    private static final double MAX_PRICED_CORE_GAP = 0.06;
+
     private static final int MAX_PRICING_COUNT = 4;
     private static final int MAX_ENUMERATION_COUNT = 2;
 
@@ -51,9 +54,10 @@ final class NodeRelaxation {
         lp = solveLp(new LpStart(node.pool, node.selectPatterns(), node.basis));
     }
 
-    static PoolDefinition definePool(PoolLp lp, double gap, PoolRootRecordOrBuilder record) {
+    static PoolDefinition definePool(
+            PoolLp lp, List<PairDecision> decisions, double gap, PoolRootRecordOrBuilder record) {
         return EnumeratedPool.createDefinition(
-                lp.getPrices().toArgument(record.getPricing()),
+                lp.getPrices().toArgument(record.getPricing(), decisions),
                 Math.max(0, gap) + EXTRA_GAP_SHARE * record.getCoreGap());
     }
 
@@ -72,7 +76,7 @@ final class NodeRelaxation {
         while (argument == null
                 && lp.getGap() <= record.getCoreGap()
                 && enumerationCount < (countLevels() > 1 ? MAX_ENUMERATION_COUNT : MAX_LEAF_ENUMERATION_COUNT)) {
-            if (pricingCount++ >= MAX_PRICING_COUNT || confirmPrices()) {
+            if (record.getCoreGap() > MAX_PRICED_CORE_GAP || pricingCount++ >= MAX_PRICING_COUNT || confirmPrices()) {
                 replacePatterns(enumeratePool(lp.getGap()));
                 enumerationCount++;
             }
@@ -92,7 +96,7 @@ final class NodeRelaxation {
     private EnumeratedPool enumeratePool(double gap) {
         WorkBudget slice = new WorkBudget(ENUMERATION_WORK_FACTOR * record.getEnumerationWork() + MIN_ENUMERATION_WORK);
         EnumeratedPool pool = EnumeratedPool.enumeratePool(
-                root, definePool(lp, gap, record), decisions, lp.getStart(), record.getTarget(), slice);
+                root, definePool(lp, decisions, gap, record), decisions, lp.getStart(), record.getTarget(), slice);
         budget.charge(slice.getUsed());
         return pool;
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
 
 /**
  * The solved nodes of a pool tree, counted by the stratum of their parent's gap and of their own. They predict the work
@@ -58,11 +59,11 @@ public final class NodeSamples {
     }
 
     /**
-     * Returns the expected work units of the subtrees whose parents have {@code parentGaps}.
+     * Returns the expected work units of a subtree as a function of its parent's gap.
      *
      * @param samples in the order of {@link #toRecord}
      */
-    public static double estimateWork(PoolRootRecord root, NodeSampleRecord samples, List<Float> parentGaps) {
+    public static DoubleUnaryOperator createEstimator(PoolRootRecord root, NodeSampleRecord samples) {
         // For a node of each stratum, the work of the subtree of one child.
         double[] childWork = new double[MAX_STRATUM + 1];
         double growth = fitGrowth(samples);
@@ -81,11 +82,7 @@ public final class NodeSamples {
             childWork[stratum] = work / count;
             prior = growth * childWork[stratum];
         }
-        double work = 0;
-        for (float parentGap : parentGaps) {
-            work += childWork[findStratum(root, parentGap)];
-        }
-        return work;
+        return parentGap -> childWork[findStratum(root, parentGap)];
     }
 
     /** Counts a node that took {@code work} units. {@code gap} is empty if it has no children. */

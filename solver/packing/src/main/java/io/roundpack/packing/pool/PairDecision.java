@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.packing.node.Pattern;
 
 /** A step of the packing tree, in terms of two root types that have one copy each. */
@@ -9,13 +10,8 @@ public record PairDecision(int firstType, int secondType, boolean isTogether) {
     }
 
     boolean admitsPattern(Pattern pattern) {
-        boolean hasFirst = false;
-        boolean hasSecond = false;
-        for (int index = 0; index < pattern.size(); index++) {
-            hasFirst |= pattern.getType(index) == firstType;
-            hasSecond |= pattern.getType(index) == secondType;
-        }
-        return admitsTypes(hasFirst, hasSecond);
+        int[] types = pattern.toArray();
+        return admitsTypes(Ints.contains(types, firstType), Ints.contains(types, secondType));
     }
 
     private boolean admitsTypes(boolean hasFirst, boolean hasSecond) {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 final class PoolLp {
     private static final int MAX_PRICING_COUNT = 50;
     private static final int MAX_EXCHANGE_COUNT = 3;
+    private static final int CUTS_PER_ROUND = 60;
     private static final int ITERATIONS_PER_ROW = 30;
     private static final long REDUCED_COST_TOLERANCE = PriceVector.HOST_DUAL_VALUE / 500_000;
     private static final double MIN_VALUE = 1e-5;
@@ -101,20 +102,19 @@ final class PoolLp {
                 Arrays.stream(columns).mapToDouble(column -> values[column]).toArray());
     }
 
-    /** Replaces the slack cuts with at most {@code maxCount} violated ones and solves again, unless none is violated. */
-    boolean addCuts(int maxCount, int maxDenominator, WorkBudget budget) {
-        if (!isOptimal || isInfeasible()) {
-            return false;
+    /** Replaces the slack cuts with violated ones and solves again, up to {@code roundCount} times. */
+    void addCuts(int roundCount, int maxDenominator, WorkBudget budget) {
+        for (int round = 0; round < roundCount && isOptimal && !isInfeasible(); round++) {
+            List<RankOneCut> newCuts =
+                    RankOneSeparator.findCuts(pool, computeSolution(), CUTS_PER_ROUND, maxDenominator, budget);
+            if (newCuts.isEmpty()) {
+                return;
+            }
+            Basis basis = getBasis().replaceSlackCuts(newCuts);
+            prices = basis.prices();
+            simplex = createSimplex(basis, new int[0], budget);
+            solveLp(budget);
         }
-        List<RankOneCut> newCuts = RankOneSeparator.findCuts(pool, computeSolution(), maxCount, maxDenominator, budget);
-        if (newCuts.isEmpty()) {
-            return false;
-        }
-        Basis basis = getBasis().replaceSlackCuts(newCuts);
-        prices = basis.prices();
-        simplex = createSimplex(basis, new int[0], budget);
-        solveLp(budget);
-        return true;
     }
 
     void prepareProbes(WorkBudget budget) {

@@ -47,10 +47,6 @@ public final class PoolNode {
                 argument);
     }
 
-    public boolean hasCompletePool() {
-        return argument != null;
-    }
-
     int[] selectPatterns() {
         int[] selected = patterns;
         for (PairDecision decision : decisions.subList(decisions.size() - newDecisionCount, decisions.size())) {

@@ -4,12 +4,15 @@ import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import io.roundpack.packing.node.Pattern;
 import io.roundpack.records.packing.PoolFilter;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.records.packing.SubsetRowCut;
 import io.roundpack.search.WorkBudget;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Integer duals of a pool's LP. Every decision of the pool tree is made with them; docs/pool.md has the argument.
@@ -59,9 +62,19 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
     }
 
     /** Returns {@code template} with about these prices, for the same priced types, and these subset-row cuts. */
-    PriceArgument toArgument(PriceArgument template) {
+    PriceArgument toArgument(PriceArgument template, List<PairDecision> decisions) {
+        long[] rises = new long[prices.length];
+        Arrays.setAll(rises, type -> prices[type] - template.getPrices(type));
+        // The LP fixes only the sum for two merged types. An enumeration ignores the decisions, so it is shortest if
+        // neither rises far.
+        decisions.stream().filter(PairDecision::isTogether).forEach(pair -> {
+            long shift = (rises[pair.firstType()] - rises[pair.secondType()]) / 2;
+            rises[pair.firstType()] -= shift;
+            rises[pair.secondType()] += shift;
+        });
         PriceArgument.Builder argument = template.toBuilder().clearCuts();
-        template.getOrderList().forEach(type -> argument.setPrices(type, Math.max(1, prices[type])));
+        template.getOrderList()
+                .forEach(type -> argument.setPrices(type, Math.max(1, template.getPrices(type) + rises[type])));
         for (int cut = 0; cut < penalties.length; cut++) {
             if (cuts.get(cut).denominator() == 2 && penalties[cut] > 0) {
                 argument.addCuts(SubsetRowCut.newBuilder()
@@ -76,16 +89,28 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
         return Math.round(Math.max(-MAX_PRICE, Math.min(MAX_PRICE, price)) * HOST_DUAL_VALUE);
     }
 
-    /** Evaluates {@code patterns} for placements of them on at most {@code target} hosts. None exists if the gap is negative. */
-    Evaluation evaluatePatterns(PatternPool pool, int[] patterns, int target, WorkBudget budget) {
-        long gap = (long) target * HOST_DUAL_VALUE;
+    /** Returns the dual value of {@code counts} copies of each type, net of penalties. */
+    long computeTotal(int[] counts) {
+        long total = 0;
         for (int type = 0; type < prices.length; type++) {
-            gap = Math.subtractExact(gap, Math.multiplyExact(prices[type], pool.counts[type]));
+            total = Math.addExact(total, Math.multiplyExact(prices[type], counts[type]));
         }
         for (int cut = 0; cut < penalties.length; cut++) {
-            gap = Math.addExact(
-                    gap, Math.multiplyExact(penalties[cut], cuts.get(cut).computeLimit(pool.counts)));
+            total = Math.subtractExact(
+                    total, Math.multiplyExact(penalties[cut], cuts.get(cut).computeLimit(counts)));
         }
+        return total;
+    }
+
+    /** Returns the penalty of a pattern. The function is not thread-safe. */
+    ToLongFunction<Pattern> createPenalties() {
+        CutIndex index = new CutIndex(prices.length, cuts, cut -> true);
+        return pattern -> index.computePenalty(pattern.toArray(), 0, pattern.size(), penalties);
+    }
+
+    /** Evaluates {@code patterns} for placements of them on at most {@code target} hosts. None exists if the gap is negative. */
+    Evaluation evaluatePatterns(PatternPool pool, int[] patterns, int target, WorkBudget budget) {
+        long gap = Math.subtractExact((long) target * HOST_DUAL_VALUE, computeTotal(pool.counts));
         CutIndex index = new CutIndex(prices.length, cuts, cut -> penalties[cut] > 0);
         long[] reducedCosts = new long[patterns.length];
         for (int position = 0; position < patterns.length; position++) {

@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import io.roundpack.packing.bound.RootProver;
 import io.roundpack.packing.hints.PoolRootPart;
@@ -25,7 +26,11 @@ import java.util.stream.IntStream;
 
 /** Solves the root LP with cuts over a core of patterns, and measures the gain per level of the tree below it. */
 public final class PoolRoot {
-    private static final int CORE_SIZE = 80_000;
+    private static final int MIN_CORE_SIZE = 80_000;
+    private static final int MAX_CORE_SIZE = 240_000;
+    /** Where enumerations are slow, a larger core makes nodes enumerate earlier, and so more rarely. */
+    private static final double WORK_PER_CORE_PATTERN = 20_000;
+
     private static final long LP_WORK_PER_TYPE = 1_200_000;
     /** A type with a lower price is left out: it would multiply the patterns and add nothing to the bound. */
     private static final double MIN_PRICE = 1e-4;
@@ -42,7 +47,6 @@ public final class PoolRoot {
 
     private static final double INITIAL_DISCOUNT = 1e-3;
     private static final int CUT_ROUND_COUNT = 12;
-    private static final int CUTS_PER_ROUND = 100;
     /** Sets the effort of the first branching, from which the gain per level is estimated. */
     private static final double ASSUMED_LEVEL_COUNT = 8;
     /** A smaller tree takes less work than scoring all pairs. */
@@ -68,8 +72,8 @@ public final class PoolRoot {
         CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices), random);
         double gap = Math.max(0, target - master.getObjective());
         double coreGap = selectCoreGap(draft, gap + NodeRelaxation.CORE_MARGIN, budget);
+        double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);
         if (coreGap < Math.min(gap, MIN_CORE_GAP)) {
-            double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);
             return result.setNeededBudget(work / ENUMERATION_SHARE).build();
         }
         PriceArgument pricing = draft.toCertificate(target + 1).getPrices();
@@ -78,7 +82,7 @@ public final class PoolRoot {
                 root,
                 pricing,
                 EnumeratedPool.computeMinDualValue(coreGap),
-                CORE_SIZE,
+                (int) Doubles.constrainToRange(work / WORK_PER_CORE_PATTERN, MIN_CORE_SIZE, MAX_CORE_SIZE),
                 pattern -> 0,
                 pattern -> true,
                 budget.createSlice(budget.getRemaining() * 2 / 3));
@@ -94,12 +98,7 @@ public final class PoolRoot {
         LpStart lpStart =
                 new LpStart(pool, IntStream.range(0, pool.size()).toArray(), Basis.createInitial(initialPrices));
         PoolLp lp = new PoolLp(lpStart, target, NodeRelaxation.CORE_MARGIN, budget);
-        int roundCount = 0;
-        while (roundCount < CUT_ROUND_COUNT
-                && !budget.isExhausted()
-                && lp.addCuts(CUTS_PER_ROUND, PoolSolver.MAX_CORE_DENOMINATOR, budget)) {
-            roundCount++;
-        }
+        lp.addCuts(CUT_ROUND_COUNT, PoolSolver.MAX_CORE_DENOMINATOR, budget);
         PoolRootRecord.Builder record = PoolRootRecord.newBuilder()
                 .setTarget(target)
                 .setPricing(pricing)
@@ -107,6 +106,9 @@ public final class PoolRoot {
                         NodeRelaxation.CORE_MARGIN, 1 - (double) core.minDualValue() / PriceVector.HOST_DUAL_VALUE))
                 .setEnumerationWork(enumerationWork)
                 .setGap(lp.getGap());
+        if (part.getPartCount() == 0) {
+            return result.setRoot(record.setDuals(lp.getPrices().toFilter())).build();
+        }
         if (part.getPartIndex() == 0) {
             addStart(root, lp, record, budget);
         }
@@ -148,7 +150,7 @@ public final class PoolRoot {
         if (growth * lp.patterns.length < EnumeratedPool.MAX_SIZE) {
             PoolArgument argument = EnumeratedPool.enumeratePool(
                             root,
-                            NodeRelaxation.definePool(lp, lp.getGap(), record),
+                            NodeRelaxation.definePool(lp, List.of(), lp.getGap(), record),
                             List.of(),
                             start,
                             record.getTarget(),

@@ -31,7 +31,6 @@ public final class PoolSolver {
     private static final int MAX_DENOMINATOR = 3;
     private static final double MIN_DEEP_LEVEL_COUNT = 5;
     private static final int MAX_DEEP_DENOMINATOR = 5;
-    private static final int CUTS_PER_ROUND = 60;
 
     public sealed interface Outcome {}
 
@@ -120,9 +119,7 @@ public final class PoolSolver {
         int roundCount = (int) Math.min(
                 MAX_CUT_ROUND_COUNT,
                 Math.ceil((relaxation.countLevels() - MIN_CUT_LEVEL_COUNT) / LEVELS_PER_CUT_ROUND));
-        while (roundCount > 0 && relaxation.lp.addCuts(CUTS_PER_ROUND, maxDenominator, budget)) {
-            roundCount--;
-        }
+        relaxation.lp.addCuts(roundCount, maxDenominator, budget);
     }
 
     private static PoolArgument addFilter(PoolArgument argument, PoolLp lp) {

@@ -1,8 +1,7 @@
 package io.roundpack.packing.pool;
 
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import io.roundpack.packing.hints.PoolRootRecord;
@@ -11,33 +10,22 @@ import io.roundpack.packing.node.PackingNode;
 import io.roundpack.records.packing.PoolArgument;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the start of the root from its record, once in each process: enumerating its pool takes up to seconds. The
  * result is a function of the record, and no task is charged for it, so the cache changes no task's output.
  */
 final class RootNodes {
-    private static final LoadingCache<PackingNode, RootNodes> CACHES =
-            CacheBuilder.newBuilder().weakKeys().softValues().build(CacheLoader.from(RootNodes::new));
+    private record Key(PackingNode root, PoolRootRecord record) {}
 
-    private @Nullable PoolRootRecord latestRecord;
-    private @Nullable PoolNode latestNode;
+    private static final Cache<Key, PoolNode> NODES =
+            CacheBuilder.newBuilder().softValues().build();
 
     private RootNodes() {}
 
     static PoolNode getRootNode(PackingNode root, PoolRootRecord record) {
-        return CACHES.getUnchecked(root).getOrCreateNode(root, record);
-    }
-
-    private synchronized PoolNode getOrCreateNode(PackingNode root, PoolRootRecord record) {
-        if (latestNode == null || !Objects.equals(record, latestRecord)) {
-            latestNode = createNode(root, record);
-            latestRecord = record;
-        }
-        return latestNode;
+        return NODES.asMap().computeIfAbsent(new Key(root, record), key -> createNode(root, record));
     }
 
     private static PoolNode createNode(PackingNode root, PoolRootRecord record) {

@@ -19,7 +19,7 @@ public final class DualSimplex {
     }
 
     private final LinearProgram program;
-    private final SparseSteps dotProducts;
+    private final ColumnProducts dotProducts;
     private final int rowCount;
     private final double[] upperBounds;
     /** The program's costs, shifted within the tolerance so that no step of the duals is negative. */
@@ -51,20 +51,20 @@ public final class DualSimplex {
     /** Starts from {@code basis}, or from the unit columns if that is singular. Takes ownership of the arrays. */
     public DualSimplex(LinearProgram program, int[] basis, double[] weights, WorkBudget budget) {
         this.program = program;
-        dotProducts = program.columns().toDotProducts();
+        dotProducts = new ColumnProducts(program);
         this.basis = basis;
         this.weights = weights;
         rowCount = basis.length;
         upperBounds = program.upperBounds().clone();
         costs = program.costs().clone();
-        basicValues = DenseVectors.createVector(rowCount);
-        duals = DenseVectors.createVector(rowCount);
+        basicValues = createRowVector();
+        duals = createRowVector();
         reducedCosts = new double[upperBounds.length];
         directions = new byte[upperBounds.length];
         updates = new BasisUpdates();
-        inputs = new double[][] {DenseVectors.createVector(rowCount), DenseVectors.createVector(rowCount)};
-        inverseRow = DenseVectors.createVector(rowCount);
-        weightTerms = DenseVectors.createVector(rowCount);
+        inputs = new double[][] {createRowVector(), createRowVector()};
+        inverseRow = createRowVector();
+        weightTerms = createRowVector();
         pivotRow = new double[upperBounds.length];
         candidates = new int[upperBounds.length + 1];
         factors = factorizeBasis(budget);
@@ -199,6 +199,10 @@ public final class DualSimplex {
         return true;
     }
 
+    private double[] createRowVector() {
+        return DenseVectors.createVector(rowCount + 1);
+    }
+
     private int selectLeavingPosition() {
         int best = -1;
         double bestScore = 0;
@@ -217,7 +221,7 @@ public final class DualSimplex {
 
     /** Fills {@link #pivotRow}, and returns the largest pivot among the columns that block the step first, or -1. */
     private int selectEnteringColumn() {
-        computeDotProducts(inverseRow);
+        dotProducts.computeProducts(inverseRow, pivotRow);
         int candidateCount = 0;
         double maxStep = Double.MAX_VALUE;
         for (int column = 0; column < pivotRow.length; column++) {
@@ -238,12 +242,6 @@ public final class DualSimplex {
             }
         }
         return best;
-    }
-
-    /** Fills {@link #pivotRow} with the product of each column and {@code rowValues}. */
-    private void computeDotProducts(double[] rowValues) {
-        Arrays.fill(pivotRow, 0);
-        dotProducts.addProduct(rowValues, pivotRow);
     }
 
     private void updateWeights(int position, double[] column, double sign) {
@@ -274,7 +272,7 @@ public final class DualSimplex {
             inputs[0][position] = costs[basis[position]];
         }
         factors.solveTransposedSystem(inputs[0], duals);
-        computeDotProducts(duals);
+        dotProducts.computeProducts(duals, pivotRow);
         for (int column = 0; column < directions.length; column++) {
             reducedCosts[column] = costs[column] - pivotRow[column];
             double threshold = (directions[column] < 0 ? 10 : -10) * DUAL_TOLERANCE;
@@ -299,7 +297,7 @@ public final class DualSimplex {
     private double[] solveColumn(int column) {
         Arrays.fill(inputs[0], 0);
         program.columns().addMultipleTo(inputs[0], column, 1);
-        double[] solution = DenseVectors.createVector(rowCount);
+        double[] solution = createRowVector();
         solveSystems(solution);
         return solution;
     }

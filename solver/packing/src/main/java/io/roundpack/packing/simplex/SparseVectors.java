@@ -33,17 +33,6 @@ public final class SparseVectors {
         return entryCount;
     }
 
-    /** Returns the matrix whose product with a dense vector holds the dot product of each vector. */
-    SparseSteps toDotProducts() {
-        SparseSteps steps = new SparseSteps();
-        for (int vector = 0; vector < vectorCount; vector++) {
-            for (int entry = starts[vector]; entry < starts[vector + 1]; entry++) {
-                steps.addStep(vector, indexes[entry], values[entry]);
-            }
-        }
-        return steps;
-    }
-
     void addMultipleTo(double[] dense, int vector, double factor) {
         for (int entry = starts[vector], end = starts[vector + 1]; entry < end; entry++) {
             dense[indexes[entry]] += factor * values[entry];

@@ -91,6 +91,11 @@ public final class RoundDraft {
         minMainTaskShare = share;
     }
 
+    /** Keeps the later kinds from using {@code slotCount} slots. */
+    public void addIdleSlots(int slotCount) {
+        heuristicSlotCount += slotCount;
+    }
+
     public void addBoundTreeSlots(int slotCount) {
         boundTreeSlotCount += slotCount;
     }
@@ -99,7 +104,7 @@ public final class RoundDraft {
         return input.getKindCase().name().toLowerCase(Locale.ROOT);
     }
 
-    int countSlots() {
+    public int countSlots() {
         return heuristicSlotCount + mainTreeSlotCount + boundTreeSlotCount;
     }
 

@@ -115,9 +115,6 @@ public final class SlotAllocator {
      */
     private static RoundDraft createRound(PlanningContext context, List<TaskKind> kinds) {
         long budget = selectBudget(context, kinds);
-        if (countSpeculativeSlots(context) == context.limits().slotCount()) {
-            return new RoundDraft(budget, budget);
-        }
         long taskBudget = Math.max(
                 context.scaleBudget(context.parameters().getMaxBudget()),
                 context.limits().minBudget());
@@ -125,6 +122,7 @@ public final class SlotAllocator {
             return new RoundDraft(budget, taskBudget);
         }
         return context.parameters().getUseAllWorkers()
+                        && countSpeculativeSlots(context) < context.limits().slotCount()
                 ? new RoundDraft(Math.max(budget, TASKS_PER_FULL_ROUND * taskBudget), taskBudget)
                 : new RoundDraft(budget, budget);
     }

@@ -1,6 +1,7 @@
 package io.roundpack.packing.tasks;
 
 import com.google.common.primitives.Ints;
+import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.Phase;
 import io.roundpack.packing.hints.PoolRootPart;
 import io.roundpack.packing.hints.PoolRootRecord;
@@ -8,6 +9,7 @@ import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.pool.CutProof;
 import io.roundpack.packing.pool.NodeSamples;
 import io.roundpack.packing.pool.OpenGaps;
 import io.roundpack.packing.pool.PoolRoot;
@@ -22,29 +24,26 @@ import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.TreeProgress;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleUnaryOperator;
 
 /**
  * Finds or excludes a placement on one host fewer than the incumbent, where the LP is just below that count. One round
  * solves the root and scores its pairs, two more split it for a large cluster, and the later ones search the packing tree over pattern pools. See docs/pool-tree.md.
  */
 final class PoolTreeTasks implements TaskKind {
-    /**
-     * Each task returns several subtrees, and each of those starts again from the root's basis. So a slot has few tasks,
-     * unless the round would wait for the last of many slots.
-     */
-    private static final double MAX_MIN_TASK_SHARE = 0.33;
+    /** The budget for the LP of a subtree from the root's basis, without an enumeration. */
+    private static final double START_BUDGET = 0.3;
+    /** A task uses about half of its budget, so a round with this multiple of the remaining work should end the tree. */
+    private static final double ESTIMATE_MARGIN = 2.5;
+    /** A round is this many times as long as the start of a subtree, at least. */
+    private static final int MIN_ROUND_START_COUNT = 3;
 
-    private static final double MIN_TASK_SHARE_TIMES_SLOTS = 3;
-    /** The least budget of a task, besides its enumerations. */
-    private static final double MIN_TASK_BUDGET = 1;
-
+    private static final double MIN_ROUND_BUDGET = 2;
     /** Rounds are short until each slot has this many subtrees, which its shorter tasks need. */
     private static final int MIN_SUBTREES_PER_SLOT = 2;
-
     /** Fewer slots fill as fast by the ordinary rounds. */
     private static final int MIN_SPLIT_TASK_COUNT = 4;
     /** Each task plans two subtrees, unless its path ends early. */
@@ -55,6 +54,8 @@ final class PoolTreeTasks implements TaskKind {
     /** With a larger gap the root waits longer, because a dive is then more likely to find a placement. */
     private static final double MAX_UNDELAYED_GAP = 0.2;
 
+    /** The most that the root's cuts are expected to raise the LP, in hosts. */
+    private static final double MAX_CUT_GAIN = 0.07;
     /** Any tree goes on slowly, so that every instance is proven in the end. */
     private static final double MIN_WEIGHT = 0.02;
 
@@ -111,13 +112,18 @@ final class PoolTreeTasks implements TaskKind {
         if (computeWeight(context) < 1) {
             return 0;
         }
-        // Each task first solves the LP of its subtree from the root's basis, so rounds are long unless slots would
-        // idle.
         int slotCount = context.limits().slotCount();
-        long longBudget = context.scaleBudget(parameters.getPoolTreeBudget());
-        return context.frontier().mainSubtreeCount() < (long) MIN_SUBTREES_PER_SLOT * slotCount
-                ? longBudget / 8
-                : (long) Math.max(longBudget / 8.0, Math.min(longBudget, estimateWork(context) / slotCount));
+        double minBudget =
+                Math.max(context.scaleBudget(MIN_ROUND_BUDGET), MIN_ROUND_START_COUNT * computeStartWork(context));
+        double maxBudget = context.frontier().mainSubtreeCount() < (long) MIN_SUBTREES_PER_SLOT * slotCount
+                ? 0
+                : context.scaleBudget(parameters.getPoolTreeBudget());
+        return (long) Math.max(minBudget, Math.min(maxBudget, ESTIMATE_MARGIN * estimateWork(context) / slotCount));
+    }
+
+    private static double computeStartWork(PlanningContext context) {
+        PoolRootRecord root = context.hints().getPoolTree().getRoot();
+        return context.scaleBudget(START_BUDGET) + (root.hasDefinition() ? 0 : root.getEnumerationWork());
     }
 
     @Override
@@ -125,9 +131,10 @@ final class PoolTreeTasks implements TaskKind {
         PoolTreeRecord tree = context.hints().getPoolTree();
         if (!tree.hasRoot()) {
             int partCount = Ints.constrainToRange(slotCount / SLOTS_PER_ROOT_TASK, 1, MAX_ROOT_TASK_COUNT);
-            addParts(context, partCount, computeRootBudget(context), round);
+            addParts(context, aimsAtBound(context) ? 0 : partCount, computeRootBudget(context), round);
             return;
         }
+        int endSlotCount = round.countSlots() + slotCount;
         boolean isUnsplit = tree.getUsedWork() == 0 && context.frontier().mainSubtreeCount() == 1;
         long splitBudget = context.scaleBudget(SPLIT_BUDGET);
         int splitTaskCount = (int) Math.min(SPLIT_TASKS_PER_SLOT * slotCount, estimateWork(tree) / (2 * splitBudget));
@@ -137,16 +144,16 @@ final class PoolTreeTasks implements TaskKind {
             addParts(context, splitTaskCount, splitBudget, round);
         } else {
             round.addTreeSlots(context, slotCount);
-            double startWork = context.scaleBudget(MIN_TASK_BUDGET)
-                    + (tree.getRoot().hasDefinition() ? 0 : tree.getRoot().getEnumerationWork());
-            round.setMinMainTaskShare(Math.min(
-                    MAX_MIN_TASK_SHARE,
-                    Math.max(MIN_TASK_SHARE_TIMES_SLOTS / slotCount, startWork / round.getBudget())));
+            round.setMinMainTaskShare(Math.min(1, computeStartWork(context) / round.getBudget()));
+        }
+        // A tree within reach decides the instance, so heuristics do not fill the slots that it cannot use yet.
+        if (isWithinReach(context) && !context.parameters().getUseAllWorkers()) {
+            round.addIdleSlots(endSlotCount - round.countSlots());
         }
     }
 
     private static void addParts(PlanningContext context, int partCount, long minBudget, RoundDraft round) {
-        for (int partIndex = 0; partIndex < partCount; partIndex++) {
+        for (int partIndex = 0; partIndex < Math.max(1, partCount); partIndex++) {
             PoolRootPart.Builder part = PoolRootPart.newBuilder()
                     .setTarget(context.getHostCount() - 1)
                     .setPartIndex(partIndex)
@@ -163,10 +170,15 @@ final class PoolTreeTasks implements TaskKind {
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         PoolTreeRecord tree = task.getHints().getPoolTree();
-        task.summary.setPoolTree(
-                tree.hasRoot()
-                        ? PlannedSplits.planPath(task.root, tree, input.getPoolTree(), budget)
-                        : PoolRoot.solveRoot(task.root, task.getRootStart(), input.getPoolTree(), task.random, budget));
+        PoolRootPart part = input.getPoolTree();
+        PoolTreeRecord result = tree.hasRoot()
+                ? PlannedSplits.planPath(task.root, tree, part, budget)
+                : PoolRoot.solveRoot(task.root, task.getRootStart(), part, task.random, budget);
+        task.summary.setPoolTree(result);
+        if (part.getPartCount() == 0 && result.hasRoot()) {
+            CutProof.createCertificate(task.root, result.getRoot(), budget)
+                    .ifPresent(certificate -> task.reportProposal(new Proposal(certificate, 0, false)));
+        }
     }
 
     @Override
@@ -248,7 +260,8 @@ final class PoolTreeTasks implements TaskKind {
         SolverParameters parameters = context.parameters();
         PackingNode root = context.root();
         PoolTreeRecord tree = context.hints().getPoolTree();
-        double gap = context.getHostCount() - 1 - context.getLpEstimate();
+        double gap = (aimsAtBound(context) ? context.state().lowerBound() : context.getHostCount() - 1)
+                - context.getLpEstimate();
         // An attempt can fail because the root LP is still rough, so it is repeated ever more rarely.
         double dueRound = tree.getAttemptedTarget() == 0
                 ? parameters.getPoolRootDelay() * Math.max(1, StrictMath.pow(Math.min(1, gap) / MAX_UNDELAYED_GAP, 2))
@@ -264,6 +277,12 @@ final class PoolTreeTasks implements TaskKind {
                 && root.getTypeCount() > parameters.getMaxSmallTypeCount()
                 && root.getTypeCount() <= MAX_TYPE_COUNT
                 && singleTypeCount >= parameters.getMinPoolSingleTypeShare() * root.getTypeCount();
+    }
+
+    /** Returns whether the incumbent is too far above the bound for a tree, while the root's cuts may raise that bound. */
+    private static boolean aimsAtBound(PlanningContext context) {
+        int lowerBound = context.state().lowerBound();
+        return context.getHostCount() > lowerBound + 1 && Math.abs(lowerBound - context.getLpEstimate()) < MAX_CUT_GAIN;
     }
 
     /** Where enumerations are slow, only a large cluster can close the tree, and only if the gap is small. */
@@ -283,10 +302,11 @@ final class PoolTreeTasks implements TaskKind {
     }
 
     private static double estimateWork(PoolTreeRecord tree) {
-        List<Float> gaps = tree.getOpenGaps().getGapsList();
-        return NodeSamples.estimateWork(
-                tree.getRoot(),
-                tree.getSamples(),
-                gaps.isEmpty() ? Collections.nCopies(2, (float) tree.getRoot().getGap()) : gaps);
+        DoubleUnaryOperator estimator = NodeSamples.createEstimator(tree.getRoot(), tree.getSamples());
+        return tree.getOpenGaps().getGapsCount() == 0
+                ? 2 * estimator.applyAsDouble(tree.getRoot().getGap())
+                : tree.getOpenGaps().getGapsList().stream()
+                        .map(estimator::applyAsDouble)
+                        .reduce(0.0, Double::sum);
     }
 }

@@ -127,7 +127,7 @@ public final class PackingTreeSearch {
         final List<BoundTree> boundTrees = new ArrayList<>();
         private final WorkBudget budget;
         private final CertificateSink certificates;
-        /** Beyond the budget, small subtrees of the pool tree go on up to this much work. */
+        /** Beyond the budget, a subtree of the pool tree goes on if it should close within this much work. */
         private final long maxUsedWork;
 
         Traversal(OpenSubtree input, WorkBudget budget, CertificateSink certificates) {
@@ -149,9 +149,8 @@ public final class PackingTreeSearch {
             if (stack.isEmpty() || !budget.isExhausted()) {
                 return !stack.isEmpty();
             }
-            return pool != null
-                    && budget.getUsed() < maxUsedWork
-                    && pool.isSmallSubtree(stack.getFirst().subtree().path());
+            double work = stack.getFirst().estimatedWork();
+            return work > 0 && work < maxUsedWork - budget.getUsed();
         }
 
         void visitNode(OpenSubtree open) {
@@ -196,7 +195,7 @@ public final class PackingTreeSearch {
                 for (int childIndex : new int[] {TypePair.APART, TypePair.TOGETHER}) {
                     List<Step> childPath = pair.get().extendPath(path, childIndex);
                     if (!pushPlannedLeaves(brancher, childPath)) {
-                        stack.push(new OpenSubtree(Subtree.ofNode(childPath), 0));
+                        pushNode(childPath);
                     }
                 }
             }
@@ -275,8 +274,12 @@ public final class PackingTreeSearch {
 
         private void pushChildren(List<Step> parentPath, TypePair pair) {
             for (int childIndex : new int[] {TypePair.APART, TypePair.TOGETHER}) {
-                stack.push(new OpenSubtree(Subtree.ofNode(pair.extendPath(parentPath, childIndex)), 0));
+                pushNode(pair.extendPath(parentPath, childIndex));
             }
+        }
+
+        private void pushNode(List<Step> path) {
+            stack.push(new OpenSubtree(Subtree.ofNode(path), 0, pool == null ? 0 : pool.estimateWork(path)));
         }
     }
 }

@@ -17,25 +17,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.DoubleUnaryOperator;
 
 /** Runs the {@link PoolSolver} on nodes of the packing tree, whose steps it translates by the markers of docs/pool.md. */
 final class PoolBrancher {
     private static final int NO_MARKER = -1;
-    /** Another task would first solve the subtree's LP from the root's basis, at about the cost of this many levels. */
-    private static final double MAX_SMALL_LEVEL_COUNT = 4;
-
-    /** The start of an open node whose parent this task has solved. */
-    private record Start(PoolNode node, double parentGap) {}
 
     private final int rootTypeCount;
-    private final double maxSmallGap;
     private final PoolSolver solver;
-    private final Map<List<Step>, Start> startsByPath = new HashMap<>();
+    /** The starts of the open nodes whose parents this task has solved. */
+    private final Map<List<Step>, PoolNode> startsByPath = new HashMap<>();
+
     private final OpenGaps gapChanges = new OpenGaps();
     private final PoolRootRecord rootRecord;
     private final OpenGaps committedGaps;
     private final Map<Long, PlannedSplit> splitsByNode = new HashMap<>();
     private final NodeSamples samples = new NodeSamples();
+    private final DoubleUnaryOperator estimator;
     private double usedWork;
 
     PoolBrancher(PackingNode root, PoolTreeRecord record) {
@@ -43,9 +41,7 @@ final class PoolBrancher {
         rootRecord = record.getRoot();
         record.getSplitsList().forEach(split -> splitsByNode.put(split.getNode(), split));
         committedGaps = OpenGaps.fromRecord(record.getOpenGaps());
-        // Without the root's pool, that task would enumerate one too.
-        maxSmallGap = (MAX_SMALL_LEVEL_COUNT + (record.getRoot().hasDefinition() ? 0 : 1))
-                * record.getRoot().getLevelGain();
+        estimator = NodeSamples.createEstimator(rootRecord, record.getSamples());
         solver = new PoolSolver(root, record.getRoot(), record.getPseudoCosts());
     }
 
@@ -63,33 +59,28 @@ final class PoolBrancher {
                 .build();
     }
 
-    /** Returns whether the open node at {@code path} is cheaper to search now than to return. */
-    boolean isSmallSubtree(List<Step> path) {
-        Start start = startsByPath.get(path);
-        return start != null && start.node().hasCompletePool() && start.parentGap() < maxSmallGap;
+    /** Returns the expected work units of the subtree at {@code path}, or 0 if this task has not opened it. */
+    double estimateWork(List<Step> path) {
+        return gapChanges.findGap(path).map(estimator::applyAsDouble).orElse(0.0);
     }
 
     PoolSolver.Outcome solveNode(List<Step> path, WorkBudget budget) {
+        Optional<Double> parentGap = gapChanges.findGap(path).or(() -> committedGaps.findGap(path));
         gapChanges.removeNode(path);
-        Start start = startsByPath.remove(path);
         long initialWork = budget.getUsed();
-        PoolSolver.Outcome outcome = solver.solveNode(start != null ? start.node() : followPath(path), budget);
+        PoolSolver.Outcome outcome = solver.solveNode(takeStart(path), budget);
         long work = budget.getUsed() - initialWork;
         usedWork += (double) work;
         OptionalDouble gap = outcome instanceof PoolSolver.Branched branched
                 ? OptionalDouble.of(branched.gap())
                 : OptionalDouble.empty();
-        Optional.ofNullable(start)
-                .map(Start::parentGap)
-                .or(() -> committedGaps.findGap(path))
-                .ifPresent(parentGap -> samples.addNode(rootRecord, parentGap, gap, work));
+        parentGap.ifPresent(known -> samples.addNode(rootRecord, known, gap, work));
         return outcome;
     }
 
     /** Selects the node's pair in about {@code work} units. */
     PoolSolver.Outcome splitNode(List<Step> path, long work, WorkBudget budget) {
-        Start start = startsByPath.remove(path);
-        return solver.splitNode(start != null ? start.node() : followPath(path), work, budget);
+        return solver.splitNode(takeStart(path), work, budget);
     }
 
     /** Returns the pair that {@link PlannedSplits} chose for the node, if any, and then counts its children as open. */
@@ -105,7 +96,11 @@ final class PoolBrancher {
         return Optional.of(pair);
     }
 
-    private PoolNode followPath(List<Step> path) {
+    private PoolNode takeStart(List<Step> path) {
+        PoolNode start = startsByPath.remove(path);
+        if (start != null) {
+            return start;
+        }
         List<Integer> markers = computeMarkers(path);
         List<PairDecision> decisions = path.stream()
                 .map(step -> toDecision(step, markers))
@@ -130,7 +125,7 @@ final class PoolBrancher {
             PairDecision decision = toDecision(pair.toStep(childIndex), markers);
             PoolNode child = decision.isTogether() ? branched.together() : branched.apart();
             List<Step> childPath = pair.extendPath(path, childIndex);
-            startsByPath.put(childPath, new Start(child.addDecisions(List.of(decision)), branched.gap()));
+            startsByPath.put(childPath, child.addDecisions(List.of(decision)));
             gapChanges.addNode(childPath, branched.gap());
         }
     }

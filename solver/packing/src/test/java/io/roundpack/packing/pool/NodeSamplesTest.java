@@ -28,7 +28,9 @@ class NodeSamplesTest {
         Deque<Float> openGaps = new ArrayDeque<>();
         long remainingCount = nodeCount - searchTree(root, nodeCount / 5, samples, openGaps);
 
-        double work = NodeSamples.estimateWork(root, samples.toRecord(), List.copyOf(openGaps));
+        double work = openGaps.stream()
+                .mapToDouble(NodeSamples.createEstimator(root, samples.toRecord())::applyAsDouble)
+                .sum();
 
         assertThat(work / (double) (NODE_WORK * remainingCount)).isBetween(1 / 3.0, 3.0);
     }
@@ -51,7 +53,8 @@ class NodeSamplesTest {
     @Test
     void estimateIsPositiveAndFiniteForAnyGap() {
         for (float gap : new float[] {-1, 0, 0.5f}) {
-            assertThat(NodeSamples.estimateWork(createRoot(1e-9), NodeSampleRecord.getDefaultInstance(), List.of(gap)))
+            assertThat(NodeSamples.createEstimator(createRoot(1e-9), NodeSampleRecord.getDefaultInstance())
+                            .applyAsDouble(gap))
                     .isPositive()
                     .isFinite();
         }

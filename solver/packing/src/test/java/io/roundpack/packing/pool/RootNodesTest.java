@@ -14,7 +14,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class RootNodesTest {
-    /** The record is a hint, and a process caches the node of the last one. */
+    /** The record is a hint, and a process caches the node of each. */
     @Test
     void poolIsCompleteOnlyForATargetThatItsDefinitionCovers() {
         long[][] demands = new long[12][];
@@ -26,9 +26,8 @@ class RootNodesTest {
                         root, WarmStart.createCold(root), part, new SeededRandom(1), new WorkBudget(Long.MAX_VALUE / 4))
                 .getRoot();
 
-        assertThat(RootNodes.getRootNode(root, record).hasCompletePool()).isTrue();
-        assertThat(RootNodes.getRootNode(root, record.toBuilder().setTarget(4).build())
-                        .hasCompletePool())
-                .isFalse();
+        assertThat(RootNodes.getRootNode(root, record).argument).isNotNull();
+        assertThat(RootNodes.getRootNode(root, record.toBuilder().setTarget(4).build()).argument)
+                .isNull();
     }
 }

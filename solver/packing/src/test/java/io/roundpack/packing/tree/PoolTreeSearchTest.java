@@ -15,8 +15,10 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.node.VolumeBound;
+import io.roundpack.packing.pool.CutProof;
 import io.roundpack.packing.pool.PoolRoot;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.CertificateSink;
 import io.roundpack.search.MainTreeResult;
 import io.roundpack.search.OpenSubtree;
@@ -31,6 +33,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,30 @@ class PoolTreeSearchTest {
             }
         }
         assertThat(innerCertificateCount).isGreaterThan(20);
+        assertThat(cutCertificateCount).isGreaterThan(10);
+    }
+
+    @Test
+    void cutsProveNoBoundAboveTheOptimum() {
+        for (int seed = 0; seed < INSTANCE_COUNT / 3; seed++) {
+            SeededRandom random = new SeededRandom(seed);
+            PackingNode root = new RootTypes(createInstance(random)).getNode();
+            int optimum = computeOptimum(root);
+            WorkBudget budget = new WorkBudget(Long.MAX_VALUE / 4);
+            PoolRootPart part = PoolRootPart.newBuilder().setTarget(optimum + 1).build();
+            PoolTreeRecord tree = PoolRoot.solveRoot(root, WarmStart.createCold(root), part, random, budget);
+
+            Optional<BoundCertificate> certificate = CutProof.createCertificate(root, tree.getRoot(), budget);
+
+            if (certificate.isPresent()) {
+                assertThat(certificate.get().getBound()).as("seed %d", seed).isLessThanOrEqualTo(optimum);
+                BoundCertificate forged =
+                        certificate.get().toBuilder().setBound(optimum + 1).build();
+                assertThat(CutProof.searchTree(root, forged, Subtree.ROOT, budget))
+                        .isInstanceOf(BoundTreeResult.Refuted.class);
+                cutCertificateCount += forged.getPrices().getCutsCount() > 0 ? 1 : 0;
+            }
+        }
         assertThat(cutCertificateCount).isGreaterThan(10);
     }
 

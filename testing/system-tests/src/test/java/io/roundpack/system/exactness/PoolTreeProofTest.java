@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -54,20 +55,47 @@ class PoolTreeProofTest {
         assertThat(rounds).anyMatch(round -> round.taskCount() == 1 && round.openSubtreeCount() >= 12);
     }
 
-    /** Adds the certificates of the proof to {@code stream}. */
+    /** Four triples, of which only two VMs of one triple can share a host: the LP needs 6 hosts, and a placement 8. */
+    @Test
+    void cutsRaiseABoundThatIsTwoHostsBelowTheIncumbent() throws Exception {
+        long[][] demands = new long[12][];
+        int[][] groups = new int[demands.length][];
+        Arrays.setAll(demands, item -> new long[] {35 + item});
+        Arrays.setAll(
+                groups,
+                item -> IntStream.range(0, demands.length)
+                        .filter(other -> other / 3 != item / 3)
+                        .map(other -> Math.min(item, other) * demands.length + Math.max(item, other))
+                        .toArray());
+        List<NodeCertificate> stream = new ArrayList<>();
+
+        List<RoundReport> rounds = solveAndVerify(new Instance(new long[] {100}, demands, groups), 0.5, 1, 1, stream);
+
+        assertThat(rounds).extracting(RoundReport::lowerBound).contains(6).endsWith(8);
+        assertThat(stream).as("certificates of the packing tree").isEmpty();
+    }
+
     private static List<RoundReport> solveAndVerify(int seed, int slotCount, List<NodeCertificate> stream)
             throws Exception {
-        List<RoundReport> rounds = new ArrayList<>();
         Random random = new Random(seed);
         long[][] demands = new long[110][];
         Arrays.setAll(demands, item -> random.longs(5, 100, 501).toArray());
-        ProblemRecord problem =
-                PackingRecords.toRecord(new Instance(new long[] {1000, 1000, 1000, 1000, 1000}, demands)).toBuilder()
-                        .setParameters(SolverMode.POOL_TREE.getParameters().toBuilder()
-                                .setMaxBudget(1)
-                                .setPoolRootBudget(2)
-                                .setPoolTreeBudget(1))
-                        .build();
+        return solveAndVerify(
+                new Instance(new long[] {1000, 1000, 1000, 1000, 1000}, demands), 100, seed, slotCount, stream);
+    }
+
+    /** Adds the certificates of the proof to {@code stream}. */
+    private static List<RoundReport> solveAndVerify(
+            Instance instance, double maxPoolGap, int seed, int slotCount, List<NodeCertificate> stream)
+            throws Exception {
+        List<RoundReport> rounds = new ArrayList<>();
+        ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
+                .setParameters(SolverMode.POOL_TREE.getParameters().toBuilder()
+                        .setMaxBudget(1)
+                        .setMaxPoolGap(maxPoolGap)
+                        .setPoolRootBudget(2)
+                        .setPoolTreeBudget(1))
+                .build();
         SearchTaskFunction function = new SearchTaskFunction("test", PackingProblem::parse);
         InMemoryRunStore store = new InMemoryRunStore();
         PlanningOptions planning = PlanningOptions.DEFAULT;
