@@ -71,7 +71,7 @@ public final class ProofTasks {
 
     private Iterator<ProofTask> iterateTasks() {
         return Iterators.filter(
-                run.iterateProofTasks(SolverCountTree::new),
+                run.iterateProofTasks(),
                 task -> !task.hasClosingTask()
                         || !skippedParentRounds.contains(
                                 task.getClosingTask().getParent().getRound()));

@@ -20,11 +20,6 @@ public final class SolverCountTree implements CountTreeProducer {
     }
 
     @Override
-    public List<List<StepRecord>> splitRoot(int pathCount) {
-        return tree.splitRoot(pathCount).stream().map(TreeRecords::encodePath).toList();
-    }
-
-    @Override
     public void writeProof(List<StepRecord> path, Consumer<CountProofStep> sink) {
         tree.writeProof(TreeRecords.decodePath(path), sink);
     }

@@ -2,18 +2,27 @@ package io.roundpack.packing.count;
 
 import org.jspecify.annotations.Nullable;
 
-/** Selects a fractional count by pseudo-costs, which strong branching initializes. See journal/count-tree.md. */
+/** Selects a fractional count by strong branching on the most promising ones. See journal/count-tree.md. */
 final class BranchSelector {
-    private static final int MAX_TRIAL_COUNT = 12;
+    /** The most candidates that strong branching tries among those without pseudo-costs, and among the others. */
+    private static final int MAX_NEW_TRIAL_COUNT = 12;
+
+    private static final int MAX_KNOWN_TRIAL_COUNT = 8;
     private static final int MAX_TRIAL_ITERATION_COUNT = 6;
 
     /** Keeps a child that gains nothing from hiding the gain of its sibling. A share of the distance to the cutoff. */
     private static final double MIN_GAIN_SHARE = 0.003;
 
     private static final double MIN_DISTANCE = 0.05;
+    private static final double MIN_GAP = 1e-9;
 
-    /** A branching, and the fractional part of the count that it splits. */
-    record Choice(Branching branching, double fraction) {}
+    /**
+     * A branching of one node.
+     *
+     * @param fraction the fractional part of the count that it splits
+     * @param gap the distance from the node's objective to the cutoff
+     */
+    record Choice(Branching branching, double fraction, double gap) {}
 
     private final CountModel model;
     private final NodeLp trial;
@@ -25,6 +34,10 @@ final class BranchSelector {
     /** By branching index: candidates without pseudo-costs are tried in descending order of this. */
     private final double[] priorities;
 
+    /** In the order of {@link #candidates}. Trials go by descending key, and skip the negative ones. */
+    private final double[] newKeys;
+
+    private final double[] knownKeys;
     private final BranchGains gains;
     long work;
 
@@ -36,6 +49,8 @@ final class BranchSelector {
         candidates = new int[count];
         partialCounts = new double[count];
         priorities = new double[count];
+        newKeys = new double[count];
+        knownKeys = new double[count];
         for (int position = 0; position < model.size(); position++) {
             double cost = model.getCost(position);
             priorities[model.listedRowCount + position] = cost;
@@ -43,74 +58,81 @@ final class BranchSelector {
                 priorities[row] += cost / model.getListedRow(row).getWeight(position);
             }
         }
+        for (int row = 0; row < model.listedRowCount; row++) {
+            // Between the mean price of a class, which favors large VMs, and its total.
+            priorities[row] /= dampValue(model.getListedRow(row).end - model.getListedRow(row).start);
+        }
+    }
+
+    /** Returns {@code value} to the power 0.75. */
+    private static double dampValue(double value) {
+        return Math.sqrt(value * Math.sqrt(value));
     }
 
     /** Returns a branching that cuts off {@code solution}, or null if that is integral. */
     @Nullable
     Choice selectBranching(NodeLp lp, LpSolution solution, double cutoff) {
         int count = collectCandidates(solution);
-        if (count == 0) {
-            return null;
-        }
-        int unknownCount = 0;
+        double gap = Math.max(MIN_GAP, lp.objective - cutoff);
         for (int index = 0; index < count; index++) {
-            if (!gains.isKnown(candidates[index])) {
-                swapCandidates(index, unknownCount++);
+            int candidate = candidates[index];
+            boolean isKnown = gains.isKnown(candidate);
+            newKeys[index] = isKnown ? -1 : priorities[candidate];
+            knownKeys[index] =
+                    isKnown ? computeScore(estimateGain(candidate, 0, gap), estimateGain(candidate, 1, gap), gap) : -1;
+        }
+        Choice best = null;
+        double bestScore = 0;
+        int trialCount = MAX_NEW_TRIAL_COUNT + MAX_KNOWN_TRIAL_COUNT;
+        for (int trialIndex = 0; trialIndex < trialCount && bestScore < computeScore(gap, gap, gap); trialIndex++) {
+            int index = trialIndex < MAX_NEW_TRIAL_COUNT
+                    ? removeMaximum(newKeys, count, 0)
+                    : removeMaximum(knownKeys, count, bestScore);
+            if (index >= 0) {
+                Choice choice = toChoice(candidates[index], solution, gap);
+                double score = computeScore(tryChild(lp, choice, 0, cutoff), tryChild(lp, choice, 1, cutoff), gap);
+                if (best == null || score > bestScore) {
+                    bestScore = score;
+                    best = choice;
+                }
             }
         }
-        double gap = lp.objective - cutoff;
-        int best = candidates[0];
-        double bestScore = -1;
-        for (int index = 0; index < count; index++) {
-            double score = -1;
-            if (index >= unknownCount) {
-                score = computeScore(estimateGain(candidates[index], 0), estimateGain(candidates[index], 1), gap);
-            } else if (index < MAX_TRIAL_COUNT) {
-                moveHighestPriorityTo(index, unknownCount);
-                Choice choice = toChoice(candidates[index], solution);
-                score = computeScore(tryChild(lp, choice, 0, cutoff), tryChild(lp, choice, 1, cutoff), gap);
-            }
-            if (score > bestScore) {
-                bestScore = score;
-                best = candidates[index];
-            }
-        }
-        Choice choice = toChoice(best, solution);
         for (int index = 0; index < count; index++) {
             partialCounts[candidates[index]] = 0;
         }
-        work += 200 + 30L * count;
-        return choice;
+        work += 200 + 60L * count;
+        return best;
     }
 
-    private void moveHighestPriorityTo(int start, int end) {
-        for (int index = start + 1; index < end; index++) {
-            if (priorities[candidates[index]] > priorities[candidates[start]]) {
-                swapCandidates(index, start);
+    /** Returns the index of the highest of {@code count} keys, or -1 if that is below {@code minKey}. */
+    private static int removeMaximum(double[] keys, int count, double minKey) {
+        int best = -1;
+        for (int index = 0; index < count; index++) {
+            if (best < 0 ? keys[index] >= minKey : keys[index] > keys[best]) {
+                best = index;
             }
         }
-    }
-
-    private void swapCandidates(int first, int second) {
-        int candidate = candidates[first];
-        candidates[first] = candidates[second];
-        candidates[second] = candidate;
+        if (best >= 0) {
+            keys[best] = -1;
+        }
+        return best;
     }
 
     private static double computeScore(double firstGain, double secondGain, double gap) {
         return (MIN_GAIN_SHARE * gap + Math.min(gap, firstGain)) * (MIN_GAIN_SHARE * gap + Math.min(gap, secondGain));
     }
 
-    private double estimateGain(int candidate, int childIndex) {
-        return gains.getMean(candidate, childIndex) * computeDistance(getFraction(candidate), childIndex);
+    private double estimateGain(int candidate, int childIndex, double gap) {
+        return gains.getMean(candidate, childIndex) * computeGainUnit(getFraction(candidate), childIndex, gap);
     }
 
     private double getFraction(int candidate) {
         return partialCounts[candidate] - Math.floor(partialCounts[candidate]);
     }
 
-    private static double computeDistance(double fraction, int childIndex) {
-        return childIndex == 0 ? 1 - fraction : fraction;
+    /** Gaps fall a thousandfold along a path, and gains fall with them, though less. */
+    private static double computeGainUnit(double fraction, int childIndex, double gap) {
+        return Math.max(MIN_DISTANCE, childIndex == 0 ? 1 - fraction : fraction) * dampValue(gap);
     }
 
     private double tryChild(NodeLp lp, Choice choice, int childIndex, double cutoff) {
@@ -124,15 +146,15 @@ final class BranchSelector {
 
     /** Records that the objective of a child is {@code gain} below that of its parent. */
     void recordGain(Choice choice, int childIndex, double gain) {
-        double distance = Math.max(MIN_DISTANCE, computeDistance(choice.fraction(), childIndex));
-        gains.addGain(choice.branching().index(), childIndex, Math.max(0, gain) / distance);
+        double unit = computeGainUnit(choice.fraction(), childIndex, choice.gap());
+        gains.addGain(choice.branching().index(), childIndex, Math.max(0, gain) / unit);
     }
 
-    private Choice toChoice(int candidate, LpSolution solution) {
+    private Choice toChoice(int candidate, LpSolution solution, double gap) {
         double count = candidate < model.listedRowCount
                 ? solution.computeCount(model.getListedRow(candidate))
                 : partialCounts[candidate];
-        return new Choice(new Branching(candidate, (int) count), getFraction(candidate));
+        return new Choice(new Branching(candidate, (int) count), getFraction(candidate), gap);
     }
 
     private int collectCandidates(LpSolution solution) {

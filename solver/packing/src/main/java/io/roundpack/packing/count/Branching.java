@@ -26,8 +26,16 @@ record Branching(int index, int limit) {
         return column >= 0 && lp.lowerBounds[column] <= limit && limit < lp.upperBounds[column];
     }
 
+    /** Returns whether a child has no copy of any position in a listed row, so that its LP needs no row for that. */
+    boolean excludesRow(CountModel model, int childIndex) {
+        return index < model.listedRowCount && childIndex == 1 && limit == 0;
+    }
+
     /** Restricts {@code lp} to one child, and returns false if that leaves a count no value. */
     boolean applyChild(CountModel model, NodeLp lp, int childIndex) {
+        if (excludesRow(model, childIndex)) {
+            return lp.excludeRow(model.dimensionCount + index);
+        }
         if (index < model.listedRowCount) {
             int rowId = model.dimensionCount + index;
             return childIndex == 0

@@ -20,9 +20,6 @@ import java.util.stream.IntStream;
  * PriceVector#HOST_DUAL_VALUE}.
  */
 public final class CountKnapsacks {
-    /** A deeper path would take too much memory. */
-    private static final int MAX_DEPTH = 400;
-
     private final PackingNode node;
     private final long[] commonPrices;
     private final SizeClasses classes;
@@ -48,7 +45,7 @@ public final class CountKnapsacks {
                 .mapToDouble(price -> price == 0 ? 0 : Math.max(1.0 / HOST_DUAL_VALUE, scale * (double) price))
                 .toArray();
         classes = new SizeClasses(PriceVector.roundPrices(node, prices), budget);
-        gains = new BranchGains(classes.rows.size() + commonPrices.length);
+        gains = new BranchGains(classes.rows.size() + commonPrices.length, /* isPathLocal= */ false);
     }
 
     /** Returns the tree of the knapsack with {@code prices}, which are non-negative and indexed by type. */
@@ -103,7 +100,7 @@ public final class CountKnapsacks {
                     patterns.accept(search.counterexample);
                     bestValue = prices.computeDualValue(search.counterexample);
                 } else if (outcome == CountSearch.Outcome.BRANCHED
-                        && (budget.getUsed() >= nextDoublingWork || search.depth >= MAX_DEPTH)) {
+                        && (budget.getUsed() >= nextDoublingWork || search.depth >= CountSearch.MAX_DESCENT)) {
                     // The query throws if the attempt was cancelled.
                     var unused = budget.isExhausted();
                     currentMargin *= 2;

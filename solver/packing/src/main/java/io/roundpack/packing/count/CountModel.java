@@ -46,10 +46,10 @@ final class CountModel {
         listedRowsByPosition = indexListedRows();
     }
 
-    private static Row toRow(CountRow record) {
+    private Row toRow(CountRow record) {
         int[] weights = null;
         if (record.getWeightsCount() > 0) {
-            weights = new int[record.getEnd()];
+            weights = new int[size()];
             for (int index = 0; index < record.getWeightsCount(); index++) {
                 weights[record.getStart() + index] = record.getWeights(index);
             }

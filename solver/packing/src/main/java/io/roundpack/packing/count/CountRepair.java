@@ -26,9 +26,6 @@ public final class CountRepair {
 
     private static final int MIN_DISCOUNT_COUNT = 100;
 
-    /** A deeper tree is out of reach, and its path would take too much memory. */
-    private static final int MAX_DEPTH = 400;
-
     private final PriceVector prices;
     private final CountSearch search;
     private final SizeClasses classes;
@@ -60,7 +57,7 @@ public final class CountRepair {
         long repairedValue = threshold - Math.max(0, threshold - HOST_DUAL_VALUE) / 2;
         search.moveToRoot(threshold);
         boolean isOpen = true;
-        while (isOpen && search.depth < MAX_DEPTH && !budget.isExhausted()) {
+        while (isOpen && search.depth < CountSearch.MAX_DESCENT && !budget.isExhausted()) {
             CountSearch.Outcome outcome = search.evaluateNode();
             if (outcome == CountSearch.Outcome.REFUTED) {
                 violatedPatterns.accept(search.counterexample);

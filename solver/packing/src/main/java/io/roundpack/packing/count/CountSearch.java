@@ -11,9 +11,15 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A depth-first search of a count tree for patterns with a dual value above a threshold. Not thread-safe. */
+/**
+ * A depth-first search of a count tree for patterns with a dual value above a threshold. With path-local gains, a node's LP and
+ * branching are a function of its path, so every division of the search visits the same tree. Not thread-safe.
+ */
 final class CountSearch {
     private static final int MAX_ITERATION_COUNT = 200;
+    /** A search that descends this far stops, because its frames and the paths of its open nodes would take too much memory. */
+    static final int MAX_DESCENT = 400;
+
     private static final double MIN_GROUP_COUNT = 1.01;
 
     /** The LP must be this far below the threshold, so that rounding its duals keeps the node closed. */
@@ -40,6 +46,10 @@ final class CountSearch {
 
         boolean isEmpty;
         int pendingCount;
+        int trailLength;
+
+        /** Valid if the node was evaluated with a proof sink. */
+        CountProofStep step = CountProofStep.getDefaultInstance();
 
         private Frame(NodeLp lp) {
             this.lp = lp;
@@ -50,6 +60,8 @@ final class CountSearch {
     private final ColumnSet allColumns;
     private final RatioTest ratioTest;
     private final ExactBound exactBound;
+    private final LoadPropagator propagator;
+    private final BranchGains gains;
     private final BranchSelector selector;
     final LpSolution solution;
     private final NodeLp root;
@@ -58,6 +70,10 @@ final class CountSearch {
     private long threshold;
     private double cutoff;
     int depth;
+
+    /** Whether the node at {@link #depth} has been entered, but not evaluated. */
+    private boolean isUnevaluated;
+
     long nodeCount;
     Pattern counterexample = Pattern.of();
 
@@ -65,7 +81,7 @@ final class CountSearch {
     Consumer<CountProofStep> proofSink;
 
     CountSearch(CountModel model) {
-        this(model, new BranchGains(model.listedRowCount + model.size()));
+        this(model, new BranchGains(model.listedRowCount + model.size(), /* isPathLocal= */ true));
     }
 
     /** {@code gains} may come from the searches of similar models. */
@@ -74,9 +90,12 @@ final class CountSearch {
         allColumns = new ColumnSet(model, IntStream.range(0, model.size()).toArray());
         ratioTest = new RatioTest(model.size());
         exactBound = new ExactBound(model.size());
+        propagator = new LoadPropagator(model.dimensionCount, exactBound);
+        this.gains = gains;
         selector = new BranchSelector(model, createLp(), gains);
         solution = new LpSolution(model);
         root = createLp();
+        root.solve(Double.NEGATIVE_INFINITY, MAX_ITERATION_COUNT);
         ratioTest.work += 500L * model.size();
     }
 
@@ -107,8 +126,9 @@ final class CountSearch {
 
     void moveToRoot(long newThreshold) {
         setThreshold(newThreshold);
-        root.solve(Double.NEGATIVE_INFINITY, MAX_ITERATION_COUNT);
+        gains.backtrack(0);
         depth = 0;
+        isUnevaluated = true;
         getFrame(0).lp.copyFrom(root);
         getFrame(0).isEmpty = false;
     }
@@ -124,7 +144,10 @@ final class CountSearch {
         child.lp = getLp(child.pendingCount);
         if (childIndex == 0) {
             child.lp.copyFrom(parent.lp);
+        } else {
+            gains.backtrack(parent.trailLength);
         }
+        isUnevaluated = true;
         child.isEmpty = !parent.branching.applyChild(model, child.lp, childIndex);
     }
 
@@ -143,51 +166,88 @@ final class CountSearch {
         return false;
     }
 
-    /** Moves to the node at {@code path}, whose first step leads to the root. Returns false if an ancestor is closed. */
-    boolean moveToNode(List<Step> path, long newThreshold) {
-        moveToRoot(newThreshold);
-        for (Step step : path.subList(1, path.size())) {
-            Frame frame = getFrame(depth);
-            frame.branching = Branching.decode(step.branching());
-            frame.choice = null;
-            boolean isClosed = boundNode(frame);
-            emitStep(frame, isClosed);
-            if (isClosed) {
-                return false;
+    /**
+     * Moves to the node at {@code path}, whose first step leads to the root. It evaluates only the ancestors that are not on
+     * the current path, unless the node precedes the current one. Returns {@code BRANCHED}, or the outcome of the ancestor
+     * that ends the path.
+     */
+    Outcome moveToNode(List<Step> path) {
+        List<Step> steps = path.subList(1, path.size());
+        moveToSharedAncestor(steps);
+        for (int ancestor = 0; proofSink != null && ancestor < depth; ancestor++) {
+            proofSink.accept(getFrame(ancestor).step);
+        }
+        while (depth < steps.size()) {
+            Step step = steps.get(depth);
+            Outcome outcome = evaluateNode(Branching.decode(step.branching()));
+            if (outcome != Outcome.BRANCHED) {
+                return outcome;
             }
             enterChild(step.childIndex());
         }
-        return true;
+        return Outcome.BRANCHED;
+    }
+
+    /** Enters the deepest node on {@code steps} that needs no evaluation of an ancestor. */
+    private void moveToSharedAncestor(List<Step> steps) {
+        for (int shared = 0; shared < Math.min(depth, steps.size()); shared++) {
+            Frame frame = getFrame(shared);
+            Step step = steps.get(shared);
+            if (frame.branching.encode() != step.branching() || frame.childIndex > step.childIndex()) {
+                moveToRoot(threshold);
+                return;
+            }
+            if (frame.childIndex < step.childIndex()) {
+                depth = shared;
+                enterChild(1);
+                return;
+            }
+        }
+        if (depth > steps.size() || !isUnevaluated) {
+            moveToRoot(threshold);
+        }
     }
 
     Outcome evaluateNode() {
-        Frame frame = getFrame(depth);
         nodeCount++;
-        Outcome outcome = boundNode(frame) ? Outcome.CLOSED : branchNode(frame);
+        return evaluateNode(null);
+    }
+
+    /** A node that does not close gets {@code pathBranching}, if present. It differs only on a path of another build. */
+    private Outcome evaluateNode(@Nullable Branching pathBranching) {
+        Frame frame = getFrame(depth);
         Frame parent = getFrame(Math.max(0, depth - 1));
+        isUnevaluated = false;
+        CountProofStep.Builder step = proofSink == null ? null : CountProofStep.newBuilder();
+        exactBound.step = step;
+        if (step != null && depth > 0 && parent.branching.excludesRow(model, parent.childIndex)) {
+            step.addTighteningsBuilder()
+                    .addRows(model.dimensionCount + parent.branching.index())
+                    .addMultipliers(1);
+        }
+        boolean isClosed = frame.isEmpty
+                || (depth > 0 && parent.childIndex == 0 && propagator.closeOrTighten(frame.lp))
+                || boundNode(frame.lp);
+        Outcome outcome = isClosed ? Outcome.CLOSED : branchNode(frame);
         if (depth > 0 && parent.choice != null) {
             double objective = outcome == Outcome.CLOSED ? cutoff : frame.lp.objective;
             selector.recordGain(parent.choice, parent.childIndex, parent.objective - objective);
         }
-        if (outcome != Outcome.REFUTED) {
-            emitStep(frame, outcome == Outcome.CLOSED);
+        if (pathBranching != null && !pathBranching.equals(frame.branching)) {
+            frame.branching = pathBranching;
+            frame.choice = null;
+        }
+        frame.trailLength = gains.getTrailLength();
+        if (proofSink != null && step != null && outcome != Outcome.REFUTED) {
+            frame.step = (outcome == Outcome.CLOSED ? step : step.setBranching(frame.branching.encode())).build();
+            proofSink.accept(frame.step);
         }
         return outcome;
     }
 
-    private void emitStep(Frame frame, boolean isClosed) {
-        if (proofSink != null) {
-            CountProofStep.Builder step = frame.isEmpty ? CountProofStep.newBuilder() : exactBound.toStep(frame.lp);
-            proofSink.accept((isClosed ? step : step.setBranching(frame.branching.encode())).build());
-        }
-    }
-
     /** Solves the LP, and returns whether its duals close the node. Otherwise {@link #solution} is that of the LP. */
-    private boolean boundNode(Frame frame) {
-        if (frame.isEmpty) {
-            return true;
-        }
-        NodeLp lp = frame.lp;
+    private boolean boundNode(NodeLp lp) {
+        lp.dropExcludedColumns();
         NodeLp.Status status = lp.solve(cutoff, MAX_ITERATION_COUNT);
         solution.size = 0;
         for (int rowCount = 0; status == NodeLp.Status.OPTIMAL && rowCount < lp.rowCount; ) {
@@ -205,6 +265,7 @@ final class CountSearch {
         if (exactBound.closeOrTighten(lp, lp.duals, isRay, threshold)) {
             return true;
         }
+        lp.dropExcludedColumns();
         if (status != NodeLp.Status.OPTIMAL) {
             // The integers do not confirm the LP, so its basis is numerically unsound.
             lp.resetBasis();
@@ -257,9 +318,10 @@ final class CountSearch {
     }
 
     void chargeWork(WorkBudget budget) {
-        budget.charge(ratioTest.work + exactBound.work + selector.work);
+        budget.charge(ratioTest.work + exactBound.work + propagator.work + selector.work);
         ratioTest.work = 0;
         exactBound.work = 0;
+        propagator.work = 0;
         selector.work = 0;
     }
 }

@@ -11,9 +11,7 @@ import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Step;
 import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,38 +21,43 @@ public final class CountTree {
     public static final Subtree ROOT_CHILDREN = Subtree.ofNode(List.of(ROOT_STEP));
 
     private final CountSearch search;
-    private final long threshold;
 
-    /** Builds the search tables. Keep the tree between searches: it also learns which branchings work. */
+    /** Builds the search tables. Keep the tree between searches: the next subtree in depth-first order reuses its ancestors. */
     public CountTree(PackingNode root, BoundCertificate certificate) {
         Knapsack knapsack = PriceCertificates.readKnapsack(root, certificate);
-        threshold = knapsack.priceVector.computeThreshold(certificate.getBound());
         search = new CountSearch(new CountModel(
                 knapsack, certificate.getPrices().getCountBranching().getRowsList()));
+        search.setThreshold(knapsack.priceVector.computeThreshold(certificate.getBound()));
     }
 
     /**
-     * Searches {@code subtree} depth-first until it is closed, a pattern exceeds the threshold or {@code budget} runs out.
+     * Searches {@code subtree} depth-first until it is closed, a pattern exceeds the threshold, {@code budget} runs out or the
+     * path has grown too long.
      * Even with an exhausted budget, it closes or splits the subtree's first node.
      */
     public BoundTreeResult search(Subtree subtree, WorkBudget budget, Consumer<Pattern> counterexamples) {
+        return search(subtree, CountSearch.MAX_DESCENT, budget, counterexamples);
+    }
+
+    private BoundTreeResult search(
+            Subtree subtree, int maxDescent, WorkBudget budget, Consumer<Pattern> counterexamples) {
         List<Step> path = subtree.path().isEmpty() ? ROOT_CHILDREN.path() : subtree.path();
         // The root node has depth 0, and two siblings are searched as their parent.
         int baseDepth = path.size() - subtree.siblingCount();
         long initialNodeCount = search.nodeCount;
-        boolean isOpen = search.moveToNode(path, threshold);
+        CountSearch.Outcome outcome = search.moveToNode(path);
         search.chargeWork(budget);
-        while (isOpen) {
-            CountSearch.Outcome outcome = search.evaluateNode();
+        for (boolean isOpen = outcome == CountSearch.Outcome.BRANCHED; isOpen; ) {
+            outcome = search.evaluateNode();
             search.chargeWork(budget);
-            if (outcome == CountSearch.Outcome.REFUTED) {
-                counterexamples.accept(search.counterexample);
-                return new BoundTreeResult.Refuted(search.nodeCount - initialNodeCount);
-            }
-            isOpen = search.moveToNext(outcome, baseDepth);
-            if (isOpen && budget.isExhausted()) {
+            isOpen = outcome != CountSearch.Outcome.REFUTED && search.moveToNext(outcome, baseDepth);
+            if (isOpen && (budget.isExhausted() || search.depth - baseDepth >= maxDescent)) {
                 return splitAtCurrentNode(baseDepth, search.nodeCount - initialNodeCount);
             }
+        }
+        if (outcome == CountSearch.Outcome.REFUTED) {
+            counterexamples.accept(search.counterexample);
+            return new BoundTreeResult.Refuted(search.nodeCount - initialNodeCount);
         }
         return new BoundTreeResult.Searched(List.of(subtree), List.of(), search.nodeCount - initialNodeCount);
     }
@@ -77,33 +80,11 @@ public final class CountTree {
     }
 
     /**
-     * Returns the paths of nodes that cover the root, in no particular order. It splits breadth-first until {@code
-     * openCount} of them are open, so a small tree has fewer.
+     * Writes the proof stream of the node at {@code path}. The stream ends early if a pattern exceeds the threshold. A tree
+     * that writes proofs must not also {@link #search}, which keeps no steps of the ancestors.
      */
-    public List<List<Step>> splitRoot(int openCount) {
-        List<List<Step>> paths = new ArrayList<>();
-        Deque<List<Step>> open = new ArrayDeque<>(List.of(ROOT_CHILDREN.path()));
-        while (!open.isEmpty() && open.size() < openCount) {
-            List<Step> path = open.remove();
-            if (search(Subtree.ofNode(path), new WorkBudget(0), pattern -> {})
-                            instanceof BoundTreeResult.Searched searched
-                    && !searched.open().isEmpty()) {
-                searched.open().forEach(child -> open.add(child.path()));
-            } else {
-                paths.add(path);
-            }
-        }
-        paths.addAll(open);
-        return paths;
-    }
-
-    /** Writes the proof stream of the node at {@code path}. The stream ends early if a pattern exceeds the threshold. */
     public void writeProof(List<Step> path, Consumer<CountProofStep> sink) {
         search.proofSink = sink;
-        try {
-            search(Subtree.ofNode(path), new WorkBudget(Long.MAX_VALUE), pattern -> {});
-        } finally {
-            search.proofSink = null;
-        }
+        search(Subtree.ofNode(path), Integer.MAX_VALUE, new WorkBudget(Long.MAX_VALUE), pattern -> {});
     }
 }

@@ -2,18 +2,19 @@ package io.roundpack.packing.count;
 
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.CountProofStep;
+import org.jspecify.annotations.Nullable;
 
 /** Decides a node in integers, by the Lagrangian bound of its LP's rounded duals. See docs/count-tree.md. */
 final class ExactBound {
     private static final double MAX_TERM = 0x1.0p50;
 
-    /** Columns are dropped once this share of them has an upper bound of 0. */
-    private static final double COMPACTION_SHARE = 0.3;
-
     private final long[] reducedProfits;
-    private long priceMultiplier;
-    private long[] multipliers = new long[0];
+    private long roundedPriceMultiplier;
+    private long[] roundedMultipliers = new long[0];
     long work;
+
+    /** If present, it receives the multipliers that are applied. */
+    CountProofStep.@Nullable Builder step;
 
     ExactBound(int maxColumnCount) {
         reducedProfits = new long[maxColumnCount];
@@ -28,6 +29,21 @@ final class ExactBound {
      */
     boolean closeOrTighten(NodeLp lp, double[] duals, boolean isRay, long threshold) {
         roundMultipliers(lp, duals, isRay, threshold);
+        if (step != null) {
+            writeMultipliers(lp, roundedMultipliers, step.setPriceMultiplier(roundedPriceMultiplier));
+        }
+        return applyMultipliers(lp, roundedPriceMultiplier, roundedMultipliers, threshold);
+    }
+
+    /** Likewise for all patterns, whatever their prices. A row with a positive multiplier must have an upper bound. */
+    boolean closeOrTighten(NodeLp lp, long[] multipliers) {
+        if (step != null) {
+            writeMultipliers(lp, multipliers, step.addTighteningsBuilder());
+        }
+        return applyMultipliers(lp, 0, multipliers, 0);
+    }
+
+    private boolean applyMultipliers(NodeLp lp, long priceMultiplier, long[] multipliers, long threshold) {
         long[] prices = lp.columns.getPrices();
         int columnCount = prices.length;
         // No price is above the threshold, so this sum limits every partial sum of the loops below.
@@ -64,8 +80,8 @@ final class ExactBound {
     }
 
     private void roundMultipliers(NodeLp lp, double[] duals, boolean isRay, long threshold) {
-        if (multipliers.length < lp.rowCount) {
-            multipliers = new long[2 * lp.rowCount];
+        if (roundedMultipliers.length < lp.rowCount) {
+            roundedMultipliers = new long[2 * lp.rowCount];
         }
         double maxTerm = isRay ? 1e-9 : (double) (threshold + 1) / PriceVector.HOST_DUAL_VALUE;
         for (int row = 0; row < lp.rowCount; row++) {
@@ -77,17 +93,16 @@ final class ExactBound {
             }
         }
         double unit = MAX_TERM / maxTerm;
-        priceMultiplier = isRay ? 0 : (long) (unit / PriceVector.HOST_DUAL_VALUE);
-        unit = isRay ? unit : (double) priceMultiplier * PriceVector.HOST_DUAL_VALUE;
+        roundedPriceMultiplier = isRay ? 0 : (long) (unit / PriceVector.HOST_DUAL_VALUE);
+        unit = isRay ? unit : (double) roundedPriceMultiplier * PriceVector.HOST_DUAL_VALUE;
         for (int row = 0; row < lp.rowCount; row++) {
             boolean isBounded = getRowBound(lp, row, duals[row]) != Long.MAX_VALUE;
-            multipliers[row] = isBounded ? Math.round(duals[row] * lp.rows[row].scale * unit) : 0;
+            roundedMultipliers[row] = isBounded ? Math.round(duals[row] * lp.rows[row].scale * unit) : 0;
         }
     }
 
     private void tightenColumns(NodeLp lp, long slack) {
         int columnCount = lp.columns.size();
-        int unusableCount = 0;
         for (int column = 0; column < columnCount; column++) {
             long profit = reducedProfits[column];
             int lowerBound = lp.lowerBounds[column];
@@ -102,22 +117,15 @@ final class ExactBound {
                 }
                 work += 8;
             }
-            unusableCount += lp.upperBounds[column] == 0 ? 1 : 0;
         }
-        work += 2L * columnCount;
-        if (unusableCount > 8 + COMPACTION_SHARE * columnCount) {
-            lp.compactColumns();
-        }
+        work += 3L * columnCount / 2;
     }
 
-    /** Returns the multipliers of the last call of {@link #closeOrTighten}, which was for {@code lp}. */
-    CountProofStep.Builder toStep(NodeLp lp) {
-        CountProofStep.Builder step = CountProofStep.newBuilder().setPriceMultiplier(priceMultiplier);
+    private static void writeMultipliers(NodeLp lp, long[] multipliers, CountProofStep.Builder target) {
         for (int row = 0; row < lp.rowCount; row++) {
             if (multipliers[row] != 0) {
-                step.addRows(lp.rowIds[row]).addMultipliers(multipliers[row]);
+                target.addRows(lp.rowIds[row]).addMultipliers(multipliers[row]);
             }
         }
-        return step;
     }
 }

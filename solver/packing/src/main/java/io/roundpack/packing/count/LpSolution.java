@@ -80,11 +80,9 @@ final class LpSolution {
     /** Replaces this solution with the lower bounds of the columns of {@code lp}. */
     void readLowerBounds(NodeLp lp) {
         size = 0;
-        for (int column = 0; column < lp.columns.size(); column++) {
-            if (lp.lowerBounds[column] > 0) {
-                positions[size] = lp.columns.positions[column];
-                values[size++] = lp.lowerBounds[column];
-            }
+        for (int column : lp.listForcedColumns()) {
+            positions[size] = lp.columns.positions[column];
+            values[size++] = lp.lowerBounds[column];
         }
     }
 }

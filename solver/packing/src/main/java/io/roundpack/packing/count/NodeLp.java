@@ -1,6 +1,7 @@
 package io.roundpack.packing.count;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The bounds of one node of a count tree, and its LP relaxation under the dual simplex method. A variable is a column, or
@@ -10,6 +11,7 @@ import java.util.Arrays;
 final class NodeLp {
     private static final double PRIMAL_TOLERANCE = 1e-7;
     private static final int INITIAL_ROW_CAPACITY = 16;
+    private static final double COMPACTION_SHARE = 0.3;
 
     enum Status {
         OPTIMAL,
@@ -190,6 +192,32 @@ final class NodeLp {
         }
     }
 
+    /** Fixes each column with a positive weight in the row {@code rowId} at 0, and returns false if one is forced. */
+    boolean excludeRow(int rowId) {
+        Row row = columns.getRow(rowId);
+        for (int column = row.start; column < row.end; column++) {
+            if (row.getWeight(column) > 0) {
+                if (lowerBounds[column] > 0) {
+                    return false;
+                }
+                restrictColumn(column, 0, 0);
+            }
+        }
+        ratioTest.work += 3L * (row.end - row.start);
+        return findRow(rowId) == rowCount || restrictRow(rowId, 0, 0);
+    }
+
+    /** Returns the columns with a positive lower bound. */
+    int[] listForcedColumns() {
+        IntStream.Builder forced = IntStream.builder();
+        for (int column = 0; column < columns.size(); column++) {
+            if (lowerBounds[column] > 0) {
+                forced.add(column);
+            }
+        }
+        return forced.build().toArray();
+    }
+
     /** Makes a column nonbasic at one of its bounds. */
     private void moveColumn(int column, boolean isAtUpperBound) {
         setNonbasicValue(column, isAtUpperBound ? upperBounds[column] : lowerBounds[column]);
@@ -235,6 +263,19 @@ final class NodeLp {
         return variable >= 0
                 ? upperBounds[variable] - lowerBounds[variable]
                 : rows[~variable].scale * (double) (rowUpperBounds[~variable] - rowLowerBounds[~variable]);
+    }
+
+    /** Compacts the columns if enough of them have an upper bound of 0. */
+    void dropExcludedColumns() {
+        int excludedCount = 0;
+        for (int column = 0; column < columns.size(); column++) {
+            // The sign bit, which needs no branch.
+            excludedCount += (upperBounds[column] - 1) >>> 31;
+        }
+        ratioTest.work += columns.size() / 4;
+        if (excludedCount > 8 + COMPACTION_SHARE * columns.size()) {
+            compactColumns();
+        }
     }
 
     /** Drops the nonbasic columns whose upper bound is 0. */
@@ -301,12 +342,12 @@ final class NodeLp {
                 rowUpperBounds[row] = computeMaxActivity(row);
             }
         }
+        ratioTest.work += ratioTest.rowSum.combineRows(this, duals, -1, reducedCosts);
         for (int column = 0; column < columns.size(); column++) {
-            reducedCosts[column] = model.getCost(columns.positions[column]);
+            reducedCosts[column] += model.getCost(columns.positions[column]);
         }
         for (int row = 0; row < rowCount; row++) {
             if (rowSides[row] != 0) {
-                rows[row].addCoefficients(reducedCosts, -duals[row]);
                 setRowSide(row, duals[row] > 0 ? -1 : 1);
             }
         }
@@ -321,7 +362,7 @@ final class NodeLp {
             sum += duals[row] * getRowValue(row);
         }
         objective = sum;
-        ratioTest.work += 8L * columns.size() + (long) rowCount * rowCount;
+        ratioTest.work += 5L * columns.size() + (long) rowCount * rowCount;
     }
 
     /** Returns an upper bound of a row that the bounds of the columns imply. */

@@ -10,8 +10,8 @@ final class RatioTest {
     /** Among equal ratios, this prefers the largest pivot. */
     private static final double MIN_REDUCED_COST = 1e-11;
 
-    /** Two thirds of all tests pass no candidate, so the first scan keeps one, and each further scan this many times more. */
-    private static final int CANDIDATE_GROWTH = 4;
+    /** Two in five tests pass a candidate. The next one then costs a scan of one block and of the block maxima. */
+    private static final int BLOCK_SIZE = 64;
 
     /** The columns' entries of the pivot row, signed so that the step adds them to the reduced costs. */
     final double[] coefficients;
@@ -21,96 +21,111 @@ final class RatioTest {
     int flipCount;
     long work;
 
-    /** By column. Unlike a ratio, its inverse is negative or 0 for a column that cannot enter, so it needs no branch. */
-    private final double[] columnInverseRatios;
+    final RowSum rowSum = new RowSum();
 
-    /** The candidates with the highest inverse ratios, descending. The first {@link #flipCount} are passed. */
-    private int[] variables = new int[1];
+    /**
+     * By column, and then by row. Unlike a ratio, its inverse is negative or 0 for a variable that cannot enter, so it needs
+     * no branch.
+     */
+    private double[] inverseRatios = new double[0];
 
-    private double[] inverseRatios = new double[1];
-    private int candidateCount;
-    private int maxCandidateCount;
+    /** The highest {@link #getKey} of each block. */
+    private int[] blockMaxima = new int[0];
+
+    private int[] flippedVariables = new int[0];
 
     RatioTest(int maxColumnCount) {
         coefficients = new double[maxColumnCount];
-        columnInverseRatios = new double[maxColumnCount];
     }
 
     int getFlipped(int index) {
-        return variables[index];
+        return flippedVariables[index];
     }
 
     /** Selects the entering variable for a basic one with {@code violation}, and returns whether there is one. */
     boolean selectEntering(NodeLp lp, double[] pivotRow, double violation) {
         double sign = Math.signum(violation);
-        Arrays.fill(coefficients, 0, lp.columns.size(), 0);
-        for (int row = 0; row < lp.rowCount; row++) {
-            if (Math.abs(pivotRow[row]) > 1e-13) {
-                lp.rows[row].addCoefficients(coefficients, sign * pivotRow[row]);
-                work += 15 + (lp.rows[row].end - lp.rows[row].start) / 7;
-            }
-        }
-        computeInverseRatios(lp.directions, lp.reducedCosts, lp.columns.size());
-        for (maxCandidateCount = 1; ; maxCandidateCount *= CANDIDATE_GROWTH) {
-            collectCandidates(lp, pivotRow, sign);
-            double remaining = Math.abs(violation);
-            for (flipCount = 0; flipCount < candidateCount; flipCount++) {
-                entering = variables[flipCount];
-                remaining -=
-                        Math.abs(entering >= 0 ? coefficients[entering] : pivotRow[~entering]) * lp.getRange(entering);
+        int columnCount = lp.columns.size();
+        work += rowSum.combineRows(lp, pivotRow, sign, coefficients);
+        int blockCount = computeInverseRatios(lp, pivotRow, sign);
+        double remaining = Math.abs(violation);
+        flipCount = 0;
+        for (int index = findMaximum(blockCount); inverseRatios[index] > MIN_INVERSE_RATIO; ) {
+            entering = index < columnCount ? index : ~(index - columnCount);
+            double pivot = Math.abs(entering >= 0 ? coefficients[entering] : pivotRow[~entering]);
+            if (pivot > MIN_PIVOT) {
+                remaining -= pivot * lp.getRange(entering);
                 if (remaining <= MIN_PIVOT) {
-                    step = 1 / inverseRatios[flipCount];
+                    step = 1 / inverseRatios[index];
                     return true;
                 }
+                flippedVariables[flipCount++] = entering;
             }
-            if (candidateCount < maxCandidateCount) {
-                return false;
-            }
+            inverseRatios[index] = 0;
+            updateBlockMaximum(index / BLOCK_SIZE);
+            index = findMaximum(blockCount);
         }
+        return false;
     }
 
-    private void computeInverseRatios(double[] directions, double[] reducedCosts, int columnCount) {
-        for (int column = 0; column < columnCount; column++) {
-            columnInverseRatios[column] =
-                    coefficients[column] * directions[column] / (Math.abs(reducedCosts[column]) + MIN_REDUCED_COST);
+    /** Returns the number of blocks. */
+    private int computeInverseRatios(NodeLp lp, double[] pivotRow, double sign) {
+        int columnCount = lp.columns.size();
+        int blockCount = (columnCount + lp.rowCount) / BLOCK_SIZE + 1;
+        if (blockMaxima.length < blockCount) {
+            blockMaxima = new int[blockCount];
+            inverseRatios = new double[blockCount * BLOCK_SIZE];
+            flippedVariables = new int[inverseRatios.length];
         }
-        work += 20 + columnCount / 4;
-    }
-
-    private void collectCandidates(NodeLp lp, double[] pivotRow, double sign) {
-        if (variables.length < maxCandidateCount) {
-            variables = new int[maxCandidateCount];
-            inverseRatios = new double[maxCandidateCount];
-        }
-        candidateCount = 0;
-        double limit = MIN_INVERSE_RATIO;
+        computeColumnRatios(lp.directions, lp.reducedCosts, inverseRatios, columnCount);
+        Arrays.fill(inverseRatios, columnCount, blockCount * BLOCK_SIZE, 0);
         for (int row = 0; row < lp.rowCount; row++) {
             double pivot = -sign * pivotRow[row] * lp.rowSides[row];
-            double cost = Math.abs(lp.duals[row]) + MIN_REDUCED_COST;
-            if (pivot > limit * cost && pivot > MIN_PIVOT && lp.getRange(~row) > 0) {
-                limit = insertCandidate(~row, pivot / cost);
+            if (pivot > MIN_PIVOT && lp.getRange(~row) > 0) {
+                inverseRatios[columnCount + row] = pivot / (Math.abs(lp.duals[row]) + MIN_REDUCED_COST);
             }
         }
-        int columnCount = lp.columns.size();
-        for (int column = 0; column < columnCount; column++) {
-            if (columnInverseRatios[column] > limit && Math.abs(coefficients[column]) > MIN_PIVOT) {
-                limit = insertCandidate(column, columnInverseRatios[column]);
-            }
+        for (int block = 0; block < blockCount; block++) {
+            updateBlockMaximum(block);
         }
-        work += 60 + columnCount / 3;
+        work += 60 + columnCount / 4;
+        return blockCount;
     }
 
-    /** Returns the inverse ratio that the next candidate must exceed. */
-    private double insertCandidate(int variable, double inverseRatio) {
-        candidateCount = Math.min(maxCandidateCount, candidateCount + 1);
-        int index = candidateCount - 1;
-        for (; index > 0 && inverseRatios[index - 1] < inverseRatio; index--) {
-            inverseRatios[index] = inverseRatios[index - 1];
-            variables[index] = variables[index - 1];
+    private void computeColumnRatios(double[] directions, double[] reducedCosts, double[] target, int columnCount) {
+        for (int column = 0; column < columnCount; column++) {
+            target[column] =
+                    coefficients[column] * directions[column] / (Math.abs(reducedCosts[column]) + MIN_REDUCED_COST);
         }
-        inverseRatios[index] = inverseRatio;
-        variables[index] = variable;
-        work += 15 + candidateCount - index;
-        return candidateCount == maxCandidateCount ? inverseRatios[candidateCount - 1] : MIN_INVERSE_RATIO;
+    }
+
+    /** Orders the positive inverse ratios to six digits. Unlike that of doubles, the maximum of ints needs no branch. */
+    private int getKey(int index) {
+        return (int) (Double.doubleToRawLongBits(inverseRatios[index]) >> Integer.SIZE);
+    }
+
+    private void updateBlockMaximum(int block) {
+        int evenMaximum = Integer.MIN_VALUE;
+        int oddMaximum = Integer.MIN_VALUE;
+        for (int index = block * BLOCK_SIZE; index < (block + 1) * BLOCK_SIZE; index += 2) {
+            evenMaximum = Math.max(evenMaximum, getKey(index));
+            oddMaximum = Math.max(oddMaximum, getKey(index + 1));
+        }
+        blockMaxima[block] = Math.max(evenMaximum, oddMaximum);
+        work += BLOCK_SIZE / 3;
+    }
+
+    /** Returns the index of the highest inverse ratio, if one is positive. */
+    private int findMaximum(int blockCount) {
+        int best = 0;
+        for (int block = 1; block < blockCount; block++) {
+            best = blockMaxima[block] > blockMaxima[best] ? block : best;
+        }
+        int index = best * BLOCK_SIZE;
+        while (getKey(index) != blockMaxima[best]) {
+            index++;
+        }
+        work += 30 + blockCount;
+        return index;
     }
 }

@@ -8,10 +8,12 @@ final class Row {
     final int start;
     final int end;
 
-    /** Indexed from 0, not from {@link #start}. Null if every weight is 1. */
+    /** For every index, also outside the range. Null if every weight in the range is 1. */
     private final int @Nullable [] weights;
 
-    private final double @Nullable [] coefficients;
+    /** The weights times {@link #scale}. Empty without weights. */
+    final double[] coefficients;
+
     final int maxWeight;
 
     /** The LP's coefficient of a weight of 1. */
@@ -23,16 +25,18 @@ final class Row {
         this.weights = weights;
         this.scale = scale;
         int highestWeight = 1;
-        if (weights == null) {
-            coefficients = null;
-        } else {
-            coefficients = new double[end];
+        coefficients = new double[weights == null ? 0 : weights.length];
+        if (weights != null) {
             for (int index = start; index < end; index++) {
                 coefficients[index] = scale * weights[index];
                 highestWeight = Math.max(highestWeight, weights[index]);
             }
         }
         maxWeight = highestWeight;
+    }
+
+    boolean isWeighted() {
+        return weights != null;
     }
 
     int getWeight(int index) {
@@ -52,7 +56,7 @@ final class Row {
         int selectedEnd = countBelow(indexes, end);
         int[] selectedWeights = null;
         if (weights != null) {
-            selectedWeights = new int[selectedEnd];
+            selectedWeights = new int[indexes.length];
             for (int index = selectedStart; index < selectedEnd; index++) {
                 selectedWeights[index] = weights[indexes[index]];
             }
@@ -63,20 +67,6 @@ final class Row {
     private static int countBelow(int[] values, int limit) {
         int index = Arrays.binarySearch(values, limit);
         return index < 0 ? ~index : index;
-    }
-
-    /** Adds {@code factor} times the coefficients to {@code target}. */
-    void addCoefficients(double[] target, double factor) {
-        double[] source = coefficients;
-        if (source == null) {
-            for (int index = start; index < end; index++) {
-                target[index] += factor;
-            }
-        } else {
-            for (int index = start; index < end; index++) {
-                target[index] += factor * source[index];
-            }
-        }
     }
 
     /** Subtracts {@code multiplier} times the weights from {@code target}. The caller excludes overflow. */

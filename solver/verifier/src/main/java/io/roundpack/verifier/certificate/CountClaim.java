@@ -25,11 +25,6 @@ public final class CountClaim implements Claim {
         return 1;
     }
 
-    /** Returns the producer's paths. The caller must check their child counts, and that they cover the root. */
-    public List<List<StepRecord>> splitRoot(CountTreeProducer.Factory producers, int pathCount) {
-        return callProducer(() -> producers.openTree(instance, certificate).splitRoot(pathCount));
-    }
-
     /**
      * Proves that the subtrees at {@code paths} hold no counterexample.
      *

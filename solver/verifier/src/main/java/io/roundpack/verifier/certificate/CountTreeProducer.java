@@ -15,9 +15,6 @@ public interface CountTreeProducer {
         CountTreeProducer openTree(Instance instance, BoundCertificate certificate);
     }
 
-    /** Returns about {@code pathCount} paths that cover the root. */
-    List<List<StepRecord>> splitRoot(int pathCount);
-
     /** Writes the steps from the root node along {@code path}, and those of the subtree at its end. */
     void writeProof(List<StepRecord> path, Consumer<CountProofStep> sink);
 }

@@ -6,11 +6,11 @@ import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.SubtreeList;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.store.BlobId;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.certificate.CountTreeProducer;
 import io.roundpack.verifier.certificate.HostProofs;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.proto.ClosingTask;
@@ -45,8 +45,13 @@ public record AuditedRun(
      *
      * @param needsSearch whether the bound rests on a search, as opposed to arithmetic that the audit has checked
      * @param estimatedNodeCount the solver's effort in nodes of typical cost; an untrusted hint for dividing the work
+     * @param closedSubtrees those that the rounds closed in a count tree, and otherwise empty; a hint of the same kind
      */
-    public record StoredBound(NodeCertificate certificate, boolean needsSearch, long estimatedNodeCount) {}
+    public record StoredBound(
+            NodeCertificate certificate,
+            boolean needsSearch,
+            long estimatedNodeCount,
+            List<SubtreeList> closedSubtrees) {}
 
     public List<StoredBound> listPriceBounds() {
         return storedBounds.stream().filter(StoredBound::needsSearch).toList();
@@ -85,7 +90,8 @@ public record AuditedRun(
                 manifests,
                 manifestIds,
                 storedBounds.stream()
-                        .map(bound -> new StoredBound(bound.certificate(), true, bound.estimatedNodeCount()))
+                        .map(bound -> new StoredBound(
+                                bound.certificate(), true, bound.estimatedNodeCount(), bound.closedSubtrees()))
                         .toList(),
                 closedSubtreeCount,
                 moveClaims);
@@ -129,12 +135,11 @@ public record AuditedRun(
     }
 
     /** Returns tasks that together decide all open claims. It reads one ledger at a time. */
-    public Iterator<ProofTask> iterateProofTasks(CountTreeProducer.Factory countTrees) {
+    public Iterator<ProofTask> iterateProofTasks() {
         Iterator<Integer> rounds = IntStream.range(1, manifests.size()).iterator();
         return Iterators.concat(
                 Iterators.concat(Iterators.transform(rounds, this::iterateClosingTasks)),
-                Iterators.concat(Iterators.transform(
-                        listPriceBounds().iterator(), bound -> ProofShards.iterateShards(rules, bound, countTrees))),
+                Iterators.concat(Iterators.transform(listPriceBounds().iterator(), ProofShards::iterateShards)),
                 Iterators.transform(
                         moveClaims.iterator(),
                         claims -> ProofTask.newBuilder().setHostClaims(claims).build()));

@@ -8,6 +8,7 @@ import io.roundpack.records.ledger.BoundTreeEnd.Outcome;
 import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.SubtreeList;
 import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.records.ledger.TreeSubtrees;
@@ -27,6 +28,9 @@ final class BoundTrees {
         boolean isProven;
         long estimatedNodeCount;
         long estimatedWorkUnits;
+
+        /** By round, and only for a count tree. */
+        final List<SubtreeList> closedSubtrees = new ArrayList<>();
 
         private Tree(BoundTreeRecord record, int openRound) {
             this.record = record;
@@ -56,6 +60,9 @@ final class BoundTrees {
             Tree tree = getLiveTree(closed.getTreeId(), round);
             tree.estimatedNodeCount += nodeCount / ledger.getClosedBoundSubtreesCount();
             tree.estimatedWorkUnits += workUnits / ledger.getClosedBoundSubtreesCount();
+            if (tree.shape.equals(TreeShape.COUNT_TREE)) {
+                tree.closedSubtrees.add(closed.getSubtrees());
+            }
         }
         List<Tree> provenTrees = new ArrayList<>();
         for (BoundTreeEnd end : ledger.getEndedTreesList()) {
@@ -65,6 +72,8 @@ final class BoundTrees {
             tree.isProven = end.getOutcome() == Outcome.PROVEN;
             if (tree.isProven) {
                 provenTrees.add(tree);
+            } else {
+                tree.closedSubtrees.clear();
             }
         }
         for (BoundTreeRecord record : ledger.getOpenedTreesList()) {

@@ -170,7 +170,8 @@ public final class LedgerAudit {
             storedBounds.add(new StoredBound(
                     BoundTrees.toCertificate(tree.record),
                     checkTree(rules, tree.record).isPresent(),
-                    ProofShards.estimateNodeCount(tree)));
+                    ProofShards.estimateNodeCount(tree),
+                    List.copyOf(tree.closedSubtrees)));
         }
         for (int treeId : ledger.getPruningTreeIdsList()) {
             int bound = treeId == INITIAL_BOUND_ID
@@ -182,7 +183,7 @@ public final class LedgerAudit {
 
     private void addStoredBound(NodeCertificate certificate, PackingRules rules) {
         storedBounds.add(
-                new StoredBound(certificate, rules.checkArithmetic(certificate).isPresent(), 0));
+                new StoredBound(certificate, rules.checkArithmetic(certificate).isPresent(), 0, List.of()));
     }
 
     /** No lower bound depends on this copy, but root-prices.json publishes it, so it must be true as well. */

@@ -1,17 +1,19 @@
 package io.roundpack.verifier.ledger;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.roundpack.records.ledger.NodeCertificate;
-import io.roundpack.records.ledger.StepRecord;
+import io.roundpack.records.ledger.SubtreeList;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.certificate.CountClaim;
-import io.roundpack.verifier.certificate.CountTreeProducer;
 import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
 import io.roundpack.verifier.proto.ProofTask;
 import io.roundpack.verifier.proto.StoredBoundShard;
+import io.roundpack.verifier.proto.TreePath;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,8 +23,6 @@ final class ProofShards {
     private static final long PRICING_NODES_PER_SHARD = 10_000_000;
     static final long COUNT_NODES_PER_SHARD = 20_000;
     private static final int MAX_SHARD_COUNT = 2048;
-    /** Subtree sizes are heavy-tailed, but each path repeats the steps above its end. */
-    private static final int PATHS_PER_SHARD = 16;
 
     private static final Duration SHARD_TIME = Duration.ofMillis(500);
 
@@ -47,47 +47,67 @@ final class ProofShards {
         return PackingRules.isCountTree(certificate) ? COUNT_NODES_PER_SHARD : PRICING_NODES_PER_SHARD;
     }
 
-    /** The paths of a count tree are chosen here, once, so that its shards cover the root whichever process runs them. */
-    static Iterator<ProofTask> iterateShards(
-            PackingRules rules, StoredBound bound, CountTreeProducer.Factory producers) {
+    /** Each shard of a count tree gets consecutive paths, because the producer repeats only the ancestors that they do not share. */
+    static Iterator<ProofTask> iterateShards(StoredBound bound) {
         NodeCertificate certificate = bound.certificate();
-        boolean isCountTree = PackingRules.isCountTree(certificate.getCertificate());
-        int shardCount = (int) Longs.constrainToRange(
-                bound.estimatedNodeCount()
-                        / getShardNodeCount(bound.certificate().getCertificate()),
-                1,
-                MAX_SHARD_COUNT);
-        List<List<StepRecord>> paths = isCountTree && shardCount > 1
-                ? splitRoot(rules, certificate, producers, shardCount * PATHS_PER_SHARD)
-                : List.of(List.of());
-        return IntStream.range(0, isCountTree ? Math.min(shardCount, paths.size()) : shardCount)
+        int maxShardCount = (int) Longs.constrainToRange(
+                bound.estimatedNodeCount() / getShardNodeCount(certificate.getCertificate()), 1, MAX_SHARD_COUNT);
+        List<List<Step>> paths =
+                maxShardCount > 1 && !bound.closedSubtrees().isEmpty() ? listPaths(bound) : List.of(List.of());
+        int shardCount = PackingRules.isCountTree(certificate.getCertificate())
+                ? Math.min(maxShardCount, paths.size())
+                : maxShardCount;
+        return IntStream.range(0, shardCount)
                 .mapToObj(shardIndex -> {
                     StoredBoundShard.Builder shard = StoredBoundShard.newBuilder()
                             .setCertificate(certificate)
                             .setShardIndex(shardIndex)
                             .setShardCount(shardCount);
-                    for (int index = shardIndex; index < paths.size(); index += shardCount) {
-                        shard.addPathsBuilder().addAllSteps(paths.get(index));
-                    }
+                    int start = (int) ((long) paths.size() * shardIndex / shardCount);
+                    int end = (int) ((long) paths.size() * (shardIndex + 1) / shardCount);
+                    paths.subList(start, end).forEach(path -> shard.addPaths(encodePath(path)));
                     return ProofTask.newBuilder().setShard(shard).build();
                 })
                 .iterator();
     }
 
-    private static List<List<StepRecord>> splitRoot(
-            PackingRules rules, NodeCertificate certificate, CountTreeProducer.Factory producers, int pathCount) {
-        CountClaim claim = (CountClaim) rules.checkArithmetic(certificate).orElseThrow();
-        List<List<StepRecord>> paths =
-                claim.splitRoot(producers, pathCount).stream().map(List::copyOf).toList();
+    /**
+     * Returns the closed nodes in depth-first order. Tasks of bounded work closed them, so they are as dense as the work. That
+     * they cover the root is checked here, so that a proof does not rest on the audit of each round.
+     */
+    private static List<List<Step>> listPaths(StoredBound bound) {
+        List<List<Step>> paths = new ArrayList<>();
         SubtreeSet root = new SubtreeSet(TreeShape.COUNT_TREE);
         root.addPath(List.of());
         SubtreeSet cover = new SubtreeSet(TreeShape.COUNT_TREE);
         try {
-            paths.forEach(path -> cover.addPath(Step.decodePath(path, TreeShape.COUNT_TREE)));
+            for (SubtreeList subtrees : bound.closedSubtrees()) {
+                for (SubtreeCursor cursor = new SubtreeCursor(subtrees, TreeShape.COUNT_TREE); cursor.moveToNext(); ) {
+                    // Two siblings are all the children of their parent.
+                    List<Step> path = cursor.getPath();
+                    paths.add(List.copyOf(path.subList(0, path.size() - cursor.getSiblingCount() + 1)));
+                }
+            }
+            paths.forEach(cover::addPath);
             root.checkCoveredBy(cover);
         } catch (VerificationException e) {
-            throw new VerificationException(e, "the paths of the count tree for bound " + certificate.getBound());
+            throw new VerificationException(
+                    e,
+                    "the paths of the count tree for bound "
+                            + bound.certificate().getBound());
         }
+        paths.sort(Comparators.lexicographical(Comparator.comparingInt(Step::childIndex)));
         return paths;
+    }
+
+    private static TreePath.Builder encodePath(List<Step> path) {
+        TreePath.Builder encoded = TreePath.newBuilder();
+        for (int depth = 0; depth < path.size(); depth++) {
+            encoded.addStepsBuilder()
+                    .setBranching(path.get(depth).branching())
+                    .setChildCount(TreeShape.COUNT_TREE.getChildCount(depth))
+                    .setChildIndex(path.get(depth).childIndex());
+        }
+        return encoded;
     }
 }

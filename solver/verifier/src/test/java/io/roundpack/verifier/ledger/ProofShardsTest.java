@@ -7,39 +7,50 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
-import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.StepRecord;
+import io.roundpack.records.ledger.SubtreeList;
 import io.roundpack.records.packing.BoundCertificate;
-import io.roundpack.records.packing.CountProofStep;
 import io.roundpack.verifier.VerificationException;
-import io.roundpack.verifier.certificate.CountTreeProducer;
-import io.roundpack.verifier.certificate.PackingRules;
 import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
 import io.roundpack.verifier.proto.ProofTask;
 import io.roundpack.verifier.proto.TreePath;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A path is written as steps of the form branching:child_index/child_count, and commas separate paths. */
 class ProofShardsTest {
-    private static final PackingRules RULES = new PackingRules(new Instance(new long[] {3}, new long[][] {{2}, {2}}));
+    @Test
+    void assignsConsecutivePathsInDepthFirstOrderToEachShard() throws IOException {
+        List<ProofTask> tasks = listShards("0:0/1 5:1/2, 0:0/1 5:0/2 7:1/2, 0:0/1 5:0/2 7:0/2");
 
-    @ParameterizedTest
-    @ValueSource(strings = {"", "0:0/1", "0:0/1 5:1/2, 0:0/1 5:0/2 7:1/2, 0:0/1 5:0/2 7:0/2"})
-    void assignsEachPathOfACoverToOneShard(String paths) throws IOException {
-        List<ProofTask> tasks = listShards(paths);
+        assertThat(tasks)
+                .extracting(ProofShardsTest::listPaths)
+                .containsExactly(parsePaths("0:0/1 5:0/2 7:0/2"), parsePaths("0:0/1 5:0/2 7:1/2, 0:0/1 5:1/2"));
+    }
 
-        assertThat(tasks.stream()
-                        .flatMap(task -> task.getShard().getPathsList().stream())
-                        .map(TreePath::getStepsList))
-                .containsExactlyInAnyOrderElementsOf(parsePaths(paths));
-        assertThat(tasks).hasSize(Math.min(2, parsePaths(paths).size()));
+    @Test
+    void treeThatOneRoundClosedWholeHasOneShard() throws IOException {
+        assertThat(listShards("0:0/1")).extracting(ProofShardsTest::listPaths).containsExactly(parsePaths("0:0/1"));
+    }
+
+    @Test
+    void twoSiblingsAreProvedAsTheirParent() throws IOException {
+        List<ProofTask> tasks = listShards(List.of(
+                encodeSubtree(parsePaths("0:0/1 5:0/2").get(0), 1),
+                encodeSubtree(parsePaths("0:0/1 5:1/2 7:0/2").get(0), 2)));
+
+        assertThat(tasks)
+                .extracting(ProofShardsTest::listPaths)
+                .containsExactly(parsePaths("0:0/1 5:0/2"), parsePaths("0:0/1 5:1/2"));
+    }
+
+    @Test
+    void treeWithoutClosedSubtreesIsProvedFromItsRoot() throws IOException {
+        assertThat(listShards(List.of())).extracting(ProofShardsTest::listPaths).containsExactly(parsePaths(""));
     }
 
     @ParameterizedTest
@@ -69,16 +80,21 @@ class ProofShardsTest {
                         .setCertificate(certificate)
                         .build(),
                 true,
-                35_000_000);
+                35_000_000,
+                List.of());
 
-        List<ProofTask> tasks =
-                ImmutableList.copyOf(ProofShards.iterateShards(RULES, bound, (instance, definition) -> null));
+        List<ProofTask> tasks = ImmutableList.copyOf(ProofShards.iterateShards(bound));
 
         assertThat(tasks).extracting(task -> task.getShard().getShardCount()).containsOnly(3);
         assertThat(tasks).extracting(task -> task.getShard().getShardIndex()).containsExactly(0, 1, 2);
     }
 
     private static List<ProofTask> listShards(String paths) throws IOException {
+        return listShards(
+                parsePaths(paths).stream().map(path -> encodeSubtree(path, 1)).toList());
+    }
+
+    private static List<ProofTask> listShards(List<SubtreeList> closedSubtrees) throws IOException {
         BoundCertificate certificate =
                 TextFormat.parse("bound:2 prices {prices:1 order:0 count_branching {}}", BoundCertificate.class);
         StoredBound bound = new StoredBound(
@@ -87,19 +103,26 @@ class ProofShardsTest {
                         .setCertificate(certificate.toByteString())
                         .build(),
                 true,
-                2 * ProofShards.COUNT_NODES_PER_SHARD);
-        CountTreeProducer producer = new CountTreeProducer() {
-            @Override
-            public List<List<StepRecord>> splitRoot(int pathCount) {
-                return parsePaths(paths);
-            }
+                2 * ProofShards.COUNT_NODES_PER_SHARD,
+                closedSubtrees);
+        return ImmutableList.copyOf(ProofShards.iterateShards(bound));
+    }
 
-            @Override
-            public void writeProof(List<StepRecord> path, Consumer<CountProofStep> sink) {
-                throw new UnsupportedOperationException();
-            }
-        };
-        return ImmutableList.copyOf(ProofShards.iterateShards(RULES, bound, (instance, definition) -> producer));
+    private static SubtreeList encodeSubtree(List<StepRecord> path, int siblingCount) {
+        SubtreeList.Builder list = SubtreeList.newBuilder()
+                .addSharedLengths(0)
+                .addSuffixLengths(path.size())
+                .addSiblingCounts(siblingCount);
+        path.forEach(step -> list.addBranchings(step.getBranching())
+                .addChildCounts(step.getChildCount())
+                .addChildIndexes(step.getChildIndex()));
+        return list.build();
+    }
+
+    private static List<List<StepRecord>> listPaths(ProofTask task) {
+        return task.getShard().getPathsList().stream()
+                .map(TreePath::getStepsList)
+                .toList();
     }
 
     private static List<List<StepRecord>> parsePaths(String paths) {

@@ -95,7 +95,7 @@ class BoundCheckTest {
         NodeCertificate.Builder child = Iterables.getLast(audited.storedBounds()).certificate().toBuilder();
         child.addNodeBuilder().setChildCount(2);
 
-        AuditedRun claims = replaceBounds(audited, List.of(new StoredBound(child.build(), false, 0)))
+        AuditedRun claims = replaceBounds(audited, List.of(new StoredBound(child.build(), false, 0, List.of())))
                 .selectClaims(BOUND);
 
         assertThat(claims.needsSearch()).isTrue();
@@ -111,7 +111,7 @@ class BoundCheckTest {
     private AuditedRun createLargeCheck() throws IOException, InterruptedException {
         AuditedRun audited = commitRounds(TaskCode.getVersion());
         NodeCertificate certificate = Iterables.getLast(audited.storedBounds()).certificate();
-        return replaceBounds(audited, List.of(new StoredBound(certificate, true, LARGE_NODE_COUNT)));
+        return replaceBounds(audited, List.of(new StoredBound(certificate, true, LARGE_NODE_COUNT, List.of())));
     }
 
     private static AuditedRun replaceBounds(AuditedRun audited, List<StoredBound> bounds) {

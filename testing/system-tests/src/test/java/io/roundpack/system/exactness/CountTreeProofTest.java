@@ -79,7 +79,9 @@ class CountTreeProofTest {
                         .setCertificate(certificate.toByteString())
                         .build())
                 .orElseThrow();
-        return claim.provePaths(SolverCountTree::new, claim.splitRoot(SolverCountTree::new, pathCount));
+        return claim.provePaths(
+                SolverCountTree::new,
+                CountTreePaths.splitRoot(new RootTypes(instance).getNode(), certificate, pathCount, new Random(bound)));
     }
 
     private static PriceArgument createArgument(long[] prices, Random random) {

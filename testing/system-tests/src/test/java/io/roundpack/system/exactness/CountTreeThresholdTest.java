@@ -125,7 +125,7 @@ class CountTreeThresholdTest {
                         .setCertificate(certificate.toByteString())
                         .build())
                 .orElseThrow();
-        assertThat(claim.provePaths(SolverCountTree::new, claim.splitRoot(SolverCountTree::new, 8)))
+        assertThat(claim.provePaths(SolverCountTree::new, CountTreePaths.splitRoot(root, certificate, 16, random)))
                 .isPositive();
         return true;
     }

@@ -82,6 +82,6 @@ class ExactnessTest {
                 .isSorted();
         ProofChecker checker = new ProofChecker(
                 run.rules(), store, mode.createTaskFunction()::replayTask, SolverCountTree::new, SolverHostTrees::new);
-        run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
+        run.iterateProofTasks().forEachRemaining(checker::checkTask);
     }
 }

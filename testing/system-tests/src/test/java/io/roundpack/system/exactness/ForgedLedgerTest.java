@@ -85,6 +85,6 @@ class ForgedLedgerTest {
                         SolverMode.DEFERRED_PRICING.createTaskFunction()::replayTask,
                         SolverCountTree::new,
                         SolverHostTrees::new)
-                .checkTasks(run.iterateProofTasks(SolverCountTree::new), 2);
+                .checkTasks(run.iterateProofTasks(), 2);
     }
 }

@@ -66,6 +66,6 @@ class OneJobTest {
         assertThat(run.closedSubtreeCount()).isEqualTo(1);
         ProofChecker checker =
                 new ProofChecker(run.rules(), store, function::replayTask, SolverCountTree::new, SolverHostTrees::new);
-        run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
+        run.iterateProofTasks().forEachRemaining(checker::checkTask);
     }
 }

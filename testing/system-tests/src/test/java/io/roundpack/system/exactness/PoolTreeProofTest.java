@@ -114,7 +114,7 @@ class PoolTreeProofTest {
                 (parent, task, blobs, sink) -> function.replayTask(parent, task, blobs, sink.andThen(stream::add));
         ProofChecker checker =
                 new ProofChecker(run.rules(), store, producer, SolverCountTree::new, SolverHostTrees::new);
-        run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
+        run.iterateProofTasks().forEachRemaining(checker::checkTask);
         return rounds;
     }
 }

@@ -140,7 +140,7 @@ class RefutedCertificateTest {
         AuditedRun run = LedgerAudit.auditRun(store);
         ProofChecker checker =
                 new ProofChecker(run.rules(), store, function::replayTask, SolverCountTree::new, SolverHostTrees::new);
-        run.iterateProofTasks(SolverCountTree::new).forEachRemaining(checker::checkTask);
+        run.iterateProofTasks().forEachRemaining(checker::checkTask);
     }
 
     /** Every VM takes more than a quarter of the first resource, and three of them fit each planted host. */

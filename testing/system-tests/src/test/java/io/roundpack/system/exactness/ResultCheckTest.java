@@ -117,7 +117,8 @@ class ResultCheckTest {
                 audited.rules(),
                 audited.manifests(),
                 audited.manifestIds(),
-                List.of(new AuditedRun.StoredBound(audited.storedBounds().get(0).certificate(), true, 40_000_000)),
+                List.of(new AuditedRun.StoredBound(
+                        audited.storedBounds().get(0).certificate(), true, 40_000_000, List.of())),
                 0,
                 List.of());
         List<Integer> jobSizes = new ArrayList<>();
