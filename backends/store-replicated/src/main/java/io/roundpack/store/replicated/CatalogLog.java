@@ -107,19 +107,26 @@ final class CatalogLog {
     /** The probes leave after each of the reads began. The second peer is asked only if the first is slow or refuses. */
     private List<Boolean> confirmTerms(List<Leadership> reads) throws IOException {
         long term = reads.stream().mapToLong(Leadership::term).min().orElseThrow();
-        CompletableFuture<Boolean> firstReply = confirmTerm(firstPeerIndex, term);
+        RaftNode node = reads.get(reads.size() - 1).node();
+        CompletableFuture<Boolean> firstReply = confirmTerm(node, firstPeerIndex, term);
         boolean confirmed = Waiting.awaitResult(firstReply.copy().completeOnTimeout(false, HEDGE_MILLIS, MILLISECONDS));
         if (!confirmed) {
             firstPeerIndex = 1 - firstPeerIndex;
-            confirmed =
-                    Waiting.awaitResult(Waiting.combineResults(List.of(firstReply, confirmTerm(firstPeerIndex, term))));
+            confirmed = Waiting.awaitResult(
+                    Waiting.combineResults(List.of(firstReply, confirmTerm(node, firstPeerIndex, term))));
         }
-        return Collections.nCopies(reads.size(), confirmed);
+        return Collections.nCopies(reads.size(), confirmed && node.isStillLeading());
     }
 
-    private CompletableFuture<Boolean> confirmTerm(int peerIndex, long term) {
-        return peers.get(peerIndex)
-                .sendProbe()
-                .handle((reply, error) -> error == null && Peer.acceptsTerm(reply, term));
+    private CompletableFuture<Boolean> confirmTerm(RaftNode node, int peerIndex, long term) {
+        Peer peer = peers.get(peerIndex);
+        return peer.sendProbe().handle((reply, error) -> {
+            boolean accepted = error == null && Peer.acceptsTerm(reply, term);
+            if (accepted) {
+                // Otherwise Ratis may step down just after a follower's return has let a read succeed.
+                node.getTransport().recordReply(peer);
+            }
+            return accepted;
+        });
     }
 }

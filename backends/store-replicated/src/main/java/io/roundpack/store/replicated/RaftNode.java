@@ -53,6 +53,7 @@ final class RaftNode implements Closeable {
     private final RecoveryGuard guard;
     private final boolean mayCreateCluster;
     private final CatalogStateMachine stateMachine;
+    private final RaftTransport transport;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final long startNanos = System.nanoTime();
@@ -71,7 +72,8 @@ final class RaftNode implements Closeable {
         stateMachine = new CatalogStateMachine(snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
         HostAndPort address = options.masterAddresses().get(options.masterIndex());
-        parameters.put(RaftTransport.PARAMETER_KEY, new RaftTransport(address, peers, guard), RaftTransport.class);
+        transport = new RaftTransport(address, peers, guard);
+        parameters.put(RaftTransport.PARAMETER_KEY, transport, RaftTransport.class);
         Path raftDirectory = directory.getRaftDirectory();
         AtomicFiles.createDirectories(raftDirectory);
         server = RaftServer.newBuilder()
@@ -97,6 +99,10 @@ final class RaftNode implements Closeable {
         return server;
     }
 
+    RaftTransport getTransport() {
+        return transport;
+    }
+
     RecoveryGuard getGuard() {
         return guard;
     }
@@ -120,6 +126,13 @@ final class RaftNode implements Closeable {
         long term = info.getCurrentTerm();
         boolean leading = guard.isCaughtUp() && info.isLeaderReady() && info.getCurrentTerm() == term;
         return leading && findFailure().isEmpty() ? OptionalLong.of(term) : OptionalLong.empty();
+    }
+
+    /** Also waits for a step-down that Ratis has already decided on, which holds this lock. */
+    boolean isStillLeading() {
+        synchronized (division) {
+            return findLeaderTerm().isPresent();
+        }
     }
 
     LogState describeLog() {

@@ -148,7 +148,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             throws IOException {
         LogAppender appender = getAppender(peer);
         try {
-            return peer.callRaft(method, request, () -> extendLeadership(peer, appender.getFollower(), term));
+            return peer.callRaft(method, request, () -> extendLeadership(peer, term));
         } catch (IOException e) {
             // Ratis applies the timeout of a readmission only on this event, or when the leader is idle.
             if (appender.getLeaderState().isFollowerBootstrapping(appender.getFollower())) {
@@ -162,11 +162,19 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
      * Ratis sends no heartbeat while it waits for a follower's disk, and steps down if no majority has replied for an
      * election timeout. A follower that answers probes in this term counts as one that has replied.
      */
-    private static void extendLeadership(Peer peer, FollowerInfo follower, long term) {
+    private void extendLeadership(Peer peer, long term) {
         if (peer.findRecentReply()
                 .filter(reply -> Peer.acceptsTerm(reply, term))
                 .isPresent()) {
-            follower.updateLastRpcResponseTime();
+            recordReply(peer);
+        }
+    }
+
+    /** Restarts the timeout after which this leader considers {@code peer} lost. */
+    void recordReply(Peer peer) {
+        LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
+        if (appender != null) {
+            appender.getFollower().updateLastRpcResponseTime();
         }
     }
 

@@ -84,6 +84,17 @@ class OverloadTest extends ReplicaFixture {
     }
 
     @Test
+    void readsThatTheOnlyFollowerConfirmsRenewTheLeadership() throws IOException {
+        int leader = startCluster(3);
+        cluster.pauseMaster((leader + 1) % 3);
+        RunStore store = openLeaderStore();
+
+        cluster.failCalls(ReplicationGrpc.getAppendEntriesMethod());
+
+        await().during(ELECTION_WINDOW).atMost(Duration.ofMinutes(1)).until(() -> store.countCommits() == 1);
+    }
+
+    @Test
     void failedUploadsAreRepeated() throws Exception {
         startCluster(3);
         RunStore store = openLeaderStore();
