@@ -42,3 +42,12 @@ the start-up is therefore exceeded.
 
 Under a provider's load, the output of 10,000 VMs with current hosts missed the deadline. The fallback plan therefore has a timeout beside its
 work budget, and the reserve has slack of up to twice the output's estimate. [promise-check.md](promise-check.md) has the numbers.
+
+## Short timeouts on an overloaded client
+
+Two tests failed on 6 cores beside 12 busy threads and three other test runs, because cold code ran inside a fixed timeout.
+
+| Symptom | Options | Choice |
+|---|---|---|
+| `status` showed the output directory's state for a run that its healthy cluster had deleted. Its 5 s include the first TLS handshake | Double the timeout for everybody; add the command's start-up time, which measures how slow the machine is | The second, also for `cluster status` |
+| The proof check of a false optimum was abandoned after 0.5 s and reported as `owed`, in 10 of 12 runs | A higher floor, which every underestimated check would add to a short run; count CPU time, of which cold code needs nearly as much | The limit stays, since `owed` is true. The test reports 3 minutes of elapsed time, which gives it a budget of 1 minute, and then passed 12 of 12 |

@@ -8,6 +8,7 @@ import io.roundpack.api.Backend;
 import io.roundpack.batch.cluster.scheduler.ClusterStatus.WorkerHealth;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
+import io.roundpack.cli.Timeouts;
 import io.roundpack.output.Json;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterSnapshot;
@@ -39,7 +40,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
         Backend.Cluster cluster = clusterOptions.getCluster();
         ClusterSnapshot snapshot;
         try (ClusterClient client = cluster.openClient()) {
-            snapshot = client.getSnapshot();
+            snapshot = client.getSnapshot(Timeouts.addStartUpTime(ClusterClient.SNAPSHOT_TIMEOUT));
         }
         boolean canCommit = switch (snapshot.getHealth()) {
             case HEALTHY, DEGRADED -> true;

@@ -5,6 +5,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.Console;
+import io.roundpack.cli.Timeouts;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.files.FleetIndex;
@@ -160,7 +161,7 @@ public final class StatusCommand implements Callable<Integer> {
                 local.stop().filter(stop -> StopText.isFinal(stop.reason())).isPresent();
         if (status.runFile().hasCluster() && !isFinal && !isRejected) {
             try {
-                RunSummary remote = readClusterSummary(run, CLUSTER_TIMEOUT);
+                RunSummary remote = readClusterSummary(run, Timeouts.addStartUpTime(CLUSTER_TIMEOUT));
                 // An attached client mirrors the rounds, but only the cluster knows why the run waits.
                 summary = !status.locked()
                         ? remote.withResult(local)

@@ -47,7 +47,7 @@ public final class ClusterClient implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
     /** Includes the connection set-up of a cold JVM. */
-    private static final long SNAPSHOT_TIMEOUT_MILLIS = 5000;
+    public static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(5);
 
     private static final int MAX_JOB_SUBMISSIONS = 4;
     private static final int LIST_PAGE_SIZE = 256;
@@ -65,18 +65,22 @@ public final class ClusterClient implements AutoCloseable {
         return connection.monitor.getMasters();
     }
 
-    /** Asks every master once, concurrently. */
     public ClusterSnapshot getSnapshot() {
+        return getSnapshot(SNAPSHOT_TIMEOUT);
+    }
+
+    /** Asks every master once, concurrently. */
+    public ClusterSnapshot getSnapshot(Duration responseTimeout) {
         Map<HostAndPort, ListenableFuture<MasterStatus>> responses = Maps.toMap(
                 getMasters(),
                 master -> Futures.catching(
-                        connection.monitor.requestStatus(master, SNAPSHOT_TIMEOUT_MILLIS),
+                        connection.monitor.requestStatus(master, responseTimeout.toMillis()),
                         Throwable.class,
                         ClusterClient::describeFailure,
                         Runnable::run));
         Map<HostAndPort, MasterStatus> masters = ImmutableMap.copyOf(
                 Maps.transformValues(responses, response -> requireNonNull(Futures.getUnchecked(response))));
-        return masters.keySet().containsAll(getMasters()) ? new ClusterSnapshot(masters) : getSnapshot();
+        return masters.keySet().containsAll(getMasters()) ? new ClusterSnapshot(masters) : getSnapshot(responseTimeout);
     }
 
     /** Gives up at {@code deadline} if that is before the usual timeout. */
