@@ -67,7 +67,7 @@ final class TrialProcess {
                 () -> {
                     try {
                         return runTrial(spec, result::isDone);
-                    } catch (IOException | InterruptedException e) {
+                    } catch (IOException | InterruptedException | RuntimeException e) {
                         LOGGER.warn("Cannot run the trial process: {}", e.toString());
                         return false;
                     }
