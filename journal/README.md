@@ -108,6 +108,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [A result without the cluster](client-fallback.md)
 - [Exit statuses that a script can act on](exit-statuses.md)
 - [Cold start](cold-start.md)
+- [The fixed cost of a night](fixed-cost.md)
 
 ## Measurements of releases
 

@@ -57,7 +57,8 @@ filter. Loading the module through JDK internals would avoid the warning and was
 
 ## Towards 0.7 s
 
-The target is 0.7 s for an easy night of 1,000 VMs, with or without a cluster. **It is missed: 0.80 s for both.**
+The target is 0.7 s for an easy night of 1,000 VMs, with or without a cluster. **This step missed it: 0.80 s for both.**
+[fixed-cost.md](fixed-cost.md) has the next one.
 
 Stack samples of the main thread gave, in milliseconds: 208 for picocli, 25 for the first `equals` of a record, 53 for protobuf's
 descriptors (to validate an empty list of solver parameters), 123 for the input, 99 for the directory, 375 for the rounds, most of it

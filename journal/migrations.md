@@ -34,7 +34,7 @@ A retention of 0.8 took `materna_small_0` from 8.4 to 7.3 but `bitbrains_medium_
 ## Yesterday's plan matters more than today's search
 
 Every overloaded host costs a move, and a search that stops at feasibility leaves many hosts exactly full. `HeadroomBalancer` spreads the free
-capacity in 30 ms per 1,000 VMs. Hosts overloaded by uniform noise of up to 1%:
+capacity, at first in 30 ms per 1,000 VMs ([now less](fixed-cost.md#the-balancer)). Hosts overloaded by uniform noise of up to 1%:
 
 | Night | Without balancing | With |
 |---|---|---|
