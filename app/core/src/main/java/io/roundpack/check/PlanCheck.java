@@ -86,7 +86,7 @@ public final class PlanCheck {
         }
     }
 
-    /** Replaces the solver's bounds on moves by the verifier's, for the certificates in {@code refinement}. */
+    /** Sets the bounds on moves to the verifier's, for the certificates in {@code refinement}. */
     public static DeliveredPlan restateBounds(DeliveredPlan delivered, ByteString refinement) {
         if (delivered.moves().isEmpty()) {
             return delivered;

@@ -1,7 +1,7 @@
 package io.roundpack.planning;
 
 import static io.roundpack.model.BadInputException.quoteText;
-import static io.roundpack.planning.PlanSummary.sumCounts;
+import static io.roundpack.planning.Counts.sumCounts;
 
 import io.roundpack.model.HostFailures;
 import io.roundpack.model.Outcome;

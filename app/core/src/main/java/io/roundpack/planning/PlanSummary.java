@@ -10,7 +10,6 @@ import io.roundpack.model.files.PlanCsv;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -95,9 +94,5 @@ public final class PlanSummary {
                         .collect(Collectors.joining("  "))
                         .stripTrailing())
                 .toList();
-    }
-
-    public static <T> int sumCounts(List<T> values, ToIntFunction<T> counter) {
-        return values.stream().mapToInt(counter).sum();
     }
 }

@@ -1,6 +1,6 @@
 package io.roundpack.report;
 
-import static io.roundpack.planning.PlanSummary.sumCounts;
+import static io.roundpack.planning.Counts.sumCounts;
 
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;

@@ -3,7 +3,6 @@ package io.roundpack.migration;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.fleet.Fleet;
-import io.roundpack.migration.fleet.MoveBound;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MoveRecord;
@@ -63,7 +62,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 .toByteString();
     }
 
-    /** Selects the plan to deliver from {@code content}, and names its VMs and hosts. */
+    /** Selects the plan to deliver from {@code content}, and names its VMs and hosts. Its bounds on moves are 0 until the verifier states them. */
     public static DeliveredPlan fromContent(Workload workload, ProblemRecord stored, ByteString content) {
         return fromContent(workload, stored, content, OptionalInt.empty());
     }
@@ -79,9 +78,7 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 : plans.selectPlan();
         return new DeliveredPlan(
                 createPlan(workload, selected),
-                workload.hasCurrentHosts()
-                        ? Optional.of(summarizeMoves(record, plans, selected, new MoveBound(new Fleet(problem))))
-                        : Optional.empty());
+                workload.hasCurrentHosts() ? Optional.of(summarizeMoves(record, plans, selected)) : Optional.empty());
     }
 
     /** Returns the plan behind each of the {@link MoveSummary#tradeOffs} of {@code content}. */
@@ -120,18 +117,17 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
         return migrations;
     }
 
-    private static MoveSummary summarizeMoves(
-            MigrationRecord record, PlanSet plans, PlanRecord selected, MoveBound bound) {
+    private static MoveSummary summarizeMoves(MigrationRecord record, PlanSet plans, PlanRecord selected) {
         return new MoveSummary(
                 MigrationRecords.getLimits(record),
-                bound.computeBound(selected.getHostCount()),
-                bound.computeBound(Integer.MAX_VALUE),
+                /* lowerBound= */ 0,
+                /* unavoidableMoveCount= */ 0,
                 selected.getHeadroomMoveCount(),
                 plans.plans().stream()
                         .map(plan -> new MoveSummary.TradeOff(
                                 plan.getHostCount(),
                                 plan.getMovesCount(),
-                                bound.computeBound(plan.getHostCount()),
+                                /* lowerBound= */ 0,
                                 plan.getTemporaryHostCount(),
                                 plan.getHostCount() == selected.getHostCount()))
                         .toList());

@@ -63,7 +63,7 @@ final class StoppedStorage {
         WorkBudget repairBudget = new WorkBudget(WORK_PER_ITEM * placement.length);
         int overfilledCount = 0;
         for (int host : storage.usedHosts) {
-            overfilledCount += storage.relieveHost(host, repairBudget) ? 0 : 1;
+            overfilledCount += storage.removeExcess(host, repairBudget) ? 0 : 1;
         }
         budget.charge(repairBudget.getUsed());
         return MoveOrder.createPlan(fleet.withRecord(storage.limitLoads()), storage.hostByItem, random, budget)
@@ -72,8 +72,8 @@ final class StoppedStorage {
                 .build();
     }
 
-    /** Returns whether {@code host} has become small enough. No exchange adds to the excess of another host. */
-    private boolean relieveHost(int host, WorkBudget budget) {
+    /** Returns whether the load of {@code host} is within its capacities afterwards. No exchange adds to the excess of another host. */
+    private boolean removeExcess(int host, WorkBudget budget) {
         while (computeExcess(host, NO_ITEM, NO_ITEM) > 0) {
             if (budget.isExhausted() || !applyBestExchange(host, budget)) {
                 return false;

@@ -166,7 +166,7 @@ final class RunPresenter {
             case CANCELLED -> "The run was cancelled, so its plan is not to be executed.";
             case NOT_SEARCHED -> "No search ran, so the plan is only the initial placement.";
             case MOVES_NOT_SEARCHED ->
-                "The search for few moves was cut short, so the plan is not to be executed. Resume the run with a new --deadline.";
+                "The search for few moves did not run or ended early, so the plan is not to be executed. Resume the run with a new --deadline.";
             case HOSTS_MISSING -> "The plan cannot be executed: it needs hosts that --hosts does not list.";
             case STORAGE_MISSING ->
                 "The plan cannot be executed: a stopped VM must leave its host, and no other has storage for it. It has no to_host in "

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
@@ -94,7 +95,8 @@ class MigrationPhaseTest {
     }
 
     private static DeliveredPlan replayContent(Workload workload, ProblemRecord problem, ByteString content) {
-        DeliveredPlan delivered = DeliveredPlan.fromContent(workload, problem, content);
+        DeliveredPlan delivered =
+                PlanCheck.restateBounds(DeliveredPlan.fromContent(workload, problem, content), content);
         MoveSummary moves = delivered.moves().orElseThrow();
         assertThat(MigrationReplay.replayMigrations(
                         delivered.plan(), moves.limits().maxParallelMoves()))
