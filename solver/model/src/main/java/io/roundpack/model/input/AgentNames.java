@@ -29,7 +29,7 @@ final class AgentNames {
     /** Fewer VMs of one pattern, or a shorter host name, may be a coincidence. */
     private static final int MIN_NAMED_COUNT = 3;
 
-    static final int MIN_HOST_NAME_LENGTH = 3;
+    private static final int MIN_HOST_NAME_LENGTH = 3;
     /** A replicated service often has one VM on each of fewer hosts. */
     private static final int MIN_UNHINTED_HOST_COUNT = 6;
 
@@ -106,11 +106,11 @@ final class AgentNames {
             return false;
         }
         Map<String, List<Candidate>> groups = Multimaps.asMap(rowsByPattern);
-        // A subtotal, or the hypervisor itself.
+        // A subtotal, or the hypervisor itself. --exclude is no remedy, because it would pin the row.
         rowsByPattern
                 .removeAll("*")
                 .forEach(row -> errors.addError(SummaryRows.createError(
-                        row.name.row(), row.name.text(), nameHeader, "has the name of its host")));
+                        row.name.row(), row.name.text(), /* labelHeader= */ null, "has the name of its host")));
         groups.values().removeIf(group -> group.size() < MIN_NAMED_COUNT);
         groups.forEach(
                 (pattern, group) -> refuseRows(group, pattern, "is named after its host, like VMs on other hosts"));

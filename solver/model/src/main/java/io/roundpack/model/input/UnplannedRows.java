@@ -70,9 +70,6 @@ final class UnplannedRows {
             int row = name.row();
             Host host = plannedHosts.get(hostKeys.get(index));
             Kind kind = findKind(row, host);
-            if (roles.isExcluded(row) && namesHost(name.text(), hostKeys.get(index))) {
-                removedRows.add(row);
-            }
             if (kind == Kind.AGENT && hostCells.isEmpty() && !roles.isExcluded(row)) {
                 errors.addError(
                         name.createError(
@@ -93,13 +90,6 @@ final class UnplannedRows {
         });
         table.removeRows(removedRows);
         collectEntries(inventory);
-    }
-
-    /** Such a row is a subtotal or the hypervisor, and no VM that would keep the host on. */
-    private boolean namesHost(String name, String hostKey) {
-        return hostKey.length() >= AgentNames.MIN_HOST_NAME_LENGTH
-                && getKey(name).equals(hostKey)
-                && !options.literalValues().contains(name);
     }
 
     private static String getKey(String hostName) {

@@ -372,13 +372,14 @@ class UnplannedRowsTest {
     }
 
     @Test
-    void aRowWithTheNameOfItsHostIsRefusedAndDoesNotCountOnceExcluded() {
-        String rows = "name,cpu,current_host/esx1,3,esx1/a,1,esx1/b,2,esx1";
+    void aRowWithTheNameOfItsHostIsRefusedAndCountsIfItIsExcluded() {
+        String rows = "name,cpu,current_host,team/db01,3,db01,other/a,1,db01,us/b,2,db01,us";
 
         assertThatThrownBy(() -> readRows(rows, createOptions("cpu=10")))
-                .hasMessageContaining("--exclude \"name=esx1\"");
-        assertThat(listVmNames(
-                        readRows(rows, createOptions("cpu=10", reading -> reading.setExclude(List.of("name=esx1"))))))
-                .containsExactly("a", "b");
+                .hasMessageContaining("\"db01\" has the name of its host. Delete the row;");
+        assertThat(readRows(rows, EXCLUDE_OTHERS).getVms())
+                .filteredOn(Vm::pinned)
+                .extracting(Vm::name)
+                .containsExactly("db01");
     }
 }
