@@ -107,7 +107,6 @@ final class ModelPoolTask extends ForwardingTask {
         Set<Long> plannedNodes =
                 tree.getSplitsList().stream().map(PlannedSplit::getNode).collect(Collectors.toSet());
         DoubleUnaryOperator estimator = NodeSamples.createEstimator(tree.getRoot(), tree.getSamples());
-        long maxUsedWork = budget.getRemaining() * 4 / 3;
         List<ClosedSubtree> closed = new ArrayList<>();
         List<OpenSubtree> leaves = new ArrayList<>();
         Deque<OpenSubtree> stack = new ArrayDeque<>(List.of(subtree));
@@ -134,8 +133,7 @@ final class ModelPoolTask extends ForwardingTask {
                 gapChanges.addNode(child, gap * LEVEL_GAIN);
                 stack.push(new OpenSubtree(Subtree.ofNode(child), 0, estimator.applyAsDouble(gap * LEVEL_GAIN)));
             }
-        } while (!stack.isEmpty()
-                && (!budget.isExhausted() || stack.getFirst().estimatedWork() < maxUsedWork - budget.getUsed()));
+        } while (!stack.isEmpty() && !budget.isExhausted());
         leaves.addAll(stack);
         summary.getPoolTreeBuilder().setOpenGaps(gapChanges.toRecord()).setSamples(samples.toRecord());
         return new MainTreeResult(closed, leaves, List.of(), nodeCount);

@@ -11,7 +11,7 @@ import java.util.function.LongUnaryOperator;
  * @param heuristics any number of tasks, which workers take longest first
  * @param mainTreeSlotCount slots that the engine fills with subtrees of the main tree
  * @param boundTreeSlotCount slots that the engine fills with subtrees of bound trees
- * @param minMainTaskShare the share of {@code budget} that starting a subtree of the main tree takes, if the problem
+ * @param mainStartShare the share of {@code budget} that starting a subtree of the main tree takes, if the problem
  *     gives {@link OpenSubtree#estimatedWork estimates}, or else 0. Each task of such a tree has one subtree.
  */
 public record RoundRequest(
@@ -19,7 +19,7 @@ public record RoundRequest(
         List<HeuristicTask> heuristics,
         int mainTreeSlotCount,
         int boundTreeSlotCount,
-        double minMainTaskShare) {
+        double mainStartShare) {
     public RoundRequest {
         heuristics = List.copyOf(heuristics);
     }
@@ -55,6 +55,6 @@ public record RoundRequest(
                         .toList(),
                 mainTreeSlotCount,
                 boundTreeSlotCount,
-                minMainTaskShare);
+                mainStartShare);
     }
 }

@@ -95,7 +95,7 @@ final class PackingTask implements SearchTask {
             TreeNode node = root.followPath(tree.nodePath());
             BoundCertificate certificate = PackingRecords.parseMessage(BoundCertificate.parser(), tree.definition());
             CertificateTrees.Searcher searcher = certificate.getPrices().getCutsCount() > 0
-                    ? (part, slice, counterexamples) -> CutProof.searchTree(node.getProblem(), certificate, part, slice)
+                    ? CutProof.createSearcher(node.getProblem(), certificate)
                     : CertificateTrees.createSearcher(node.getProblem(), certificate);
             lastBoundTree = new LoadedBoundTree(tree, node, searcher);
         }

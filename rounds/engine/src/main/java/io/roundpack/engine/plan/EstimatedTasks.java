@@ -1,6 +1,7 @@
 package io.roundpack.engine.plan;
 
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,11 +15,12 @@ import java.util.TreeMap;
  */
 final class EstimatedTasks {
     /** A task's budget is this multiple of its subtree's estimate, besides the start. */
-    private static final double ESTIMATE_MARGIN = 2;
-    /** The share of a slot's budget for one task, such that a lost task and its retry end within the round. */
-    private static final double MAX_TASK_SHARE = 0.2;
-    /** Tasks split the tree into at least this many subtrees per slot, so that no chain of rounds follows the largest. */
-    private static final int MIN_SUBTREES_PER_SLOT = 4;
+    private static final double ESTIMATE_MARGIN = 2.5;
+    /** More slots have more tasks each, within this range, because their rounds wait longer for a slow or lost task. */
+    private static final int MIN_TASKS_PER_SLOT = 2;
+
+    private static final int MAX_TASKS_PER_SLOT = 4;
+    private static final int SLOTS_PER_FURTHER_TASK = 8;
     /** No subtree is split below this multiple of the work of a start. */
     private static final int MIN_SPLIT_START_COUNT = 3;
 
@@ -26,6 +28,7 @@ final class EstimatedTasks {
     private final int slotCount;
     private final long slotBudget;
     private final long startWork;
+    private final int tasksPerSlot;
     private final double maxSubtreeWork;
 
     /** @param subtrees all that may be searched, in depth-first order */
@@ -38,7 +41,10 @@ final class EstimatedTasks {
         for (RoundSchedule.Input subtree : subtrees) {
             treeWork += subtree.open().getEstimatedWork();
         }
-        maxSubtreeWork = Math.max(MIN_SPLIT_START_COUNT * startWork, treeWork / slotCount / MIN_SUBTREES_PER_SLOT);
+        tasksPerSlot =
+                Ints.constrainToRange(slotCount / SLOTS_PER_FURTHER_TASK, MIN_TASKS_PER_SLOT, MAX_TASKS_PER_SLOT);
+        // A larger subtree would take a chain of rounds at the end of the tree.
+        maxSubtreeWork = Math.max(MIN_SPLIT_START_COUNT * startWork, treeWork / slotCount / tasksPerSlot);
     }
 
     /** Returns the estimate above which a task splits a subtree before it searches depth-first. */
@@ -51,7 +57,7 @@ final class EstimatedTasks {
         // With few subtrees, each slot has fewer tasks and so longer ones.
         double maxBudget = Math.max(
                 startWork,
-                slotBudget * Doubles.constrainToRange((double) slotCount / subtrees.size(), MAX_TASK_SHARE, 1));
+                slotBudget * Doubles.constrainToRange((double) slotCount / subtrees.size(), 1.0 / tasksPerSlot, 1));
         List<RoundSchedule.Input> candidates = new ArrayList<>(subtrees);
         candidates.sort(Comparator.comparing(subtree -> subtree.open().getEstimatedWork() <= maxSubtreeWork));
         List<RoundSchedule.Input> selected = new ArrayList<>();

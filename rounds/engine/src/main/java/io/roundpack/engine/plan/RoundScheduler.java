@@ -161,7 +161,7 @@ public final class RoundScheduler {
             return;
         }
         BitSet blocked = state.proof().findBlockedNodes();
-        if (request.minMainTaskShare() > 0) {
+        if (request.mainStartShare() > 0) {
             scheduleEstimatedTree(blocked, slotCount);
             return;
         }
@@ -181,7 +181,7 @@ public final class RoundScheduler {
                         frontier, frontier.findTree(OpenRange.MAIN_TREE_ID), blocked, Long.MAX_VALUE),
                 slotCount,
                 request.budget(),
-                Math.max(1, (long) (request.minMainTaskShare() * request.budget())));
+                Math.max(1, (long) (request.mainStartShare() * request.budget())));
         boolean widens = options.isEnabled(PlanningOptions.Policy.WIDENING) && !nearByteLimit;
         tasks.planBudgets().forEach((subtree, budget) -> {
             TaskInput.Builder input = createInput(budget).setMaxSubtreeWork(widens ? tasks.getMaxSubtreeWork() : 0);

@@ -20,8 +20,7 @@ import java.util.stream.IntStream;
 /**
  * Divides the budget of one task among its input subtrees and the subtrees that their searches return.
  *
- * <p>A task first widens, if the plan asks for it, by searching its largest subtrees for a slice each, or for a node each
- * until their estimates are small enough. It then searches
+ * <p>A task first widens, if the plan asks for it, by searching its largest subtrees for a slice each. It then searches
  * its smallest subtrees first. An interrupted search returns siblings at every level, most of them tiny, and each would
  * cost the driver more to handle than the worker to search. So the task reserves part of its budget to close them, and
  * stops between two subtrees.
@@ -33,6 +32,8 @@ final class SliceScheduler {
     private static final double WIDENING_SHARE = 0.7;
     /** One part in this many of the remaining budget is reserved for the subtrees that a search returns. */
     private static final int RESERVE_DIVISOR = 16;
+    /** The same where subtrees have estimates. The reserve then goes only to subtrees that should fit it. */
+    private static final int ESTIMATE_RESERVE_DIVISOR = 4;
     /** A task stops once it has used this part of a reserve: the next, larger subtree might not fit the rest. */
     private static final int STOP_DIVISOR = 8;
 
@@ -62,15 +63,33 @@ final class SliceScheduler {
 
     /** Returns one cover for each input, or nothing if the tree was refuted. Searches at least once. */
     Optional<List<Cover>> searchInputs(TaskInput input) {
-        while (input.getMaxSubtreeWork() > 0 && canContinue()) {
+        if (input.getMaxSubtreeWork() > 0) {
+            searchByEstimates(input.getMaxSubtreeWork());
+        } else {
+            searchByRanks(input.getWideningSliceCount(), input.getClosesSmallSubtrees());
+        }
+        return refuted ? Optional.empty() : Optional.of(finishCovers());
+    }
+
+    /** Splits the subtrees above {@code maxSubtreeWork} node by node, and then searches depth-first. */
+    private void searchByEstimates(double maxSubtreeWork) {
+        long reserveUnits = budget.getRemaining() / ESTIMATE_RESERVE_DIVISOR;
+        while (canContinue()) {
             Pending largest = Collections.max(queue, BY_SIZE);
             boolean isRoot = largest.isInput() && largest.open().getDepth() == 0;
-            if (!isRoot && largest.open().getEstimatedWork() <= input.getMaxSubtreeWork()) {
-                break;
+            if (isRoot || largest.open().getEstimatedWork() > maxSubtreeWork) {
+                searchPending(largest, 1);
+            } else if (budget.getRemaining() > reserveUnits) {
+                searchPending(queue.getFirst(), budget.getRemaining() - reserveUnits);
+            } else if (queue.getFirst().open().getEstimatedWork() <= budget.getRemaining()) {
+                searchPending(queue.getFirst(), budget.getRemaining());
+            } else {
+                return;
             }
-            searchPending(largest, 1);
         }
-        int wideningSliceCount = input.getWideningSliceCount();
+    }
+
+    private void searchByRanks(int wideningSliceCount, boolean closesSmallSubtrees) {
         long wideningUnits = (long) (budget.getRemaining() * WIDENING_SHARE);
         for (int slice = 0; slice < wideningSliceCount && canContinue(); slice++) {
             Pending largest = Collections.max(queue, BY_SIZE);
@@ -78,13 +97,12 @@ final class SliceScheduler {
         }
         long stopUnits = Long.MAX_VALUE;
         while (canContinue() && budget.getUsed() < stopUnits) {
-            long reserveUnits = input.getClosesSmallSubtrees() ? budget.getRemaining() / RESERVE_DIVISOR : 0;
+            long reserveUnits = closesSmallSubtrees ? budget.getRemaining() / RESERVE_DIVISOR : 0;
             List<OpenRange> remainder = searchPending(queue.getFirst(), budget.getRemaining() - reserveUnits);
             if (!remainder.isEmpty() && budget.getRemaining() <= reserveUnits) {
                 stopUnits = budget.getUsed() + reserveUnits / STOP_DIVISOR;
             }
         }
-        return refuted ? Optional.empty() : Optional.of(finishCovers());
     }
 
     private boolean canContinue() {

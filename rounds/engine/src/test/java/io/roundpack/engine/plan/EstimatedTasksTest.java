@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EstimatedTasksTest {
-    private static final int SLOT_COUNT = 10;
+    private static final int SLOT_COUNT = 32;
     private static final long SLOT_BUDGET = 100_000;
     private static final long START_WORK = 1000;
 
@@ -55,7 +55,7 @@ class EstimatedTasksTest {
 
     @Test
     void subtreeWithoutAnEstimateGetsAWholeSlotIfSlotsAreFree() {
-        assertThat(createTasks(0, 1024).planBudgets().values()).containsExactly(SLOT_BUDGET, START_WORK + 2048);
+        assertThat(createTasks(0, 1024).planBudgets().values()).containsExactly(SLOT_BUDGET, START_WORK + 2560);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import io.roundpack.records.packing.RankOneCutRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,18 +24,14 @@ record Basis(PoolPrices prices, int[] variables, double[] weights) {
                 IntStream.range(0, typePrices.length).mapToDouble(row -> 1).toArray());
     }
 
-    IntStream streamPatterns() {
-        return Arrays.stream(variables).filter(variable -> variable >= 0);
-    }
-
     /** Returns the basis without the cuts whose slack is basic, and with the slacks of {@code newCuts}. */
-    Basis replaceSlackCuts(List<RankOneCut> newCuts) {
+    Basis replaceSlackCuts(List<RankOneCutRecord> newCuts) {
         int typeCount = prices.prices().length;
         BitSet slackCuts = new BitSet();
         Arrays.stream(variables)
                 .filter(variable -> variable < -typeCount)
                 .forEach(variable -> slackCuts.set(-1 - typeCount - variable));
-        List<RankOneCut> cuts = new ArrayList<>();
+        List<RankOneCutRecord> cuts = new ArrayList<>();
         long[] penalties = new long[prices.cuts().size() - slackCuts.cardinality() + newCuts.size()];
         for (int cut = slackCuts.nextClearBit(0); cut < prices.cuts().size(); cut = slackCuts.nextClearBit(cut + 1)) {
             penalties[cuts.size()] = prices.penalties()[cut];

@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import io.roundpack.records.packing.RankOneCutRecord;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -17,16 +18,17 @@ final class CutIndex {
     long work;
 
     /** Indexes the cuts of {@code allCuts} whose index {@code filter} accepts. */
-    CutIndex(int typeCount, List<RankOneCut> allCuts, IntPredicate filter) {
+    CutIndex(int typeCount, List<RankOneCutRecord> allCuts, IntPredicate filter) {
 
-        denominators = allCuts.stream().mapToInt(RankOneCut::denominator).toArray();
+        denominators =
+                allCuts.stream().mapToInt(RankOneCutRecord::getDenominator).toArray();
         sums = new int[allCuts.size()];
         cuts = new int[allCuts.size() + 1];
         coefficients = new int[allCuts.size()];
         int[] lengths = new int[typeCount];
         for (int cut = 0; cut < allCuts.size(); cut++) {
             if (filter.test(cut)) {
-                allCuts.get(cut).types().forEach(type -> lengths[type] += 2);
+                allCuts.get(cut).getTypesList().forEach(type -> lengths[type] += 2);
             }
         }
         entriesByType = new int[lengths.length][];
@@ -34,11 +36,10 @@ final class CutIndex {
             entriesByType[type] = new int[lengths[type]];
         }
         for (int cut = 0; cut < allCuts.size(); cut++) {
-            List<Integer> types = allCuts.get(cut).types();
+            List<Integer> types = allCuts.get(cut).getTypesList();
             for (int index = 0; index < types.size() && filter.test(cut); index++) {
                 int type = types.get(index);
-                entriesByType[type][--lengths[type]] =
-                        allCuts.get(cut).numerators().get(index);
+                entriesByType[type][--lengths[type]] = allCuts.get(cut).getNumerators(index);
                 entriesByType[type][--lengths[type]] = cut;
             }
         }

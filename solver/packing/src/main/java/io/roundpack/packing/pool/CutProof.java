@@ -1,12 +1,12 @@
 package io.roundpack.packing.pool;
 
+import io.roundpack.packing.bound.CertificateTrees;
 import io.roundpack.packing.hints.PoolRootRecord;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.pricing.PoolEnumerator;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.records.packing.PriceArgument;
 import io.roundpack.search.BoundTreeResult;
-import io.roundpack.search.Subtree;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
 import java.util.Optional;
@@ -22,17 +22,16 @@ public final class CutProof {
                 .setBound((int) Math.ceil(record.getTarget() - record.getGap()))
                 .setPrices(PoolPrices.fromFilter(record.getDuals()).toArgument(record.getPricing(), List.of()))
                 .build();
-        return Optional.of(certificate)
-                .filter(unused -> certificate.getBound() > 1 && isClosed(root, certificate, budget));
+        return certificate.getBound() > 1 && isClosed(root, certificate, budget)
+                ? Optional.of(certificate)
+                : Optional.empty();
     }
 
-    /** Searches the whole tree for any {@code subtree} and {@code budget}: it was closed within one task before. */
-    public static BoundTreeResult searchTree(
-            PackingNode root, BoundCertificate certificate, Subtree subtree, WorkBudget budget) {
-        WorkBudget unlimited = new WorkBudget(Long.MAX_VALUE);
-        boolean isClosed = isClosed(root, certificate, unlimited);
-        budget.charge(unlimited.getUsed());
-        return isClosed ? new BoundTreeResult.Searched(List.of(subtree), List.of(), 1) : new BoundTreeResult.Refuted(1);
+    /** Searches the whole tree once for all its subtrees. That is not charged, so that one task closes all its inputs. */
+    public static CertificateTrees.Searcher createSearcher(PackingNode root, BoundCertificate certificate) {
+        return isClosed(root, certificate, new WorkBudget(Long.MAX_VALUE))
+                ? (subtree, budget, counterexamples) -> new BoundTreeResult.Searched(List.of(subtree), List.of(), 1)
+                : (subtree, budget, counterexamples) -> new BoundTreeResult.Refuted(1);
     }
 
     private static boolean isClosed(PackingNode root, BoundCertificate certificate, WorkBudget budget) {
@@ -42,9 +41,9 @@ public final class CutProof {
         long minDualValue = Math.floorDiv(total - 1, certificate.getBound() - 1) + 1;
         PoolEnumerator.Enumeration violated = PoolEnumerator.enumeratePatterns(
                 root, argument, minDualValue, 1, prices.createPenalties(), pattern -> true, budget);
-        return total > 0
-                && violated.isComplete()
-                && violated.minDualValue() == minDualValue
-                && violated.patterns().isEmpty();
+        // With several violated patterns, the enumeration may raise its threshold above all of them.
+        boolean isEmpty =
+                violated.minDualValue() == minDualValue && violated.patterns().isEmpty();
+        return total > 0 && violated.isComplete() && isEmpty;
     }
 }

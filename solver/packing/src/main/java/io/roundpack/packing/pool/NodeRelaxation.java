@@ -51,7 +51,7 @@ final class NodeRelaxation {
         this.budget = budget;
         decisions = node.decisions;
         argument = node.argument;
-        lp = solveLp(new LpStart(node.pool, node.selectPatterns(), node.basis));
+        lp = solveLp(node.selectPatterns(budget));
     }
 
     static PoolDefinition definePool(

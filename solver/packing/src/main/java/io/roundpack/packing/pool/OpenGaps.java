@@ -20,17 +20,10 @@ public final class OpenGaps {
     private final Set<Long> removedNodes = new LinkedHashSet<>();
 
     /** Returns the effect of {@code changes} in their order. */
-    public static OpenGapRecord combineRecords(List<OpenGapRecord> changes) {
+    public static OpenGaps combineRecords(List<OpenGapRecord> changes) {
         OpenGaps combined = new OpenGaps();
         changes.forEach(combined::applyChange);
-        return combined.toRecord();
-    }
-
-    /** Returns the gaps of {@code record}, to look nodes up. */
-    public static OpenGaps fromRecord(OpenGapRecord record) {
-        OpenGaps gaps = new OpenGaps();
-        gaps.applyChange(record);
-        return gaps;
+        return combined;
     }
 
     public Optional<Double> findGap(List<Step> path) {

@@ -4,6 +4,7 @@ import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.packing.simplex.DualSimplex;
 import io.roundpack.packing.simplex.LinearProgram;
 import io.roundpack.packing.simplex.SparseVectors;
+import io.roundpack.records.packing.RankOneCutRecord;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -105,7 +106,7 @@ final class PoolLp {
     /** Replaces the slack cuts with violated ones and solves again, up to {@code roundCount} times. */
     void addCuts(int roundCount, int maxDenominator, WorkBudget budget) {
         for (int round = 0; round < roundCount && isOptimal && !isInfeasible(); round++) {
-            List<RankOneCut> newCuts =
+            List<RankOneCutRecord> newCuts =
                     RankOneSeparator.findCuts(pool, computeSolution(), CUTS_PER_ROUND, maxDenominator, budget);
             if (newCuts.isEmpty()) {
                 return;
@@ -195,7 +196,7 @@ final class PoolLp {
         BitSet selected = new BitSet();
         Arrays.stream(keptPatterns).forEach(selected::set);
         ColumnSelector.selectColumns(pool, patterns, evaluation.reducedCosts(), selected);
-        basis.streamPatterns().forEach(selected::set);
+        Arrays.stream(basis.variables()).filter(variable -> variable >= 0).forEach(selected::set);
         columnPatterns = selected.stream().toArray();
         int[] basicColumns = Arrays.stream(basis.variables())
                 .map(variable ->
@@ -209,7 +210,7 @@ final class PoolLp {
     private LinearProgram createProgram(WorkBudget budget) {
         int typeCount = pool.counts.length;
         int rowCount = getRowCount();
-        List<RankOneCut> cuts = prices.cuts();
+        List<RankOneCutRecord> cuts = prices.cuts();
         SparseVectors columns = new SparseVectors();
         double[] costs = new double[rowCount + columnPatterns.length];
         double[] upperBounds = new double[costs.length];
@@ -222,7 +223,7 @@ final class PoolLp {
                 // A unit column of a type is fixed at 0, so its cost only sets the row's dual while it is basic.
                 costs[row] = (double) prices.prices()[row] / PriceVector.HOST_DUAL_VALUE;
             } else {
-                demands[row] = cuts.get(row - typeCount).computeLimit(pool.counts);
+                demands[row] = prices.computeLimit(row - typeCount, pool.counts);
                 upperBounds[row] = demands[row] + 1;
             }
         }

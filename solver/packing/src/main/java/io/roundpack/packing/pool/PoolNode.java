@@ -2,6 +2,7 @@ package io.roundpack.packing.pool;
 
 import com.google.common.collect.ImmutableList;
 import io.roundpack.records.packing.PoolArgument;
+import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,27 +10,17 @@ import org.jspecify.annotations.Nullable;
 /** The immutable start of one node's LP. */
 public final class PoolNode {
     final List<PairDecision> decisions;
-    final PatternPool pool;
-    final Basis basis;
-    /** Why a placement on the target uses only {@link #patterns}. Null while they are a core, which proves nothing. */
+    /** Why a placement on the target uses only the patterns of {@link #start}. Null while they are a core, which proves nothing. */
     final @Nullable PoolArgument argument;
-    /** Ascending. Those that the last {@link #newDecisionCount} decisions exclude have not been removed yet. */
-    private final int[] patterns;
+    /** The patterns that the last {@link #newDecisionCount} decisions exclude have not been removed yet. */
+    private final LpStart start;
 
     private final int newDecisionCount;
 
-    PoolNode(
-            List<PairDecision> decisions,
-            int newDecisionCount,
-            PatternPool pool,
-            int[] patterns,
-            Basis basis,
-            @Nullable PoolArgument argument) {
+    PoolNode(List<PairDecision> decisions, int newDecisionCount, LpStart start, @Nullable PoolArgument argument) {
         this.decisions = decisions;
         this.newDecisionCount = newDecisionCount;
-        this.pool = pool;
-        this.patterns = patterns;
-        this.basis = basis;
+        this.start = start;
         this.argument = argument;
     }
 
@@ -41,27 +32,22 @@ public final class PoolNode {
                         .addAll(moreDecisions)
                         .build(),
                 newDecisionCount + moreDecisions.size(),
-                pool,
-                patterns,
-                basis,
+                start,
                 argument);
     }
 
-    int[] selectPatterns() {
-        int[] selected = patterns;
+    LpStart selectPatterns(WorkBudget budget) {
+        int[] selected = start.patterns();
+        budget.charge(3L * selected.length * newDecisionCount);
         for (PairDecision decision : decisions.subList(decisions.size() - newDecisionCount, decisions.size())) {
             int[] admitted = new int[selected.length];
             int count = 0;
             for (int pattern : selected) {
                 admitted[count] = pattern;
-                count += decision.admitsPattern(pool, pattern) ? 1 : 0;
+                count += decision.admitsPattern(start.pool(), pattern) ? 1 : 0;
             }
             selected = Arrays.copyOf(admitted, count);
         }
-        return selected;
-    }
-
-    long estimateSelectionWork() {
-        return 3L * patterns.length * newDecisionCount;
+        return new LpStart(start.pool(), selected, start.basis());
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.records.packing.PoolFilter;
 import io.roundpack.records.packing.PriceArgument;
+import io.roundpack.records.packing.RankOneCutRecord;
 import io.roundpack.records.packing.SubsetRowCut;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ import java.util.function.ToLongFunction;
  * @param penalties by cut, non-negative
  */
 @SuppressWarnings("ArrayRecordComponent")
-record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
+record PoolPrices(long[] prices, List<RankOneCutRecord> cuts, long[] penalties) {
     /** A {@link PoolFilter} stores this multiple of each value. A common factor changes none of its decisions. */
     private static final long FILTER_SCALE = 64;
 
@@ -36,7 +37,7 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
                 filter.getPricesList().stream()
                         .mapToLong(price -> price / FILTER_SCALE)
                         .toArray(),
-                filter.getCutsList().stream().map(RankOneCut::fromRecord).toList(),
+                filter.getCutsList(),
                 filter.getPenaltiesList().stream()
                         .mapToLong(penalty -> penalty / FILTER_SCALE)
                         .toArray());
@@ -46,7 +47,7 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
         return new PoolPrices(
                 Longs.toArray(argument.getPricesList()),
                 argument.getCutsList().stream()
-                        .map(cut -> new RankOneCut(cut.getTypesList(), Collections.nCopies(cut.getTypesCount(), 1), 2))
+                        .map(cut -> createCut(cut.getTypesList(), Collections.nCopies(cut.getTypesCount(), 1), 2))
                         .toList(),
                 argument.getCutsList().stream()
                         .mapToLong(SubsetRowCut::getPenalty)
@@ -56,33 +57,51 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
     PoolFilter toFilter() {
         return PoolFilter.newBuilder()
                 .addAllPrices(Lists.transform(Longs.asList(prices), price -> price * FILTER_SCALE))
-                .addAllCuts(cuts.stream().map(RankOneCut::toRecord).toList())
+                .addAllCuts(cuts)
                 .addAllPenalties(Lists.transform(Longs.asList(penalties), penalty -> penalty * FILTER_SCALE))
                 .build();
     }
 
     /** Returns {@code template} with about these prices, for the same priced types, and these subset-row cuts. */
     PriceArgument toArgument(PriceArgument template, List<PairDecision> decisions) {
-        long[] rises = new long[prices.length];
-        Arrays.setAll(rises, type -> prices[type] - template.getPrices(type));
+        long[] priceChanges = new long[prices.length];
+        Arrays.setAll(priceChanges, type -> prices[type] - template.getPrices(type));
         // The LP fixes only the sum for two merged types. An enumeration ignores the decisions, so it is shortest if
-        // neither rises far.
+        // neither price rises far.
         decisions.stream().filter(PairDecision::isTogether).forEach(pair -> {
-            long shift = (rises[pair.firstType()] - rises[pair.secondType()]) / 2;
-            rises[pair.firstType()] -= shift;
-            rises[pair.secondType()] += shift;
+            long shift = (priceChanges[pair.firstType()] - priceChanges[pair.secondType()]) / 2;
+            priceChanges[pair.firstType()] -= shift;
+            priceChanges[pair.secondType()] += shift;
         });
         PriceArgument.Builder argument = template.toBuilder().clearCuts();
         template.getOrderList()
-                .forEach(type -> argument.setPrices(type, Math.max(1, template.getPrices(type) + rises[type])));
+                .forEach(type -> argument.setPrices(type, Math.max(1, template.getPrices(type) + priceChanges[type])));
         for (int cut = 0; cut < penalties.length; cut++) {
-            if (cuts.get(cut).denominator() == 2 && penalties[cut] > 0) {
+            if (cuts.get(cut).getDenominator() == 2 && penalties[cut] > 0) {
                 argument.addCuts(SubsetRowCut.newBuilder()
-                        .addAllTypes(cuts.get(cut).types())
+                        .addAllTypes(cuts.get(cut).getTypesList())
                         .setPenalty(penalties[cut]));
             }
         }
         return argument.build();
+    }
+
+    static RankOneCutRecord createCut(List<Integer> types, List<Integer> numerators, int denominator) {
+        return RankOneCutRecord.newBuilder()
+                .addAllTypes(types)
+                .addAllNumerators(numerators)
+                .setDenominator(denominator)
+                .build();
+    }
+
+    /** Returns the coefficient of all VMs in {@code cut}, which those of a placement's hosts add up to at most. */
+    int computeLimit(int cut, int[] counts) {
+        RankOneCutRecord record = cuts.get(cut);
+        int sum = 0;
+        for (int index = 0; index < record.getTypesCount(); index++) {
+            sum += record.getNumerators(index) * counts[record.getTypes(index)];
+        }
+        return sum / record.getDenominator();
     }
 
     static long roundPrice(double price) {
@@ -96,8 +115,7 @@ record PoolPrices(long[] prices, List<RankOneCut> cuts, long[] penalties) {
             total = Math.addExact(total, Math.multiplyExact(prices[type], counts[type]));
         }
         for (int cut = 0; cut < penalties.length; cut++) {
-            total = Math.subtractExact(
-                    total, Math.multiplyExact(penalties[cut], cuts.get(cut).computeLimit(counts)));
+            total = Math.subtractExact(total, Math.multiplyExact(penalties[cut], computeLimit(cut, counts)));
         }
         return total;
     }

@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import io.roundpack.packing.bound.RootProver;
@@ -37,6 +38,8 @@ public final class PoolRoot {
     /** The reduced cost for which the multipliers are chosen. */
     private static final double TYPICAL_GAP = 0.02;
 
+    /** With five dimensions this fills 32 lanes. Further vectors cost more per node than they prune. */
+    private static final int MAX_MULTIPLIER_COUNT = 27;
     /** A pool grows with about this power of its gap. */
     private static final double POOL_SIZE_EXPONENT = 3;
 
@@ -72,11 +75,15 @@ public final class PoolRoot {
         CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices), random);
         double gap = Math.max(0, target - master.getObjective());
         double coreGap = selectCoreGap(draft, gap + NodeRelaxation.CORE_MARGIN, budget);
-        double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);
         if (coreGap < Math.min(gap, MIN_CORE_GAP)) {
-            return result.setNeededBudget(work / ENUMERATION_SHARE).build();
+            return result.build();
         }
-        PriceArgument pricing = draft.toCertificate(target + 1).getPrices();
+        double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);
+        PriceArgument drafted = draft.toCertificate(target + 1).getPrices();
+        PriceArgument pricing = drafted.toBuilder()
+                .clearMultipliers()
+                .addAllMultipliers(Iterables.limit(drafted.getMultipliersList(), MAX_MULTIPLIER_COUNT))
+                .build();
         long initialWork = budget.getUsed();
         PoolEnumerator.Enumeration core = PoolEnumerator.enumeratePatterns(
                 root,

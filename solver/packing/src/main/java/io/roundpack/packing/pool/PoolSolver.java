@@ -66,10 +66,6 @@ public final class PoolSolver {
                 .toArray();
     }
 
-    public int getTarget() {
-        return record.getTarget();
-    }
-
     /** Returns whether decisions on the root type {@code type} restrict the patterns. */
     public boolean isMarker(int type) {
         return counts[type] == 1;
@@ -86,7 +82,6 @@ public final class PoolSolver {
 
     /** Solves one node. It charges {@code budget}, but does not stop when that is exhausted. */
     public Outcome solveNode(PoolNode node, WorkBudget budget) {
-        budget.charge(node.estimateSelectionWork());
         NodeRelaxation relaxation = new NodeRelaxation(root, record, node, budget);
         if (relaxation.argument == null) {
             addCuts(relaxation, MAX_CORE_DENOMINATOR, budget);
@@ -109,7 +104,6 @@ public final class PoolSolver {
     /** Branches in about {@code work} units, with no cuts and no enumeration. It never closes the node. */
     public Outcome splitNode(PoolNode node, long work, WorkBudget budget) {
         long endWork = budget.getUsed() + work;
-        budget.charge(node.estimateSelectionWork());
         PoolLp lp = new NodeRelaxation(root, record, node, budget).lp;
         return branchNode(node.decisions, lp, node.argument, (endWork - budget.getUsed()) * 2 / 3, budget);
     }
@@ -161,8 +155,8 @@ public final class PoolSolver {
         return new Branched(
                 pair.firstType(),
                 pair.secondType(),
-                new PoolNode(decisions, 0, lp.pool, patterns, pair.togetherBasis(), childArgument),
-                new PoolNode(decisions, 0, lp.pool, patterns, pair.apartBasis(), childArgument),
+                new PoolNode(decisions, 0, new LpStart(lp.pool, patterns, pair.togetherBasis()), childArgument),
+                new PoolNode(decisions, 0, new LpStart(lp.pool, patterns, pair.apartBasis()), childArgument),
                 lp.getGap());
     }
 }

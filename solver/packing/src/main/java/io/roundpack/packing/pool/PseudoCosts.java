@@ -74,10 +74,6 @@ public final class PseudoCosts {
         return pair.computeEstimate(prior, PAIR_PRIOR_WEIGHT);
     }
 
-    boolean hasScore(int firstType, int secondType) {
-        return meansByPair.containsKey(List.of(firstType, secondType));
-    }
-
     PseudoCostRecord toRecord() {
         PseudoCostRecord.Builder record = PseudoCostRecord.newBuilder();
         meansByPair.entrySet().stream()

@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import io.roundpack.records.packing.RankOneCutRecord;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -75,9 +76,9 @@ final class RankOneSeparator {
     }
 
     /** Returns at most {@code maxCount} cuts that {@code solution} violates, the most violated first. */
-    static List<RankOneCut> findCuts(
+    static List<RankOneCutRecord> findCuts(
             PatternPool pool, PoolLp.Solution solution, int maxCount, int maxDenominator, WorkBudget budget) {
-        Map<RankOneCut, Double> scores = new LinkedHashMap<>();
+        Map<RankOneCutRecord, Double> scores = new LinkedHashMap<>();
         for (int denominator = 2; denominator <= maxDenominator; denominator++) {
             RankOneSeparator separator =
                     new RankOneSeparator(pool, solution.patterns(), solution.values(), denominator);
@@ -92,14 +93,14 @@ final class RankOneSeparator {
             budget.charge(separator.work);
         }
         return scores.entrySet().stream()
-                .sorted(Map.Entry.<RankOneCut, Double>comparingByValue().reversed())
+                .sorted(Map.Entry.<RankOneCutRecord, Double>comparingByValue().reversed())
                 .limit(maxCount)
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    private void searchFrom(int firstType, int firstStep, Map<RankOneCut, Double> scores) {
-        RankOneCut best = null;
+    private void searchFrom(int firstType, int firstStep, Map<RankOneCutRecord, Double> scores) {
+        RankOneCutRecord best = null;
         double bestScore = MIN_VIOLATION;
         int move = firstType * denominator + firstStep;
         for (int count = 0; count < MOVE_COUNT && move >= 0; count++) {
@@ -117,7 +118,7 @@ final class RankOneSeparator {
                         .sorted()
                         .boxed()
                         .toList();
-                best = new RankOneCut(
+                best = PoolPrices.createCut(
                         members,
                         members.stream().map(member -> numerators[member]).toList(),
                         denominator);

@@ -20,7 +20,7 @@ final class RootNodes {
     private record Key(PackingNode root, PoolRootRecord record) {}
 
     private static final Cache<Key, PoolNode> NODES =
-            CacheBuilder.newBuilder().softValues().build();
+            CacheBuilder.newBuilder().maximumSize(16).softValues().build();
 
     private RootNodes() {}
 
@@ -44,6 +44,6 @@ final class RootNodes {
             start = pool.start();
             argument = pool.argument();
         }
-        return new PoolNode(List.of(), 0, start.pool(), start.patterns(), start.basis(), argument);
+        return new PoolNode(List.of(), 0, start, argument);
     }
 }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /**
  * Selects the pair of types to branch on. Pseudo-costs propose candidates, and successive halving gives the better ones
@@ -20,8 +19,6 @@ final class StrongBranching {
     private static final double MIN_CANDIDATE_COUNT = 2;
     private static final double CANDIDATE_GROWTH_PER_LEVEL = 1.32;
     private static final int MAX_CANDIDATE_COUNT = 60;
-    /** Candidates with no score yet, as a share of the others. */
-    private static final double EXPLORATION_SHARE = 0.15;
 
     private static final double FIRST_ITERATIONS_PER_TYPE = 0.08;
     private static final int MEASURING_ITERATION_FACTOR = 6;
@@ -92,17 +89,12 @@ final class StrongBranching {
         }
         lp.prepareProbes(budget);
         int rankedCount = (int) Math.min(pairs.size(), Math.min(MAX_CANDIDATE_COUNT, candidateCount));
-        Stream<Pair> untriedPairs = pairs.stream()
-                .skip(rankedCount)
-                .filter(pair -> !pseudoCosts.hasScore(pair.firstType(), pair.secondType()))
-                .limit((int) (EXPLORATION_SHARE * rankedCount));
         int iterationLimit = countFirstIterations(lp);
         double typeCount = lp.pool.counts.length;
         double endWork = budget.getUsed()
                 + Math.min(maxScoringWork, Math.max(MIN_SCORING_WORK, SCORING_WORK_FACTOR * typeCount * typeCount));
         List<Candidate> candidates = new ArrayList<>();
-        for (Pair pair :
-                Stream.concat(pairs.stream().limit(rankedCount), untriedPairs).toList()) {
+        for (Pair pair : pairs.subList(0, rankedCount)) {
             Candidate candidate = scorePair(lp, pair, budget);
             if (candidate.together.isAboveLimit() && candidate.apart.isAboveLimit()) {
                 return Optional.of(toBranching(candidate));

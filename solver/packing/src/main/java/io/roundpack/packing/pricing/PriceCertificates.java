@@ -32,7 +32,7 @@ public final class PriceCertificates {
                 knapsack, MultiplierSelector.selectInitial(knapsack, new WorkBudget(Long.MAX_VALUE)), bound));
     }
 
-    /** Returns the prices of {@code certificate}. Only the verifier reads the cuts and relaxations of earlier releases. */
+    /** Returns the prices of {@code certificate}. Its cuts are for the caller to apply. */
     public static PriceVector readPrices(PackingNode node, BoundCertificate certificate) {
         return new PriceVector(node, Longs.toArray(certificate.getPrices().getPricesList()));
     }

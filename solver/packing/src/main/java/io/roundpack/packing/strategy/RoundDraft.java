@@ -17,7 +17,7 @@ public final class RoundDraft {
     private int heuristicSlotCount;
     private int mainTreeSlotCount;
     private int boundTreeSlotCount;
-    private double minMainTaskShare;
+    private double mainStartShare;
     private boolean hasOneNode;
 
     /** No task that fills a slot gets more than {@code maxTaskBudget}. */
@@ -86,9 +86,9 @@ public final class RoundDraft {
         boundTreeSlotCount += request.boundTreeSlotCount();
     }
 
-    /** Keeps the engine from dividing a slot of the main tree into tasks below {@code share} of the budget. */
-    public void setMinMainTaskShare(double share) {
-        minMainTaskShare = share;
+    /** Sets {@link RoundRequest#mainStartShare}. */
+    public void setMainStartShare(double share) {
+        mainStartShare = share;
     }
 
     /** Keeps the later kinds from using {@code slotCount} slots. */
@@ -111,6 +111,6 @@ public final class RoundDraft {
     RoundRequest toRequest() {
         return hasOneNode
                 ? new RoundRequest(1, List.of(), 1, 0)
-                : new RoundRequest(budget, heuristics, mainTreeSlotCount, boundTreeSlotCount, minMainTaskShare);
+                : new RoundRequest(budget, heuristics, mainTreeSlotCount, boundTreeSlotCount, mainStartShare);
     }
 }

@@ -1,5 +1,6 @@
 package io.roundpack.packing.tasks;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.roundpack.packing.bound.Proposal;
 import io.roundpack.packing.hints.Phase;
@@ -36,8 +37,8 @@ import java.util.function.DoubleUnaryOperator;
 final class PoolTreeTasks implements TaskKind {
     /** The budget for the LP of a subtree from the root's basis, without an enumeration. */
     private static final double START_BUDGET = 0.3;
-    /** A task uses about half of its budget, so a round with this multiple of the remaining work should end the tree. */
-    private static final double ESTIMATE_MARGIN = 2.5;
+    /** A task uses under half of its budget, so a round with this multiple of the remaining work should end the tree. */
+    private static final double ESTIMATE_MARGIN = 3;
     /** A round is this many times as long as the start of a subtree, at least. */
     private static final int MIN_ROUND_START_COUNT = 3;
 
@@ -49,7 +50,7 @@ final class PoolTreeTasks implements TaskKind {
     /** Each task plans two subtrees, unless its path ends early. */
     private static final double SPLIT_TASKS_PER_SLOT = 0.6;
 
-    private static final double SPLIT_BUDGET = 4;
+    private static final double SPLIT_BUDGET = 2;
 
     /** With a larger gap the root waits longer, because a dive is then more likely to find a placement. */
     private static final double MAX_UNDELAYED_GAP = 0.2;
@@ -87,7 +88,12 @@ final class PoolTreeTasks implements TaskKind {
     static double computeWeight(PlanningContext context) {
         SolverParameters parameters = context.parameters();
         double weight = Math.max(
-                MIN_WEIGHT, HORIZON_WEIGHT * StrictMath.pow(context.getHorizonWork() / estimateWork(context), 2));
+                MIN_WEIGHT,
+                HORIZON_WEIGHT
+                        * StrictMath.pow(
+                                context.getHorizonWork()
+                                        / estimateWork(context.hints().getPoolTree()),
+                                2));
         // A tree that far outlasts its first estimate gives slots back, whatever the gaps of its open nodes promise.
         PoolTreeRecord tree = context.hints().getPoolTree();
         double expectedWork =
@@ -107,7 +113,7 @@ final class PoolTreeTasks implements TaskKind {
         SolverParameters parameters = context.parameters();
         if (!hasRoot(context)) {
             // Most roots need only a part of their budget, and the other kinds should not outlast them.
-            return computeRootBudget(context) / 3;
+            return context.scaleBudget(parameters.getPoolRootBudget()) / 3;
         }
         if (computeWeight(context) < 1) {
             return 0;
@@ -118,7 +124,11 @@ final class PoolTreeTasks implements TaskKind {
         double maxBudget = context.frontier().mainSubtreeCount() < (long) MIN_SUBTREES_PER_SLOT * slotCount
                 ? 0
                 : context.scaleBudget(parameters.getPoolTreeBudget());
-        return (long) Math.max(minBudget, Math.min(maxBudget, ESTIMATE_MARGIN * estimateWork(context) / slotCount));
+        return (long) Math.max(
+                minBudget,
+                Math.min(
+                        maxBudget,
+                        ESTIMATE_MARGIN * estimateWork(context.hints().getPoolTree()) / slotCount));
     }
 
     private static double computeStartWork(PlanningContext context) {
@@ -131,40 +141,49 @@ final class PoolTreeTasks implements TaskKind {
         PoolTreeRecord tree = context.hints().getPoolTree();
         if (!tree.hasRoot()) {
             int partCount = Ints.constrainToRange(slotCount / SLOTS_PER_ROOT_TASK, 1, MAX_ROOT_TASK_COUNT);
-            addParts(context, aimsAtBound(context) ? 0 : partCount, computeRootBudget(context), round);
+            addParts(
+                    context,
+                    aimsAtBound(context) ? 0 : partCount,
+                    Math.max(computeRootBudget(context), round.getBudget()),
+                    round);
             return;
         }
-        int endSlotCount = round.countSlots() + slotCount;
         boolean isUnsplit = tree.getUsedWork() == 0 && context.frontier().mainSubtreeCount() == 1;
-        long splitBudget = context.scaleBudget(SPLIT_BUDGET);
-        int splitTaskCount = (int) Math.min(SPLIT_TASKS_PER_SLOT * slotCount, estimateWork(tree) / (2 * splitBudget));
+        long splitBudget = (long) Math.max(context.scaleBudget(SPLIT_BUDGET), computeStartWork(context) / 2);
+        int splitTaskCount = (int) Math.min(SPLIT_TASKS_PER_SLOT * slotCount, estimateWork(tree) / (4 * splitBudget));
         if (isUnsplit && tree.getSplitsCount() > 0) {
             round.limitToOneNode();
         } else if (isUnsplit && !tree.getHasSplitAttempt() && splitTaskCount >= MIN_SPLIT_TASK_COUNT) {
             addParts(context, splitTaskCount, splitBudget, round);
+            // No heuristic may delay the tree.
+            round.addIdleSlots(context.limits().slotCount());
         } else {
+            int endSlotCount = round.countSlots() + slotCount;
             round.addTreeSlots(context, slotCount);
-            round.setMinMainTaskShare(Math.min(1, computeStartWork(context) / round.getBudget()));
-        }
-        // A tree within reach decides the instance, so heuristics do not fill the slots that it cannot use yet.
-        if (isWithinReach(context) && !context.parameters().getUseAllWorkers()) {
-            round.addIdleSlots(endSlotCount - round.countSlots());
+            // A tree within reach decides the instance, so heuristics do not fill the slots that it cannot use yet.
+            if (isWithinReach(context) && !context.parameters().getUseAllWorkers()) {
+                round.addIdleSlots(endSlotCount - round.countSlots());
+            }
+            round.setMainStartShare(Math.min(1, computeStartWork(context) / round.getBudget()));
         }
     }
 
-    private static void addParts(PlanningContext context, int partCount, long minBudget, RoundDraft round) {
+    private static void addParts(PlanningContext context, int partCount, long budget, RoundDraft round) {
         for (int partIndex = 0; partIndex < Math.max(1, partCount); partIndex++) {
             PoolRootPart.Builder part = PoolRootPart.newBuilder()
                     .setTarget(context.getHostCount() - 1)
                     .setPartIndex(partIndex)
                     .setPartCount(partCount);
-            round.addTask(TaskInput.newBuilder().setPoolTree(part), Math.max(minBudget, round.getBudget()));
+            round.addTask(TaskInput.newBuilder().setPoolTree(part), budget);
         }
     }
 
     private static long computeRootBudget(PlanningContext context) {
-        long budget = context.scaleBudget(context.parameters().getPoolRootBudget());
-        return needsExtendedRootBudget(context) ? EXTENSION_FACTOR * budget : budget;
+        // Where enumerations are slow, only a large cluster can close the tree, and only if the gap is small.
+        boolean isExtended = context.limits().slotCount() >= MIN_EXTENSION_SLOT_COUNT
+                && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_UNDELAYED_GAP;
+        return (isExtended ? EXTENSION_FACTOR : 1)
+                * context.scaleBudget(context.parameters().getPoolRootBudget());
     }
 
     @Override
@@ -176,8 +195,11 @@ final class PoolTreeTasks implements TaskKind {
                 : PoolRoot.solveRoot(task.root, task.getRootStart(), part, task.random, budget);
         task.summary.setPoolTree(result);
         if (part.getPartCount() == 0 && result.hasRoot()) {
-            CutProof.createCertificate(task.root, result.getRoot(), budget)
-                    .ifPresent(certificate -> task.reportProposal(new Proposal(certificate, 0, false)));
+            CutProof.createCertificate(task.root, result.getRoot(), budget).ifPresent(certificate -> {
+                task.reportProposal(new Proposal(certificate, 0, false));
+                // Only a failed attempt delays the next one.
+                task.summary.clearPoolTree();
+            });
         }
     }
 
@@ -205,8 +227,7 @@ final class PoolTreeTasks implements TaskKind {
                 next.clearRoot();
             }
             if (summary.getPoolTree().getAttemptedTarget() > 0) {
-                next.setAttemptRound(conclusion.hints.getSearchRoundCount())
-                        .setNeededBudget(previous.getAttemptedTarget() > 0 ? 0 : next.getNeededBudget());
+                next.setAttemptRound(conclusion.hints.getSearchRoundCount());
             }
             conclusion.hints.setPoolTree(next);
         }
@@ -224,12 +245,10 @@ final class PoolTreeTasks implements TaskKind {
 
     private static PoolTreeRecord.Builder combineRecords(List<PoolTreeRecord> records) {
         PoolTreeRecord.Builder combined = PoolTreeRecord.newBuilder()
-                .setPseudoCosts(PseudoCosts.combineRecords(
-                        records.stream().map(PoolTreeRecord::getPseudoCosts).toList()))
-                .setSamples(NodeSamples.combineRecords(
-                        records.stream().map(PoolTreeRecord::getSamples).toList()))
-                .setOpenGaps(OpenGaps.combineRecords(
-                        records.stream().map(PoolTreeRecord::getOpenGaps).toList()));
+                .setPseudoCosts(PseudoCosts.combineRecords(Lists.transform(records, PoolTreeRecord::getPseudoCosts)))
+                .setSamples(NodeSamples.combineRecords(Lists.transform(records, PoolTreeRecord::getSamples)))
+                .setOpenGaps(OpenGaps.combineRecords(Lists.transform(records, PoolTreeRecord::getOpenGaps))
+                        .toRecord());
         records.stream()
                 .flatMap(record -> record.getSplitsList().stream())
                 .distinct()
@@ -238,20 +257,14 @@ final class PoolTreeTasks implements TaskKind {
             combined.setAttemptedTarget(Math.max(combined.getAttemptedTarget(), record.getAttemptedTarget()));
             combined.setHasSplitAttempt(combined.getHasSplitAttempt() || record.getHasSplitAttempt());
             combined.setUsedWork(combined.getUsedWork() + record.getUsedWork());
-            combined.setNeededBudget(Math.max(combined.getNeededBudget(), record.getNeededBudget()));
+            if (record.hasRoot()) {
+                // Only the first part has a basis, and the others may have found a better pair.
+                PoolRootRecord root = record.getRoot().getBasisCount() > 0 ? record.getRoot() : combined.getRoot();
+                double gain = Math.max(
+                        record.getRoot().getLevelGain(), combined.getRoot().getLevelGain());
+                combined.setRoot(root.toBuilder().setLevelGain(gain));
+            }
         }
-        // Only the first part has a basis, and the others may have found a better pair.
-        List<PoolRootRecord> roots = records.stream()
-                .filter(PoolTreeRecord::hasRoot)
-                .map(PoolTreeRecord::getRoot)
-                .toList();
-        roots.stream()
-                .max(Comparator.comparingInt(PoolRootRecord::getBasisCount))
-                .ifPresent(combined::setRoot);
-        roots.stream()
-                .mapToDouble(PoolRootRecord::getLevelGain)
-                .max()
-                .ifPresent(gain -> combined.getRootBuilder().setLevelGain(gain));
         return combined;
     }
 
@@ -260,7 +273,7 @@ final class PoolTreeTasks implements TaskKind {
         SolverParameters parameters = context.parameters();
         PackingNode root = context.root();
         PoolTreeRecord tree = context.hints().getPoolTree();
-        double gap = (aimsAtBound(context) ? context.state().lowerBound() : context.getHostCount() - 1)
+        double gap = (aimsAtBound(context) ? context.getClaimedBound() : context.getHostCount() - 1)
                 - context.getLpEstimate();
         // An attempt can fail because the root LP is still rough, so it is repeated ever more rarely.
         double dueRound = tree.getAttemptedTarget() == 0
@@ -270,7 +283,7 @@ final class PoolTreeTasks implements TaskKind {
                 Arrays.stream(root.copyCounts()).filter(count -> count == 1).count();
         return context.getPhase() == Phase.SEARCH
                 && !tree.hasRoot()
-                && (context.hints().getSearchRoundCount() >= dueRound || needsExtendedRootBudget(context))
+                && context.hints().getSearchRoundCount() >= dueRound
                 && gap > parameters.getMinPoolGap()
                 && gap <= parameters.getMaxPoolGap()
                 && context.getPatternSize() <= parameters.getMaxPoolPatternSize()
@@ -281,26 +294,11 @@ final class PoolTreeTasks implements TaskKind {
 
     /** Returns whether the incumbent is too far above the bound for a tree, while the root's cuts may raise that bound. */
     private static boolean aimsAtBound(PlanningContext context) {
-        int lowerBound = context.state().lowerBound();
+        int lowerBound = context.getClaimedBound();
         return context.getHostCount() > lowerBound + 1 && Math.abs(lowerBound - context.getLpEstimate()) < MAX_CUT_GAIN;
     }
 
-    /** Where enumerations are slow, only a large cluster can close the tree, and only if the gap is small. */
-    private static boolean needsExtendedRootBudget(PlanningContext context) {
-        double neededBudget = context.hints().getPoolTree().getNeededBudget();
-        return neededBudget > 0
-                && neededBudget
-                        <= EXTENSION_FACTOR
-                                * context.scaleBudget(context.parameters().getPoolRootBudget())
-                && context.limits().slotCount() >= MIN_EXTENSION_SLOT_COUNT
-                && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_UNDELAYED_GAP;
-    }
-
     /** Returns the work units that the open subtrees should take. The tree must have a root. */
-    static double estimateWork(PlanningContext context) {
-        return estimateWork(context.hints().getPoolTree());
-    }
-
     private static double estimateWork(PoolTreeRecord tree) {
         DoubleUnaryOperator estimator = NodeSamples.createEstimator(tree.getRoot(), tree.getSamples());
         return tree.getOpenGaps().getGapsCount() == 0

@@ -1,6 +1,5 @@
 package io.roundpack.packing.tree;
 
-import com.google.common.math.LongMath;
 import io.roundpack.packing.hints.PoolTreeRecord;
 import io.roundpack.packing.local.FirstFitDecreasing;
 import io.roundpack.packing.lp.WarmStart;
@@ -39,7 +38,6 @@ public final class PackingTreeSearch {
 
     private static final int COLUMN_ADAPTATION_WORK = 500;
     private static final int PLANNED_TREE_WORK = 10_000_000;
-    private static final int OVERRUN_DIVISOR = 3;
 
     private record SolvedNode(TreeNode node, WarmStart solution) {}
 
@@ -78,7 +76,7 @@ public final class PackingTreeSearch {
         do {
             traversal.visitNode(traversal.stack.pop());
             nodeCount++;
-        } while (traversal.hasNextNode() && !incumbent.isOptimal());
+        } while (!traversal.stack.isEmpty() && !budget.isExhausted() && !incumbent.isOptimal());
         if (incumbent.isOptimal()) {
             // The merge closes the root, so the rest of the task's budget has no use.
             budget.charge(budget.getRemaining());
@@ -127,14 +125,10 @@ public final class PackingTreeSearch {
         final List<BoundTree> boundTrees = new ArrayList<>();
         private final WorkBudget budget;
         private final CertificateSink certificates;
-        /** Beyond the budget, a subtree of the pool tree goes on if it should close within this much work. */
-        private final long maxUsedWork;
 
         Traversal(OpenSubtree input, WorkBudget budget, CertificateSink certificates) {
             this.budget = budget;
             this.certificates = certificates;
-            maxUsedWork = LongMath.saturatedAdd(
-                    budget.getUsed() + budget.getRemaining(), budget.getRemaining() / OVERRUN_DIVISOR);
             List<Step> path = input.subtree().path();
             if (input.subtree().siblingCount() == 1) {
                 stack.push(input);
@@ -143,14 +137,6 @@ public final class PackingTreeSearch {
                         path.subList(0, path.size() - 1),
                         TypePair.decodeBranching(path.get(path.size() - 1).branching()));
             }
-        }
-
-        boolean hasNextNode() {
-            if (stack.isEmpty() || !budget.isExhausted()) {
-                return !stack.isEmpty();
-            }
-            double work = stack.getFirst().estimatedWork();
-            return work > 0 && work < maxUsedWork - budget.getUsed();
         }
 
         void visitNode(OpenSubtree open) {
@@ -174,13 +160,9 @@ public final class PackingTreeSearch {
                 return true;
             }
             if (outcome instanceof PoolSolver.Branched branched) {
-                TypePair pair = brancher.findPair(path, branched);
-                // Steps that the pool ignores may have made the pair infeasible.
-                if (root.followPath(path).admitsPair(pair)) {
-                    brancher.addChildren(path, pair, branched);
-                    pushChildren(path, pair);
-                    return true;
-                }
+                Optional<TypePair> pair = brancher.addChildren(path, branched);
+                pair.ifPresent(present -> pushChildren(path, present));
+                return pair.isPresent();
             } else if (outcome instanceof PoolSolver.Unsolved unsolved) {
                 incumbent.offer(FirstFitDecreasing.repairPatterns(
                         root.getProblem(), unsolved.solution().roundColumns()));

@@ -34,8 +34,8 @@ public final class PlannedSplits {
         while (!budget.isExhausted()
                 && brancher.splitNode(path, nodeWork, budget) instanceof PoolSolver.Branched branched
                 && branched.gap() >= MIN_LEVEL_COUNT * tree.getRoot().getLevelGain()) {
-            TypePair pair = brancher.findPair(path, branched);
-            if (!TreeNode.createRoot(root).followPath(path).admitsPair(pair)) {
+            TypePair pair = brancher.addChildren(path, branched).orElse(null);
+            if (pair == null) {
                 break;
             }
             result.addSplits(PlannedSplit.newBuilder()
@@ -45,7 +45,6 @@ public final class PlannedSplits {
             if (count == 1) {
                 break;
             }
-            brancher.addChildren(path, pair, branched);
             int togetherCount = (int) Math.round(TOGETHER_SHARE * count);
             boolean isTogether = index < togetherCount;
             path = pair.extendPath(path, isTogether ? TypePair.TOGETHER : TypePair.APART);

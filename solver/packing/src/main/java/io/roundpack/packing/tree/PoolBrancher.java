@@ -23,7 +23,7 @@ import java.util.function.DoubleUnaryOperator;
 final class PoolBrancher {
     private static final int NO_MARKER = -1;
 
-    private final int rootTypeCount;
+    private final PackingNode root;
     private final PoolSolver solver;
     /** The starts of the open nodes whose parents this task has solved. */
     private final Map<List<Step>, PoolNode> startsByPath = new HashMap<>();
@@ -37,16 +37,16 @@ final class PoolBrancher {
     private double usedWork;
 
     PoolBrancher(PackingNode root, PoolTreeRecord record) {
-        rootTypeCount = root.getTypeCount();
+        this.root = root;
         rootRecord = record.getRoot();
         record.getSplitsList().forEach(split -> splitsByNode.put(split.getNode(), split));
-        committedGaps = OpenGaps.fromRecord(record.getOpenGaps());
+        committedGaps = OpenGaps.combineRecords(List.of(record.getOpenGaps()));
         estimator = NodeSamples.createEstimator(rootRecord, record.getSamples());
         solver = new PoolSolver(root, record.getRoot(), record.getPseudoCosts());
     }
 
     int getTarget() {
-        return solver.getTarget();
+        return rootRecord.getTarget();
     }
 
     /** Returns what this task has learned. */
@@ -109,18 +109,17 @@ final class PoolBrancher {
         return solver.getRootNode().addDecisions(decisions);
     }
 
-    /** Returns the node's types that hold the two root types of {@code branched}. */
-    TypePair findPair(List<Step> path, PoolSolver.Branched branched) {
+    /** Returns the node's types that hold the two root types of {@code branched}, and keeps the starts of both children. */
+    Optional<TypePair> addChildren(List<Step> path, PoolSolver.Branched branched) {
         // A composite has a higher id than its members, and the marker of one of them.
         List<Integer> markers = computeMarkers(path);
         int first = markers.lastIndexOf(branched.firstType());
         int second = markers.lastIndexOf(branched.secondType());
-        return new TypePair(Math.min(first, second), Math.max(first, second));
-    }
-
-    /** Keeps the starts of both children of the node at {@code path}, which is split on {@code pair}. */
-    void addChildren(List<Step> path, TypePair pair, PoolSolver.Branched branched) {
-        List<Integer> markers = computeMarkers(path);
+        TypePair pair = new TypePair(Math.min(first, second), Math.max(first, second));
+        // Steps that the pool ignores may have made the pair infeasible.
+        if (!TreeNode.createRoot(root).followPath(path).admitsPair(pair)) {
+            return Optional.empty();
+        }
         for (int childIndex : new int[] {TypePair.TOGETHER, TypePair.APART}) {
             PairDecision decision = toDecision(pair.toStep(childIndex), markers);
             PoolNode child = decision.isTogether() ? branched.together() : branched.apart();
@@ -128,6 +127,7 @@ final class PoolBrancher {
             startsByPath.put(childPath, child.addDecisions(List.of(decision)));
             gapChanges.addNode(childPath, branched.gap());
         }
+        return Optional.of(pair);
     }
 
     private static PairDecision toDecision(Step step, List<Integer> markers) {
@@ -139,7 +139,7 @@ final class PoolBrancher {
     /** Returns the marker of each type of the node at {@code path}. */
     private List<Integer> computeMarkers(List<Step> path) {
         List<Integer> markers = new ArrayList<>();
-        for (int type = 0; type < rootTypeCount; type++) {
+        for (int type = 0; type < root.getTypeCount(); type++) {
             markers.add(solver.isMarker(type) ? type : NO_MARKER);
         }
         for (Step step : path) {

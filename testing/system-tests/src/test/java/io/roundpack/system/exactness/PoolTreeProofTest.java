@@ -71,7 +71,7 @@ class PoolTreeProofTest {
 
         List<RoundReport> rounds = solveAndVerify(new Instance(new long[] {100}, demands, groups), 0.5, 1, 1, stream);
 
-        assertThat(rounds).extracting(RoundReport::lowerBound).contains(6).endsWith(8);
+        assertThat(rounds).extracting(RoundReport::lowerBound).startsWith(5).endsWith(8);
         assertThat(stream).as("certificates of the packing tree").isEmpty();
     }
 
