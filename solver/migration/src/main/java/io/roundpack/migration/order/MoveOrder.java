@@ -9,18 +9,10 @@ import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 
 /** Orders the moves to a placement, and groups them into steps whose moves may all run at once. */
 public final class MoveOrder {
-    private static final int MAX_ATTEMPT_COUNT = 16;
-    private static final long SETUP_WORK_PER_VM = 200;
-
-    private static final Comparator<MoveSequencer.Sequence> BY_COST = Comparator.comparingInt(
-                    MoveSequencer.Sequence::temporaryHostCount)
-            .thenComparingInt(MoveSequencer.Sequence::stagedCount);
-
     private final HostLoads loads;
     private final int maxParallelMoves;
     private final int[] hostByVm;
@@ -36,11 +28,11 @@ public final class MoveOrder {
 
     /** Returns the plan that leads to the feasible placement {@code hostByItem}, whatever the {@code budget}. */
     public static PlanRecord createPlan(Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget budget) {
-        MoveSequencer.Sequence sequence = findBestSequence(fleet, hostByItem, random, budget);
-        List<Transfer> remaining = sequence.transfers();
+        MoveSequencer sequencer = new MoveSequencer(fleet, hostByItem, random);
+        List<Transfer> remaining = sequencer.findSequence(budget);
         PlanRecord.Builder plan = PlanRecord.newBuilder()
                 .setHostCount((int) Arrays.stream(hostByItem).distinct().count())
-                .setTemporaryHostCount(sequence.temporaryHostCount());
+                .setTemporaryHostCount(sequencer.countTemporaryHosts());
         Arrays.stream(hostByItem).forEach(plan::addHosts);
         MoveOrder order = new MoveOrder(
                 fleet, remaining.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1);
@@ -50,24 +42,6 @@ public final class MoveOrder {
         }
         budget.charge(order.loads.getWorkUnits() + 1000L * fleet.getVms().size());
         return plan.build();
-    }
-
-    /** The first attempt always succeeds. While the best one stages a unit, speculative ones follow. */
-    private static MoveSequencer.Sequence findBestSequence(
-            Fleet fleet, int[] hostByItem, SeededRandom random, WorkBudget budget) {
-        MoveSequencer.Sequence best = new MoveSequencer(fleet, hostByItem, random, false)
-                .findSequence(budget)
-                .orElseThrow();
-        for (int attempt = 1;
-                attempt < MAX_ATTEMPT_COUNT && best.stagedCount() > 0 && !budget.isExhausted();
-                attempt++) {
-            budget.charge(SETUP_WORK_PER_VM * fleet.getVms().size());
-            MoveSequencer.Sequence next = new MoveSequencer(fleet, hostByItem, random, true)
-                    .findSequence(budget)
-                    .orElse(best);
-            best = BY_COST.compare(next, best) < 0 ? next : best;
-        }
-        return best;
     }
 
     /**

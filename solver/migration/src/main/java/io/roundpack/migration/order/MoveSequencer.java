@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -24,7 +23,6 @@ import java.util.stream.IntStream;
  * Finds a sequence of valid moves to a placement. It makes every move that fits the usable capacity, and one that needs
  * headroom only if there is none. If no move is possible, it stages a unit: it moves it to an intermediate host. A unit is staged at most once,
  * and only where it also fits beside the final VMs. So every move is possible at the latest when all units are staged.
- * A speculative sequencer gives up that guarantee: it stages a unit wherever it fits now, and adds noise to its choices.
  */
 final class MoveSequencer {
     private static final int MAX_CANDIDATE_COUNT = 256;
@@ -36,14 +34,9 @@ final class MoveSequencer {
     private static final double STAGED_VOLUME_COST = 10;
     /** The reward for making room where a staged unit must go. */
     private static final double RELEASE_REWARD = 0.1;
-    /** In completed moves. */
-    private static final double SCORE_NOISE = 1;
-    /** The share of a speculative sequencer's stagings that may take the room of a host's later arrivals. */
-    private static final double UNRESERVED_SHARE = 1;
 
     private final Fleet fleet;
     private final SeededRandom random;
-    private final boolean isSpeculative;
     private final HostLoads loads;
     /** The running VMs on their final hosts, and the staged ones. */
     private final HostLoads reservedLoads;
@@ -57,7 +50,6 @@ final class MoveSequencer {
 
     private final int permanentHostCount;
     private final List<Transfer> transfers = new ArrayList<>();
-    private int stagedCount;
 
     /** The VMs of an affinity group, or a single VM, that are not on their final host. */
     private static final class Unit {
@@ -79,11 +71,7 @@ final class MoveSequencer {
 
     private record Candidate(Unit unit, double score) {}
 
-    /** @param stagedCount the VMs that move twice */
-    record Sequence(List<Transfer> transfers, int stagedCount, int temporaryHostCount) {}
-
-    MoveSequencer(Fleet fleet, int[] hostByItem, SeededRandom random, boolean isSpeculative) {
-        this.isSpeculative = isSpeculative;
+    MoveSequencer(Fleet fleet, int[] hostByItem, SeededRandom random) {
         this.fleet = fleet;
         this.random = random;
         loads = HostLoads.createCurrentLoads(fleet);
@@ -116,11 +104,8 @@ final class MoveSequencer {
         permanentHostCount = stagingHosts.size();
     }
 
-    /**
-     * Returns the moves in order, or nothing if speculation has led to a deadlock. An exhausted {@code budget} only makes
-     * the choice of staged units worse.
-     */
-    Optional<Sequence> findSequence(WorkBudget budget) {
+    /** Returns the moves in order. An exhausted {@code budget} only makes the choice of staged units worse. */
+    List<Transfer> findSequence(WorkBudget budget) {
         Deque<Integer> changedHosts = new ArrayDeque<>(unitsByTarget.keySet());
         // Every host with an arrival that fits only with headroom is in here.
         Set<Integer> headroomHosts = new LinkedHashSet<>();
@@ -141,9 +126,11 @@ final class MoveSequencer {
             budget.charge(work - chargedWork);
             chargedWork = work;
         }
-        return unitsByTarget.values().stream().flatMap(List::stream).allMatch(unit -> unit.done)
-                ? Optional.of(new Sequence(transfers, stagedCount, stagingHosts.size() - permanentHostCount))
-                : Optional.empty();
+        return transfers;
+    }
+
+    int countTemporaryHosts() {
+        return stagingHosts.size() - permanentHostCount;
     }
 
     /** Moves every unit that fits its target, starting with those of {@code changedHosts}, and returns them in order. */
@@ -221,15 +208,13 @@ final class MoveSequencer {
     /** Stages the best of {@code units} that has room on a host, or else the best of all on a further host. */
     private void stageUnit(List<Unit> units, int hostLimit, Deque<Integer> changedHosts) {
         List<Candidate> candidates = new ArrayList<>();
-        units.forEach(unit -> candidates.add(
-                new Candidate(unit, scoreStaging(unit) + (isSpeculative ? SCORE_NOISE * random.nextDouble() : 0))));
+        units.forEach(unit -> candidates.add(new Candidate(unit, scoreStaging(unit))));
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.score()));
         List<Integer> hosts = sampleStagingHosts(hostLimit);
-        boolean needsReservation = !isSpeculative || random.nextDouble() >= UNRESERVED_SHARE;
         for (Candidate candidate : candidates) {
             for (boolean usesHeadroom : new boolean[] {false, true}) {
                 for (int host : hosts) {
-                    if (canStage(candidate.unit(), host, usesHeadroom, needsReservation)) {
+                    if (canStage(candidate.unit(), host, usesHeadroom)) {
                         moveToStagingHost(candidate.unit(), host, usesHeadroom, changedHosts);
                         return;
                     }
@@ -280,10 +265,10 @@ final class MoveSequencer {
         return score - unit.vms.size();
     }
 
-    private boolean canStage(Unit unit, int host, boolean usesHeadroom, boolean needsReservation) {
+    private boolean canStage(Unit unit, int host, boolean usesHeadroom) {
         return host != unit.target
                 && loads.canReceive(host, unit.vms, usesHeadroom)
-                && (!needsReservation || reservedLoads.canReceive(host, unit.vms, true))
+                && reservedLoads.canReceive(host, unit.vms, true)
                 && unit.vms.stream().noneMatch(vm -> vm.host == host);
     }
 
@@ -295,7 +280,6 @@ final class MoveSequencer {
             changedHosts.add(vm.host);
         }
         unit.stagingHost = host;
-        stagedCount += unit.vms.size();
         transfers.add(new Transfer(unit.vms, host, usesHeadroom));
     }
 }
