@@ -75,10 +75,12 @@ final class RankedItems {
                     break;
                 }
                 work += 15;
-                if (canAdd(column, residual, rank)) {
-                    int partner = findPartner(column, index.subtractDemand(residual, rank), rank, bestTotal);
+                long rest = index.subtractDemand(residual, rank);
+                if (FitIndex.isValid(rest)) {
+                    int partner = findPartner(column, rest, rank, bestTotal);
                     double total = prices[rank] + (partner < 0 ? 0 : prices[partner]);
-                    if (total > bestTotal) {
+                    // Few candidates have a partner, so the exact check comes last.
+                    if (total > bestTotal && canAdd(column, residual, rank)) {
                         bestTotal = total;
                         bestRank = rank;
                         bestPartner = partner;

@@ -7,10 +7,11 @@ import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Dantzig-Wolfe relaxation of placing some items on at most {@link #hostLimit} of some hosts, so that the most VMs
@@ -43,7 +44,8 @@ public final class Relaxation {
     /** The part of a host that the relaxation leaves unused, so that a dive has room in the end. */
     double reserve;
 
-    private final Map<Integer, List<Column>> columnsByHost = new HashMap<>();
+    /** By host; null for one that does not take part. */
+    private final List<@Nullable List<Column>> columnsByHost;
 
     /** Creates the relaxation of the whole fleet, with no column and prices of 0. */
     public Relaxation(HostModel model, Restrictions restrictions, int hostLimit) {
@@ -69,8 +71,10 @@ public final class Relaxation {
         for (int index = 0; index < items.length; index++) {
             itemIndexes[items[index]] = index;
         }
+        columnsByHost =
+                new ArrayList<>(Collections.nCopies(Arrays.stream(hosts).max().orElse(0) + 1, null));
         for (int host : hosts) {
-            columnsByHost.put(host, new ArrayList<>());
+            columnsByHost.set(host, new ArrayList<>());
         }
     }
 
@@ -124,7 +128,11 @@ public final class Relaxation {
 
     /** Returns the live list, which is empty for a host that does not take part. */
     public List<Column> getColumns(int host) {
-        return columnsByHost.getOrDefault(host, List.of());
+        return Objects.requireNonNullElse(findColumns(host), List.of());
+    }
+
+    private @Nullable List<Column> findColumns(int host) {
+        return host >= 0 && host < columnsByHost.size() ? columnsByHost.get(host) : null;
     }
 
     public List<Column> listColumns() {
@@ -167,7 +175,7 @@ public final class Relaxation {
             }
         }
         if (count > 0
-                && columnsByHost.containsKey(host)
+                && findColumns(host) != null
                 && Arrays.stream(restrictions.listFixedItems(host))
                         .allMatch(item -> Arrays.binarySearch(pattern, item) >= 0)) {
             addColumn(new Column(model, host, Arrays.copyOf(allowed, count)));
