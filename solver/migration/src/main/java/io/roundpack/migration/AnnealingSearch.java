@@ -1,6 +1,8 @@
 package io.roundpack.migration;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
+import io.roundpack.migration.proto.DraftRecord;
 import io.roundpack.migration.proto.MigrationResult;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.search.BlockSearch;
@@ -30,6 +32,17 @@ record AnnealingSearch(Findings findings) {
                         .ifPresent(hosts -> findings.offerPlacement(hosts, slice));
             }
         }
+    }
+
+    /** Finds hosts for the items that a dive has left out, at the cost of some moves. */
+    void completeDraft(DraftRecord draft, WorkBudget budget) {
+        PlacementRepair.completePlacement(
+                        findings.fleet,
+                        Ints.toArray(draft.getHostsList()),
+                        findings.computeBound(draft.getHostCount()),
+                        findings.random,
+                        sliceSearch(budget))
+                .ifPresent(hosts -> findings.offerPlacement(hosts, budget));
     }
 
     /** Improves the best plan on at most {@code hostCount} hosts, or else the incumbent. There is a plan afterwards. */

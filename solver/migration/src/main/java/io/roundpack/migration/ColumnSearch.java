@@ -27,9 +27,10 @@ final class ColumnSearch {
 
     private static final double COLUMN_SHARE = 0.1;
     private static final double DIVE_SHARE = 0.12;
+    private static final double COMPLETION_SHARE = 0.1;
     private static final double ANNEALING_SHARE = 0.05;
     private static final double FALLBACK_ANNEALING_SHARE = 0.25;
-    private static final double PROOF_SHARE = 0.4;
+    private static final double PROOF_SHARE = 0.3;
     /** The part of a dive's budget that is not for improving its result. */
     private static final double ROOT_DIVE_SHARE = 0.6;
     /** In moves: how far an estimate must be above a bound for a proof to be likely to raise it. */
@@ -55,30 +56,42 @@ final class ColumnSearch {
     /**
      * Repeats all steps until the plan meets its bound, or they stall.
      *
-     * @param prefersProof whether to raise the bound even if the plan is above the estimate, rather than lower the plan
+     * @param prefersProof whether to raise the bound of a plan that is near the estimate. Otherwise the plan need only meet
+     *     the estimate
      */
     void closeGap(boolean prefersProof, WorkBudget budget) {
         double work = (double) budget.getRemaining();
+        boolean proves = prefersProof && !new Effort(findings.fleet).isLarge();
         DoubleFunction<WorkBudget> slices = share -> budget.createSlice((long) (share * work));
         for (int cycle = 0, stalledCount = 0;
                 stalledCount < MAX_STALLED_COUNT
                         && budget.getRemaining() > (COLUMN_SHARE + DIVE_SHARE / 2) * work
-                        && !findings.isOptimal(hostCount);
+                        && !findings.isOptimal(hostCount)
+                        && (proves || cycle == 0 || !isProvable());
                 cycle++) {
             int initialGap = computeGap();
             generateColumns(slices.apply(cycle == 0 ? FIRST_COLUMN_SHARE : COLUMN_SHARE));
-            if (!isProvable() && (cycle == 0 || !prefersProof || !canRaiseBound())) {
+            if (!isProvable() && (cycle == 0 || !proves || !canRaiseBound())) {
                 WorkBudget slice = slices.apply(DIVE_SHARE);
                 draft.ifPresentOrElse(last -> completeDraft(last, slice), () -> diveFromRoot(slice));
-                if (!isProvable()) {
-                    double share = draft.isPresent() && !isNear() ? FALLBACK_ANNEALING_SHARE : ANNEALING_SHARE;
-                    new AnnealingSearch(findings).improvePlan(hostCount, slices.apply(share));
-                }
+                annealPlan(slices);
             }
-            if (canRaiseBound() && (isProvable() || (prefersProof && isNear()))) {
+            if (proves && canRaiseBound() && isNear()) {
                 proveBound(slices.apply(PROOF_SHARE));
             }
             stalledCount = computeGap() < initialGap ? 0 : stalledCount + 1;
+        }
+    }
+
+    /** Annealing completes most drafts. Where it does not, it is the only way to a plan, and gets more work. */
+    private void annealPlan(DoubleFunction<WorkBudget> slices) {
+        AnnealingSearch annealing = new AnnealingSearch(findings);
+        if (draft.isPresent() && draft.get().getMovedCount() < findings.computeCost(hostCount)) {
+            annealing.completeDraft(draft.get(), slices.apply(COMPLETION_SHARE));
+        }
+        if (!isProvable()) {
+            boolean isStuck = draft.isPresent() && !isNear();
+            annealing.improvePlan(hostCount, slices.apply(isStuck ? FALLBACK_ANNEALING_SHARE : ANNEALING_SHARE));
         }
     }
 
@@ -87,7 +100,7 @@ final class ColumnSearch {
     }
 
     private boolean isNear() {
-        return Effort.isNearEstimate(findings.computeCost(hostCount), relaxation.estimateBound());
+        return Forecast.isNearEstimate(findings.computeCost(hostCount), relaxation.estimateBound());
     }
 
     private int computeGap() {

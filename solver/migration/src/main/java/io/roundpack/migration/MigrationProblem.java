@@ -33,7 +33,7 @@ public final class MigrationProblem implements Refinement {
     private static final int LIMITED_RESERVED_ROUND_COUNT = 5;
 
     /** The client's work if no round has had its whole budget. */
-    private static final long FALLBACK_BUDGET_PER_ITEM = 20_000;
+    private static final long FALLBACK_BUDGET_PER_ITEM = 100_000;
 
     private static final long MIN_FALLBACK_BUDGET = WorkBudget.UNITS_PER_SECOND / 50;
 
@@ -62,21 +62,25 @@ public final class MigrationProblem implements Refinement {
         return new Reserve(
                 fleet.getRecord().hasMaxMoves() ? LIMITED_RESERVED_ROUND_COUNT : RESERVED_ROUND_COUNT,
                 effort.computeReservedBudget(limits),
-                effort.countTasks(MigrationState.getDefaultInstance(), limits));
+                effort.countTasks(limits));
     }
 
     @Override
     public List<HeuristicTask> planFollowUps(SearchState state, RoundLimits limits) {
         MigrationState empty = MigrationState.getDefaultInstance();
         int taskCount = Math.min(Effort.OPENING_COUNT, limits.slotCount());
-        return toHeuristics(createSelector(empty, state.incumbent(), 1).selectOpenings(taskCount), empty, limits);
+        // The search of a large fleet nearly always goes on to fewer hosts, which discards the plan.
+        List<MigrationTask> tasks = createSelector(empty, state.incumbent(), 1).selectOpenings(taskCount).stream()
+                .map(task -> task.toBuilder().setNeedsOptimum(effort.isLarge()).build())
+                .toList();
+        return toHeuristics(tasks, empty, limits);
     }
 
     @Override
     public RoundRequest planRound(SearchState state, RoundLimits limits) {
         MigrationState parsed = parseState(state);
-        List<MigrationTask> tasks = createSelector(parsed, state.incumbent(), limits.round())
-                .selectTasks(effort.countTasks(parsed, limits));
+        List<MigrationTask> tasks =
+                createSelector(parsed, state.incumbent(), limits.round()).selectTasks(effort.countTasks(limits));
         return new RoundRequest(1, toHeuristics(tasks, parsed, limits), 0, 0);
     }
 
@@ -89,19 +93,14 @@ public final class MigrationProblem implements Refinement {
                 .map(task -> new HeuristicTask(
                         "migration_" + Ascii.toLowerCase(task.getMethod().name()),
                         task.toByteString(),
-                        task.getMethod() == MigrationTask.Method.OPENING
-                                ? effort.computeOpeningBudget(limits.minBudget())
-                                : effort.computeRoundBudget(state, limits)))
+                        effort.computeTaskBudget(task.getMethod(), state, limits)))
                 .toList();
     }
 
     @Override
     public ByteString runTask(SearchState state, ByteString input, long seed, WorkBudget budget) {
         MigrationTask task = PackingRecords.parseMessage(MigrationTask.parser(), input);
-        if (task.getMethod() == MigrationTask.Method.OPENING
-                && !effort.usesRelaxation()
-                && state.lowerBound() < state.incumbent().objective()) {
-            // The search of a large fleet nearly always goes on to fewer hosts, which discards the plan.
+        if (task.getNeedsOptimum() && state.lowerBound() < state.incumbent().objective()) {
             return ByteString.EMPTY;
         }
         MigrationState parsed = parseState(state);

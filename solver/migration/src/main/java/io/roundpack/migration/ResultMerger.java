@@ -9,6 +9,7 @@ import io.roundpack.migration.proto.MigrationState;
 import io.roundpack.migration.proto.MigrationTask;
 import io.roundpack.migration.proto.PlanRecord;
 import io.roundpack.migration.proto.RelaxationRecord;
+import io.roundpack.migration.proto.RoundOutcome;
 import io.roundpack.records.moves.MoveCertificate;
 import io.roundpack.search.WorkBudget;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ final class ResultMerger {
                         .toArray());
         PlanRecord selected = plans.selectPlan();
         int hostCount = Math.max(minHostCount, selected.getHostCount());
-        recordGap(PlanGoal.computeMoveCost(selected) - bounds.computeBound(hostCount));
+        recordOutcome(PlanGoal.computeMoveCost(selected), bounds.computeBound(hostCount));
         mergeRelaxations(hostCount);
         return next.clearDrafts()
                 .addAllDrafts(selectDrafts(selected, hostCount))
@@ -114,11 +115,15 @@ final class ResultMerger {
     }
 
     /** A round that is repeated replaces its entry. */
-    private void recordGap(int gap) {
-        List<Integer> earlierGaps = next.getGapsList().stream()
+    private void recordOutcome(int cost, int bound) {
+        List<RoundOutcome> earlierOutcomes = next.getOutcomesList().stream()
                 .limit(results.get(0).getTask().getRound() - 1L)
                 .toList();
-        next.clearGaps().addAllGaps(earlierGaps).addGaps(gap);
+        next.clearOutcomes()
+                .addAllOutcomes(earlierOutcomes)
+                .addOutcomesBuilder()
+                .setCost(cost)
+                .setBound(bound);
     }
 
     /** The prices come from the tasks that search, since a proof may have limited them. It adds its columns. */

@@ -28,6 +28,7 @@ final class TaskRunner {
     private static final double FIRST_ROW_SHARE = 0.6;
     private static final double SHORT_REPAIR_SHARE = 0.7;
     private static final double COLUMN_SHARE = 0.3;
+    private static final double COMPLETION_SHARE = 0.15;
 
     /** A proof that leaves less of its work has widened its margins. */
     private static final double LATE_SHARE = 0.15;
@@ -60,7 +61,7 @@ final class TaskRunner {
                     annealing.improvePlan(task.getHostCounts(0), budget);
                 }
             }
-            case DIVE, DRAFT, NEIGHBORHOOD -> searchColumns(task, budget);
+            case DIVE, ROW, DRAFT, NEIGHBORHOOD -> searchColumns(task, budget);
             case TRADE_OFF -> closeGap(task.getHostCounts(0), true, budget);
             case MEMORY -> new MemorySearch(findings).reduceMemory(task.getHostCounts(0), budget);
             case PROOF -> provePart(task, budget);
@@ -157,11 +158,13 @@ final class TaskRunner {
         ColumnSearch search = new ColumnSearch(findings, relaxation);
         search.generateColumns(sliceBudget(budget, COLUMN_SHARE));
         result.setRelaxation(RelaxationRecords.toRecord(relaxation));
+        WorkBudget slice = sliceBudget(budget, 1 - COMPLETION_SHARE);
         switch (task.getMethod()) {
-            case DIVE -> search.diveFromRoot(budget);
-            case DRAFT -> search.completeDraft(state.getDrafts(task.getPartIndex()), budget);
-            default -> search.improvePlan(budget);
+            case DIVE, ROW -> search.diveFromRoot(slice);
+            case DRAFT -> search.completeDraft(state.getDrafts(task.getPartIndex()), slice);
+            default -> search.improvePlan(slice);
         }
+        search.getDraft().ifPresent(draft -> annealing.completeDraft(draft, budget));
         search.getDraft().ifPresent(result::setDraft);
     }
 

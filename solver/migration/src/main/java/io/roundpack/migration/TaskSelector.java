@@ -21,25 +21,30 @@ final class TaskSelector {
     private static final int MIN_ITEMS_PER_PART = 800;
     /** The last round that narrows down the host count for a limit on moves. */
     private static final int LAST_LIMIT_ROUND = 6;
-    /** The last round that improves the trade-off table. */
+    /** The last round in which a fleet without prices gets repairs, and rows for its trade-off table. */
     private static final int LAST_TRADE_OFF_ROUND = 3;
     /** The last round that attends to every open row of a decisive table, and the rows that a round takes at least. */
     private static final int LAST_ROW_ROUND = 3;
 
     private static final int MIN_ROW_TASK_COUNT = 8;
-    /** A proof is due while the estimate is this share of the gap above the bound. */
-    private static final double MIN_UNPROVEN_SHARE = 0.15;
+    /** In moves: a row that only informs gets a task if it is this far above its bound. */
+    private static final int MIN_ROW_GAP = 20;
     /** Branching gains a move or two. */
     private static final int MAX_BRANCHING_GAP = 12;
 
-    private static final int MIN_SEARCH_TASK_COUNT = 4;
+    /** Dives from equal prices end within a few moves of each other, so further tasks gain little. */
+    private static final int SEARCH_TASK_COUNT = 4;
+
+    private static final int FIRST_SEARCH_TASK_COUNT = 3;
+    /** A gain that pays for fewer tasks does not pay for the time of a round. */
+    private static final int MIN_PAYING_TASK_COUNT = 2;
     /** A plan this many times its estimate is not worth improving: a new dive is likely to beat it. */
     private static final double POOR_PLAN_RATIO = 1.25;
 
     private static final List<Method> POOR_PLAN_METHODS =
-            List.of(Method.DRAFT, Method.DIVE, Method.DRAFT, Method.IMPROVEMENT, Method.DIVE);
+            List.of(Method.DIVE, Method.IMPROVEMENT, Method.DRAFT, Method.DIVE);
     private static final List<Method> GOOD_PLAN_METHODS =
-            List.of(Method.DRAFT, Method.NEIGHBORHOOD, Method.IMPROVEMENT, Method.DIVE, Method.NEIGHBORHOOD);
+            List.of(Method.DRAFT, Method.NEIGHBORHOOD, Method.IMPROVEMENT, Method.DIVE);
 
     private final Fleet fleet;
     private final Effort effort;
@@ -89,14 +94,14 @@ final class TaskSelector {
         return Math.min(fleet.getItemCount(), hostCount + step);
     }
 
-    /** Returns about {@code taskCount} tasks, or none if further work is unlikely to pay. */
+    /** Returns up to about {@code taskCount} tasks, or none if further work is unlikely to pay. */
     List<MigrationTask> selectTasks(int taskCount) {
         if (plans.plans().isEmpty()) {
             return effort.usesRelaxation() ? selectOpenings(Effort.OPENING_COUNT) : selectFirstAnnealings(taskCount);
         }
         List<MigrationTask> rowTasks = selectRowTasks(taskCount);
         List<MigrationTask> tasks =
-                new ArrayList<>(selectPlanTasks(Math.max(MIN_SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
+                new ArrayList<>(selectPlanTasks(Math.max(SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
         tasks.addAll(rowTasks);
         return tasks;
     }
@@ -124,30 +129,39 @@ final class TaskSelector {
             }
         }
         int hostCount = Math.max(minHostCount, selected.getHostCount());
-        int bound = bounds.computeBound(hostCount);
-        if (round == 2
-                && !Effort.needsRounds(
-                        computeCost(hostCount), bound, state.getRelaxation().getEstimate())) {
+        if (!hasLargeGap(hostCount) || effort.computeRemainingWork(state) <= 0) {
             return List.of();
         }
-        if (!hasLargeGap(hostCount) || !Effort.isClosing(state, round) || effort.computeRemainingWork(state) <= 0) {
-            return List.of();
+        Forecast forecast = new Forecast(state, round, computeCost(hostCount), bounds.computeBound(hostCount));
+        int maxCount = round == 2 ? FIRST_SEARCH_TASK_COUNT : SEARCH_TASK_COUNT;
+        int searchCount = (int) Math.min(
+                forecast.computeSearchWork() / effort.computeSearchBudget(state),
+                effort.usesRelaxation() ? maxCount : taskCount);
+        List<MigrationTask> tasks = new ArrayList<>();
+        boolean needsProof = !effort.isLarge() && forecast.needsProof();
+        if (needsProof) {
+            tasks.addAll(createParts(Method.PROOF, hostCount, effort.countProofParts()));
         }
-        int memoryTaskCount = countMemoryTasks(taskCount);
-        List<MigrationTask> tasks = effort.usesRelaxation()
-                ? selectColumnTasks(hostCount, taskCount - memoryTaskCount)
-                : selectAnnealings(hostCount, taskCount - memoryTaskCount);
-        tasks.addAll(Collections.nCopies(memoryTaskCount, createTask(Method.MEMORY, hostCount)));
+        if (searchCount >= MIN_PAYING_TASK_COUNT) {
+            if (!needsProof && !effort.isLarge() && forecast.cost() - forecast.bound() <= MAX_BRANCHING_GAP) {
+                tasks.add(createTask(Method.BRANCHING, hostCount));
+            }
+            tasks.addAll(
+                    effort.usesRelaxation()
+                            ? selectColumnTasks(hostCount, searchCount)
+                            : selectAnnealings(hostCount, searchCount));
+            tasks.addAll(Collections.nCopies(countMemoryTasks(searchCount), createTask(Method.MEMORY, hostCount)));
+        }
         return tasks;
     }
 
-    /** Without a cost, memory only breaks ties, which pays once the moves have stopped falling. */
-    private int countMemoryTasks(int taskCount) {
+    /** Without a cost, memory only breaks ties, which pays once the first dives have settled the moves. */
+    private int countMemoryTasks(int searchCount) {
         GoalRecord goal = fleet.getRecord().getGoal();
         if (goal.getMemoryCost() > 0) {
-            return taskCount / 2;
+            return searchCount;
         }
-        return goal.hasMemoryDimension() && effort.usesRelaxation() && round > LAST_TRADE_OFF_ROUND - 1 ? 1 : 0;
+        return goal.hasMemoryDimension() && effort.usesRelaxation() && round == 3 ? 1 : 0;
     }
 
     private int computeCost(int hostCount) {
@@ -158,25 +172,14 @@ final class TaskSelector {
         return Effort.isLargeGap(computeCost(hostCount), bounds.computeBound(hostCount));
     }
 
-    private List<MigrationTask> selectColumnTasks(int hostCount, int taskCount) {
+    private List<MigrationTask> selectColumnTasks(int hostCount, int searchCount) {
         List<MigrationTask> tasks = new ArrayList<>();
-        int bound = bounds.computeBound(hostCount);
-        int gap = computeCost(hostCount) - bound;
-        // The estimate of an opening is too rough to go by.
-        if (round == 2 || state.getRelaxation().getEstimate() - bound > Math.max(1, MIN_UNPROVEN_SHARE * gap)) {
-            tasks.addAll(createParts(Method.PROOF, hostCount, Effort.countProofParts(state.getProofEffort())));
-        } else if (gap <= MAX_BRANCHING_GAP) {
-            tasks.add(createTask(Method.BRANCHING, hostCount));
-        }
-        if (round <= LAST_TRADE_OFF_ROUND) {
-            for (int step = 1; step <= TradeOffTable.DEFAULT_RANGE; step *= 2) {
-                int relaxedHostCount = addHosts(hostCount, step);
-                if (hasLargeGap(relaxedHostCount)) {
-                    tasks.add(createTask(Method.TRADE_OFF, relaxedHostCount));
-                }
+        for (int step = 1; round == 2 && step <= TradeOffTable.DEFAULT_RANGE; step *= 2) {
+            int relaxedHostCount = addHosts(hostCount, step);
+            if (computeCost(relaxedHostCount) - bounds.computeBound(relaxedHostCount) >= MIN_ROW_GAP) {
+                tasks.add(createTask(Method.ROW, relaxedHostCount));
             }
         }
-        int searchCount = Math.max(Math.max(MIN_SEARCH_TASK_COUNT, taskCount / 2), taskCount - tasks.size());
         boolean isPoor = round == 2
                 || computeCost(hostCount)
                         > POOR_PLAN_RATIO * state.getRelaxation().getEstimate();

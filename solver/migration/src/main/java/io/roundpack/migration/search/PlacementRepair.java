@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 public final class PlacementRepair {
     private static final Annealer.Schedule SCHEDULE =
             new Annealer.Schedule(3, 0.08f, 0.005f, new Annealer.Ramp(0.2f, 0.1f), new Annealer.Ramp(0.5f, 0), 2);
+    /** The high weights keep the tight patterns of a dive, which annealing would not find again. */
+    private static final Annealer.Schedule DRAFT_SCHEDULE =
+            new Annealer.Schedule(1000, 0.08f, 0.005f, new Annealer.Ramp(0.15f, 0.1f), new Annealer.Ramp(0, 0), 2);
     /** How much the size of a host's items may count against emptying it, relative to their number. */
     private static final double MAX_SIZE_WEIGHT = 2;
     /** The search moves an item on at no cost, so its first bin need not be the best. */
@@ -25,16 +28,43 @@ public final class PlacementRepair {
      */
     public static Optional<int[]> repairPlacement(
             Fleet fleet, int hostCount, int moveBound, SeededRandom random, WorkBudget budget) {
-        int[] items = IntStream.range(0, fleet.getItemCount()).toArray();
-        int[] hostByItem = Arrays.stream(items).map(fleet::getOrigin).toArray();
+        int[] hostByItem =
+                IntStream.range(0, fleet.getItemCount()).map(fleet::getOrigin).toArray();
         int[] hosts = selectHosts(fleet, hostCount, MAX_SIZE_WEIGHT * random.nextDouble() * random.nextDouble());
-        Block block = new Block(fleet, hosts, items, hostByItem);
+        return annealPlacement(fleet, hostByItem, hosts, SCHEDULE, moveBound, random, budget);
+    }
+
+    /** Like {@link #repairPlacement}, on the hosts of {@code draft}, which is feasible but has no host for some items. */
+    public static Optional<int[]> completePlacement(
+            Fleet fleet, int[] draft, int moveBound, SeededRandom random, WorkBudget budget) {
+        int[] hosts = Arrays.stream(draft)
+                .filter(host -> host != Fleet.NO_HOST)
+                .distinct()
+                .toArray();
+        if (hosts.length == 0
+                || IntStream.range(0, draft.length)
+                        .anyMatch(item -> fleet.isPinned(item) && draft[item] == Fleet.NO_HOST)) {
+            return Optional.empty();
+        }
+        return annealPlacement(fleet, draft.clone(), hosts, DRAFT_SCHEDULE, moveBound, random, budget);
+    }
+
+    private static Optional<int[]> annealPlacement(
+            Fleet fleet,
+            int[] hostByItem,
+            int[] hosts,
+            Annealer.Schedule schedule,
+            int moveBound,
+            SeededRandom random,
+            WorkBudget budget) {
+        Block block =
+                new Block(fleet, hosts, IntStream.range(0, hostByItem.length).toArray(), hostByItem);
         if (!assignEntries(block, random, budget)) {
             return Optional.empty();
         }
         block.writeHosts(block.copyBins(), hostByItem);
         int fixedMoveCount = fleet.countMovedVms(hostByItem) - block.getMoveCount();
-        boolean feasible = new Annealer(block, SCHEDULE, random)
+        boolean feasible = new Annealer(block, schedule, random)
                 .run(hostByItem, Math.max(0, moveBound - fixedMoveCount), budget.createSlice(budget.getRemaining()));
         return feasible ? Optional.of(hostByItem) : Optional.empty();
     }

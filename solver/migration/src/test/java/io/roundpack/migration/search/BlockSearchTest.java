@@ -10,6 +10,7 @@ import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.search.WorkBudget;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,24 @@ class BlockSearchTest {
 
         assertThat(fleet.countMovedVms(hostByItem)).isZero();
         assertThat(budget.isExhausted()).as("the search stops at the bound").isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void annealingCompletesADraftOnItsHosts(long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        Fleet fleet = createFleet(random);
+        int[] draft = IntStream.range(0, ITEM_COUNT).map(fleet::getOrigin).toArray();
+        // Item 1 has taken the room of item 0.
+        draft[1] = draft[0];
+        draft[0] = Fleet.NO_HOST;
+
+        Optional<int[]> completed =
+                PlacementRepair.completePlacement(fleet, draft, 0, random, new WorkBudget(WorkBudget.UNITS_PER_SECOND));
+
+        assertThat(completed.orElseThrow())
+                .containsExactly(
+                        IntStream.range(0, ITEM_COUNT).map(fleet::getOrigin).toArray());
     }
 
     /** Any five items fit a host, and no six do. */
