@@ -180,3 +180,52 @@ Both were reproduced with `solve`.
   workers, and after SIGINT or SIGKILL and a resume.
 - Five nights of 1,000 VMs ran with tasks of about 12 ms, so that provers failed and count trees went through the frontier, many without
   proving their bound. Four ended with a proven tree, and `verify --full` accepted each. No proof at 10,000 VMs was verified.
+
+# Fourth review: code without a second reader, and the solver changes after ce56af44
+
+This too is the review of a model that had written none of the code. No person has reviewed it.
+
+**Result:** no false bound and no overflow. One reduction of the input was unsafe. The mutants of the same code are in
+[Mutation tests](mutation-tests.md).
+
+## What the fourth review read
+
+| Subject | Commits and code |
+|---|---|
+| Code that only proposes | The package `simplex`; the annealing, the column generation and the order of moves |
+| Command line | All of `app/cli`, and the checks before a result is written |
+| Count trees | a5c9ea90: `CountSearch`, the load propagation, and shards that are the ledger's closed subtrees |
+| Pool trees | `CutProof`, f5dab6cf |
+| The rest | The diff of every commit from ce56af44 to 9e89b388, except for the journal |
+
+## Faults of the fourth review
+
+| Fault | Effect | Fix |
+|---|---|---|
+| Unsafe: any filter dropped a running VM that had the name of its host | The plan ignored that VM's demand | 0c5ec459 |
+| `next-hosts.csv` lacked a column that `--hosts-column schedulable=HEADER` selected | The same options refused the file on the next night | 22b0ac63 |
+| An empty `ROUNDPACK_HOME` selected the working directory | Credentials were created there | df0b361f |
+| An unchecked error of a trial counted as its timeout | The error was hidden | e76748b9 |
+| `CutProof` enumerated the whole tree again for each range of subtrees | Wasted work | f5dab6cf |
+
+`HostsAfterPlanTest` (3550ef4c) now compares the counts of absorbed host failures and `next-hosts.csv` with a separate enumeration.
+It found no fault.
+
+## Limits that the fourth review left
+
+- `RatioTest` orders ratios by their raw bits, and Java does not specify the sign of a NaN. After a numerical failure of an LP,
+  two processor architectures could therefore search different trees. Both would be valid. No run showed that.
+- `CutProof`'s searcher does not charge its enumeration, so the estimate of that proof's check is near 0.
+- `HeadroomBalancer` compares a `DoubleStream.sum()` with a threshold, and the last bit of that sum may depend on the JDK.
+- `cluster start --port 65535 --masters 3` ends with an internal error instead of a usage error.
+
+## Suspicions of the fourth review that did not hold
+
+| Suspicion | Why not |
+|---|---|
+| The load propagation is a proof rule that the checker lacks | Each step is the Lagrangian rule with other multipliers, which the stream lists and the checker applies (848da3b6) |
+| The propagation uses a row's bound that only the solver has | It excludes a row only where a branching has set that bound to 0 |
+| A searcher that returns to a shared ancestor keeps a fixing of the previous subtree | It restores the bounds of that ancestor in each of its states |
+| Shards from the ledger's subtrees omit a part of the tree | The checker still requires that their paths cover the root exactly |
+| `CutProof` takes a truncated enumeration for an empty one | It requires a complete enumeration at the unchanged threshold, and the verifier searches the tree itself |
+| The solver depends on the order of `Set.of` or on a function of `Math` that is not exactly specified | A search of its sources found no such use |
