@@ -148,12 +148,17 @@ class ClusterRunTest extends CommandTestBase {
         output.waitForRound(0);
 
         cluster.getMaster(0).sendSignal("STOP");
+        // The command stops waiting after 11 s at the earliest, and calls a leader unreachable after 2 s of silence.
+        boolean isHangDetectable = Instant.now().isBefore(deadline.minusSeconds(7));
 
         waitUntil("the end of the command", () -> !solve.getHandle().isAlive());
         boolean searched = output.readResult().get("complete_tasks").intValue() > 0;
-        assertThat(solve.expectExit(searched ? 0 : 5).readStderr()).contains("warning: The cluster is unreachable");
-        assertThat(HARD_INSTANCE.checkResult(output).get("stop_reason").textValue())
-                .isEqualTo("cluster_unreachable");
+        solve.expectExit(searched ? 0 : 5);
+        String stopReason = HARD_INSTANCE.checkResult(output).get("stop_reason").textValue();
+        if (isHangDetectable || !stopReason.startsWith("deadline")) {
+            assertThat(stopReason).isEqualTo("cluster_unreachable");
+            assertThat(solve.readStderr()).contains("warning: The cluster is unreachable");
+        }
         assertResultWrittenBy(deadline);
         int lastRound = output.readRounds().size();
         harness.runCommand("resume", output, "--backend=local", "--deadline=10m", "--max-rounds", lastRound);
