@@ -16,7 +16,11 @@ Only the first two tasks get one, so the cost does not grow with the slots. The 
 [migration-phase.md](migration-phase.md) requires. A follow-up whose host count was not the round's best still yields a row of the trade-off table.
 
 **That was not enough.** With a deadline of 6 s, a cold follow-up of 2 s took the time of the search's second and third round, and `database-replicas` ended 10 hosts
-above its bound where 0.2.0 proved it. Near a limit, a follow-up now runs only after a proof of optimality.
+above its bound where 0.2.0 proved it. Near a limit, a follow-up then ran only after a proof of optimality.
+
+**Nor was that.** An attempt that is late loses its proof too. With 2,000 VMs, a deadline of 5 s and four runnable threads per core, 6 of 10 runs ended without any search,
+against 0 of 8 for 0.2.0. A quarter of the follow-up's budget did not help (3 of 6), because most of its 1.5 s is cold code. Near a limit, follow-ups now run only
+where a launch takes longer than they do. One run of six then ended without a search. So did two of twelve of 0.2.0 beside these two series.
 
 Both tasks first did the same, and proved 28 of 66 ordinary nights. With one on the bound and one on the plan, and the changes to column generation, it was 34.
 

@@ -232,13 +232,14 @@ public final class RoundLoop implements Closeable {
     }
 
     /**
-     * The follow-ups get only the time that the search's whole {@code request} leaves. Near a limit they would also delay
-     * the search's later rounds, so they then run only where there will be none.
+     * The follow-ups get only the time that the search's whole {@code request} leaves. Near a limit, a late one would lose
+     * its task's search or delay the later rounds. They then run only to save a long launch, and only after an optimum.
      */
     private RunningRound startFirstRound(RoundRequest request, RefinementRounds rounds) {
         RoundRequest followUps =
                 rounds.requestFollowUps(state, request.heuristics().size());
         long ampleLength = followUps.heuristics().isEmpty() ? 0 : AMPLE_FOLLOW_UP_FACTOR * followUps.getLength();
+        boolean savesLongLaunch = options.planning().launchCost().toNanos() >= followUps.getLength();
         int initialObjective = state.search().incumbent().objective();
         AtomicLong spareLength = new AtomicLong();
         return executor.startRound(
@@ -249,7 +250,7 @@ public final class RoundLoop implements Closeable {
                     spareLength.set(granted.getLength() - request.getLength());
                     return createScheduler(request.limitLength(granted.getLength()))
                             .scheduleRound(
-                                    spareLength.get() > 0
+                                    spareLength.get() >= (savesLongLaunch ? 1 : ampleLength)
                                             ? followUps
                                                     .limitLength(spareLength.get())
                                                     .heuristics()

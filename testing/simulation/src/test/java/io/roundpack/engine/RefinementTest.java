@@ -3,7 +3,9 @@ package io.roundpack.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.roundpack.batch.Task;
 import io.roundpack.engine.plan.PlanningOptions;
+import io.roundpack.engine.proto.TaskInput;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.engine.testing.SyntheticProblem;
 import io.roundpack.engine.testing.SyntheticTree;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RefinementTest {
@@ -67,9 +70,13 @@ class RefinementTest {
 
     /** Round 1 of this run has one heuristic. */
     private static TestRun createRunWithFollowUp(int roundCount) {
+        return createRunWithFollowUp(roundCount, PlanningOptions.DEFAULT);
+    }
+
+    private static TestRun createRunWithFollowUp(int roundCount, PlanningOptions planning) {
         SearchProblem problem = new SyntheticProblem(
                 new SyntheticTree.KnownSize(1, 1L << 50, 8, 100), 100_000, SyntheticProblem.Strategy.BOUND_TREE);
-        return new TestRun(problem, new SeedRecorder(roundCount, true), SLOT_COUNT, PlanningOptions.DEFAULT);
+        return new TestRun(problem, new SeedRecorder(roundCount, true), SLOT_COUNT, planning);
     }
 
     @Test
@@ -106,6 +113,30 @@ class RefinementTest {
 
         assertThat(run.readReports().get(1).totalCompleteTaskCount()).isEqualTo(1);
         assertThat(run.committed.readRefinement(1).isEmpty()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60000, 0, true", "1300, 0, false", "1320, 20, true"})
+    void followUpNearTheDeadlineIsPlannedOnlyToSaveALongLaunch(int timeLimitMillis, int launchMillis, boolean expected)
+            throws Exception {
+        TestRun run = createRunWithFollowUp(1, PlanningOptions.forLaunchCost(Duration.ofMillis(launchMillis)));
+        DriverEnvironment environment = new DriverEnvironment(
+                "test",
+                run.store,
+                () -> SLOT_COUNT,
+                run.function,
+                new InProcessBackend(run.function, SLOT_COUNT, InProcessBackend.Faults.NONE).getTicker(),
+                write -> {});
+
+        try (RoundLoop loop = new RoundLoop(
+                environment,
+                run.options,
+                RunLimits.NONE.withTimeLimit(Duration.ofMillis(timeLimitMillis)),
+                report -> {})) {
+            Task firstTask = ((DriverStep.RunJob) loop.planStep()).job().tasks().get(0);
+
+            assertThat(TaskInput.parseFrom(firstTask.input()).hasFollowUp()).isEqualTo(expected);
+        }
     }
 
     @Test
