@@ -38,7 +38,9 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [An LP value next to an integer, and refuted prices](root-cuts-and-repair.md)
 - [The exact-pricing kernel](pricing-kernel.md)
 - [Making the root pricing tree small](pricing-tree-size.md)
+- [Dividing the discount of a pricing tree](discount-shares.md)
 - [Count trees](count-tree.md)
+- [A count tree that is a function of its certificate](count-tree-replay.md)
 - [A packing tree that closes gaps](pool-tree.md)
 - [The remaining work of a pool tree](pool-tree-estimate.md)
 - [A faster pool tree, and one that fills a cluster](pool-tree-speed.md)

@@ -100,9 +100,14 @@ final class PackingTask implements SearchTask {
             lastBoundTree = new LoadedBoundTree(tree, node, searcher);
         }
         TreeNode node = lastBoundTree.node();
-        return lastBoundTree
+        long usedWork = budget.getUsed();
+        BoundTreeResult result = lastBoundTree
                 .searcher()
                 .search(subtree, budget, pattern -> context.addRootColumn(node.expandComposites(pattern)));
+        if (tree.nodePath().isEmpty()) {
+            context.summary.setRootTreeWork(context.summary.getRootTreeWork() + budget.getUsed() - usedWork);
+        }
+        return result;
     }
 
     @Override

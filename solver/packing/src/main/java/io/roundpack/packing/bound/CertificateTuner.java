@@ -5,6 +5,7 @@ import static io.roundpack.packing.pricing.PriceVector.HOST_DUAL_VALUE;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.packing.pricing.CertificateDraft;
+import io.roundpack.packing.pricing.DiscountShares;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
 import java.util.Optional;
@@ -19,7 +20,7 @@ final class CertificateTuner {
     /** Tuning is serial and the tree is parallel, so tuning stops at this share of the tree's work. */
     private static final double MAX_TUNING_SHARE = 0.1;
 
-    private static final double DISCOUNT_SHARE = 0.6;
+    private static final double DISCOUNT_SHARE = 0.75;
     /** The share of the slack that pays for patterns which the LP did not know. */
     private static final double REPAIR_SHARE = 0.15;
 
@@ -28,14 +29,16 @@ final class CertificateTuner {
     private static final double SLACK_EXPONENT = 0.05;
 
     private final PriceVector prices;
+    private final DiscountShares shares;
     private final CertificateDraft draft;
     /** The undiscounted price total, in hosts. */
     private final double total;
 
     private long threshold;
 
-    /** Creates a tuner that modifies {@code prices}, by which no known pattern may have a dual value above a host. */
-    CertificateTuner(PriceVector prices, SeededRandom random) {
+    /** Creates a tuner that modifies {@code shares} and {@code prices}, by which no known pattern may be worth more than a host. */
+    CertificateTuner(PriceVector prices, DiscountShares shares, SeededRandom random) {
+        this.shares = shares;
         this.prices = prices;
         draft = new CertificateDraft(prices, random);
         total = (double) prices.computeTotal() / HOST_DUAL_VALUE;
@@ -52,23 +55,27 @@ final class CertificateTuner {
         double minSlack = total - (goal.maxBound() - 1);
         double maxSlack = total - (goal.minBound() - 1);
         double slack = minSlack;
-        WorkBudget tuning = budget.createSlice(budget.getRemaining() / 2);
+        WorkBudget tuning = budget.createSlice(budget.getRemaining() / 4 * 3);
         spendSlack(slack, tuning);
         double work = draft.selectMultipliers(threshold, tuning);
         while ((tuning.getUsed() < MAX_TUNING_SHARE * work || slack > minSlack) && !tuning.isExhausted()) {
-            work = draft.improveDiscountShares(threshold, tuning);
-            slack = Math.max(
-                    minSlack, Math.min(maxSlack, slack * StrictMath.pow(work / goal.maxWork(), SLACK_EXPONENT)));
+            work = draft.improveDiscountShares(shares, threshold, tuning);
+            slack = Math.max(minSlack, Math.min(maxSlack, correctSlack(slack, work, goal)));
             spendSlack(slack, tuning);
         }
-        int bound = goal.maxBound() - (int) (slack - minSlack) + 1;
-        do {
-            if (--bound < goal.minBound() || budget.isExhausted()) {
+        int bound = goal.maxBound() - (int) (slack - minSlack);
+        while (true) {
+            if (bound < goal.minBound() || budget.isExhausted()) {
                 return Optional.empty();
             }
-            spendSlack(total - (bound - 1), budget);
+            slack = total - (bound - 1);
+            spendSlack(slack, budget);
             work = draft.estimateWork(threshold, budget);
-        } while (work > goal.maxWork());
+            if (work <= goal.maxWork()) {
+                break;
+            }
+            bound -= Math.max(1, (int) (Math.min(maxSlack, correctSlack(slack, work, goal)) - slack));
+        }
         WorkBudget repair = budget.createSlice((long) (4 * work + MIN_REPAIR_WORK));
         long unrepairedTotal = prices.computeTotal();
         boolean isSearched = draft.repairPrices(threshold, repair, violatedPatterns);
@@ -79,8 +86,12 @@ final class CertificateTuner {
                 !isSearched && prices.computeTotal() < unrepairedTotal));
     }
 
+    private static double correctSlack(double slack, double work, RootProver.Goal goal) {
+        return slack * StrictMath.pow(work / goal.maxWork(), SLACK_EXPONENT);
+    }
+
     private void spendSlack(double slack, WorkBudget budget) {
-        draft.applyDiscount((long) (DISCOUNT_SHARE * slack * HOST_DUAL_VALUE), budget);
+        draft.applyDiscount(shares, (long) (DISCOUNT_SHARE * slack * HOST_DUAL_VALUE), budget);
         threshold = (long)
                 (((double) prices.computeTotal() - 1 - REPAIR_SHARE * slack * HOST_DUAL_VALUE) / (total - slack));
     }

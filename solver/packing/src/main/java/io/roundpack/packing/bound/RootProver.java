@@ -7,6 +7,7 @@ import io.roundpack.packing.lp.WarmStart;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.node.SeededRandom;
+import io.roundpack.packing.pricing.DiscountShares;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
@@ -32,12 +33,24 @@ public final class RootProver {
 
     private final PackingNode root;
     private final Goal goal;
+    private final DiscountShares shares;
     private final SeededRandom random;
     private final Consumer<Pattern> violatedPatterns;
     private @Nullable Proposal best;
 
     /** Creates a prover that reports the patterns which exact pricing finds to {@code violatedPatterns}. */
     public RootProver(PackingNode root, Goal goal, SeededRandom random, Consumer<Pattern> violatedPatterns) {
+        this(root, goal, new DiscountShares(root.getTypeCount(), List.of()), random, violatedPatterns);
+    }
+
+    /** Likewise, and starts from and improves {@code shares}. */
+    public RootProver(
+            PackingNode root,
+            Goal goal,
+            DiscountShares shares,
+            SeededRandom random,
+            Consumer<Pattern> violatedPatterns) {
+        this.shares = shares;
         this.root = root;
         this.goal = goal;
         this.random = random;
@@ -85,7 +98,7 @@ public final class RootProver {
         Goal remaining =
                 new Goal(getBound() + 1, Math.min(promisedBound, prices.computeBound(HOST_DUAL_VALUE)), goal.maxWork());
         if (remaining.minBound() <= remaining.maxBound()) {
-            new CertificateTuner(prices, random)
+            new CertificateTuner(prices, shares, random)
                     .tuneCertificate(remaining, budget, violatedPatterns.andThen(lp::addColumn))
                     .filter(proposal -> proposal.certificate().getBound() > getBound())
                     .ifPresent(proposal -> best = proposal);

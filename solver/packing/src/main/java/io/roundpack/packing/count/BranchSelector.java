@@ -60,12 +60,11 @@ final class BranchSelector {
         }
         for (int row = 0; row < model.listedRowCount; row++) {
             // Between the mean price of a class, which favors large VMs, and its total.
-            priorities[row] /= dampValue(model.getListedRow(row).end - model.getListedRow(row).start);
+            priorities[row] /= raiseToThreeQuarters(model.getListedRow(row).end - model.getListedRow(row).start);
         }
     }
 
-    /** Returns {@code value} to the power 0.75. */
-    private static double dampValue(double value) {
+    private static double raiseToThreeQuarters(double value) {
         return Math.sqrt(value * Math.sqrt(value));
     }
 
@@ -132,7 +131,7 @@ final class BranchSelector {
 
     /** Gaps fall a thousandfold along a path, and gains fall with them, though less. */
     private static double computeGainUnit(double fraction, int childIndex, double gap) {
-        return Math.max(MIN_DISTANCE, childIndex == 0 ? 1 - fraction : fraction) * dampValue(gap);
+        return Math.max(MIN_DISTANCE, childIndex == 0 ? 1 - fraction : fraction) * raiseToThreeQuarters(gap);
     }
 
     private double tryChild(NodeLp lp, Choice choice, int childIndex, double cutoff) {

@@ -213,7 +213,7 @@ final class CountSearch {
         return evaluateNode(null);
     }
 
-    /** A node that does not close gets {@code pathBranching}, if present. It differs only on a path of another build. */
+    /** A node that does not close gets {@code pathBranching}, if present. It differs only if another build or other demands gave the path. */
     private Outcome evaluateNode(@Nullable Branching pathBranching) {
         Frame frame = getFrame(depth);
         Frame parent = getFrame(Math.max(0, depth - 1));

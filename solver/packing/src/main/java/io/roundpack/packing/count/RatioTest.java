@@ -101,7 +101,7 @@ final class RatioTest {
 
     /** Orders the positive inverse ratios to six digits. Unlike that of doubles, the maximum of ints needs no branch. */
     private int getKey(int index) {
-        return (int) (Double.doubleToRawLongBits(inverseRatios[index]) >> Integer.SIZE);
+        return (int) (Double.doubleToLongBits(inverseRatios[index]) >> Integer.SIZE);
     }
 
     private void updateBlockMaximum(int block) {

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 
 /** A price certificate under construction: it learns multipliers and lowers prices to make its tree small and true. */
 public final class CertificateDraft {
-    private static final int STRATUM_SIZE = 300;
+    private static final int MIN_STRATUM_SIZE = 300;
+    private static final int TYPES_PER_SAMPLE = 16;
     /** With five dimensions, this fills 64 lanes. */
     private static final int MAX_MULTIPLIER_COUNT = 59;
 
@@ -20,10 +21,8 @@ public final class CertificateDraft {
     /** A tree this small costs less than another batch of multipliers saves. */
     private static final double NEGLIGIBLE_WORK = 5e7;
 
-    private static final double DISCOUNT_STEP = 0.06;
-
     private final PriceVector prices;
-    private final double[] discountShares;
+    private final int stratumSize;
     private final long[] discounts;
     private final SeededRandom random;
     private Knapsack knapsack;
@@ -34,13 +33,13 @@ public final class CertificateDraft {
         this.prices = prices;
         this.random = random;
         knapsack = Knapsack.sortByDemand(prices);
-        discountShares = new double[prices.node.getTypeCount()];
+        stratumSize = Math.max(MIN_STRATUM_SIZE, knapsack.size() / TYPES_PER_SAMPLE);
         discounts = new long[prices.node.getTypeCount()];
     }
 
     /** Returns the estimated work units of the tree for {@code threshold}. */
     public double estimateWork(long threshold, WorkBudget budget) {
-        return sampleTree(threshold, 3 * STRATUM_SIZE, budget).getWork();
+        return sampleTree(threshold, 3 * stratumSize, budget).getWork();
     }
 
     /**
@@ -54,7 +53,7 @@ public final class CertificateDraft {
         bounds = List.of(new KnapsackRelaxation(knapsack).computeBound(new int[0], knapsack.size() / 2, budget));
         double work = Double.POSITIVE_INFINITY;
         for (int batchSize = 2; batchSize <= MAX_BATCH_SIZE && work > NEGLIGIBLE_WORK; batchSize++) {
-            TreeSample sample = sampleTree(threshold, STRATUM_SIZE, budget);
+            TreeSample sample = sampleTree(threshold, MIN_STRATUM_SIZE, budget);
             addMultipliers(batchSize, candidates, threshold, sample.getNodes(), budget);
             work = sample.getWork();
         }
@@ -74,36 +73,31 @@ public final class CertificateDraft {
     }
 
     /**
-     * Takes one Frank-Wolfe step toward the best division of a discount among the types, and adds a multiplier
-     * vector. The gradient of the tree's size is taken to be the frequency of each type in its nodes.
+     * Improves {@code shares} by one sample of the tree, and adds a multiplier vector.
      *
      * @return the estimated work of the tree before the step
      */
-    public double improveDiscountShares(long threshold, WorkBudget budget) {
+    public double improveDiscountShares(DiscountShares shares, long threshold, WorkBudget budget) {
         if (bounds.size() >= MAX_MULTIPLIER_COUNT) {
             selectMultipliers(threshold, budget);
         }
-        TreeSample sample = sampleTree(threshold, STRATUM_SIZE, budget);
+        TreeSample sample = sampleTree(threshold, stratumSize, budget);
         addMultipliers(1, List.of(), threshold, sample.getNodes(), budget);
         double[] frequencies = new double[discounts.length];
-        double total = 1;
         for (TreeSample.Node node : sample.getNodes()) {
             for (int position : node.path()) {
                 frequencies[knapsack.types[position]] += node.weight();
-                total += node.weight();
             }
         }
-        for (int type = 0; type < discounts.length; type++) {
-            discountShares[type] += DISCOUNT_STEP * (frequencies[type] / total - discountShares[type]);
-        }
+        shares.addSample(frequencies);
         return sample.getWork();
     }
 
-    /** Replaces the present discounts with ones that lower the price total by at most {@code totalDiscount}. */
-    public void applyDiscount(long totalDiscount, WorkBudget budget) {
+    /** Replaces the present discounts with ones that lower the price total by about {@code totalDiscount}. */
+    public void applyDiscount(DiscountShares shares, long totalDiscount, WorkBudget budget) {
         for (int type = 0; type < discounts.length; type++) {
             long discount =
-                    (long) (discountShares[type] * (double) totalDiscount) / Math.max(1, prices.node.getCount(type));
+                    (long) (shares.getShare(type) * (double) totalDiscount) / Math.max(1, prices.node.getCount(type));
             long change = Math.min(prices.getPrice(type), discount - discounts[type]);
             discounts[type] += change;
             prices.lowerPrice(type, change);
@@ -120,7 +114,7 @@ public final class CertificateDraft {
         PatternStack stack = new PatternStack(knapsack, bounds);
         double[] sizes = new double[knapsack.size()];
         for (TreeSample.Node node :
-                new TreeSample(knapsack, stack, threshold, STRATUM_SIZE, random, budget).getNodes()) {
+                new TreeSample(knapsack, stack, threshold, stratumSize, random, budget).getNodes()) {
             sizes[node.path()[0]] += node.weight();
         }
         List<Integer> rootChildren = IntStream.range(0, sizes.length)
@@ -144,8 +138,8 @@ public final class CertificateDraft {
         return PriceCertificates.toCertificate(knapsack, bounds, bound);
     }
 
-    private TreeSample sampleTree(long threshold, int stratumSize, WorkBudget budget) {
-        return new TreeSample(knapsack, new PatternStack(knapsack, bounds), threshold, stratumSize, random, budget);
+    private TreeSample sampleTree(long threshold, int sampleSize, WorkBudget budget) {
+        return new TreeSample(knapsack, new PatternStack(knapsack, bounds), threshold, sampleSize, random, budget);
     }
 
     private void reloadPrices(WorkBudget budget) {

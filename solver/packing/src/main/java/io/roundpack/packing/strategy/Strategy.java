@@ -32,7 +32,7 @@ import java.util.OptionalDouble;
  * <p>A round is also planned as {@code PROOF} if a short proof needs several rounds, each of which would wait for the heuristics.
  */
 public final class Strategy {
-    /** A tree that is open for longer was underestimated. */
+    /** A tree that is open for longer, and has used its estimated work, was underestimated. */
     private static final int MAX_EXCLUSIVE_ROUND_COUNT = 4;
 
     /** A root proof of at most this budget has its later rounds to itself. */
@@ -67,7 +67,7 @@ public final class Strategy {
     private boolean hasShortProof(RootProof proof, RoundLimits limits) {
         boolean takesSeveralRounds = proof.hasRepair() || proof.getRepairCount() > 0 || proof.getOpenRoundCount() > 0;
         return takesSeveralRounds
-                && proof.getOpenRoundCount() < MAX_EXCLUSIVE_ROUND_COUNT
+                && (proof.getOpenRoundCount() < MAX_EXCLUSIVE_ROUND_COUNT || proof.getUsedWork() < proof.getWork())
                 && proof.getWork() / limits.slotCount() < Budgets.scaleBudget(root, MAX_EXCLUSIVE_BUDGET);
     }
 

@@ -7,6 +7,7 @@ import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.TaskInput;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.PackingNode;
+import io.roundpack.packing.pricing.DiscountShares;
 import io.roundpack.packing.strategy.Conclusion;
 import io.roundpack.packing.strategy.PlanningContext;
 import io.roundpack.packing.strategy.RoundDraft;
@@ -33,6 +34,9 @@ final class PricingProverTasks implements TaskKind {
 
     /** While a round moves the LP estimate by this share of its excess over the bound, a tree must fit in half a round. */
     private static final double MAX_LP_DRIFT_SHARE = 0.05;
+
+    /** The same where trees grow stepwise, since the slack of such a tree is a small part of the excess. */
+    private static final double MAX_STEPWISE_LP_DRIFT_SHARE = 0.01;
 
     /** A proposal replaces an unrefuted tree only if it is this many times cheaper. */
     private static final double REPLACEMENT_SPEEDUP = 4;
@@ -80,7 +84,6 @@ final class PricingProverTasks implements TaskKind {
 
     /** Returns the goal of any bound above the proven one, with a tree of the size that this attempt admits. */
     private static ProofGoal.Builder createGoal(PlanningContext context, RoundDraft round) {
-
         PricingProverRecord history = context.hints().getPricingProver();
         int lowerBound = context.getClaimedBound();
         double workPerSlot = Math.min(
@@ -88,10 +91,11 @@ final class PricingProverTasks implements TaskKind {
                 round.getMaxTaskBudget() * StrictMath.pow(TREE_GROWTH, history.getRoundCount()) / 2);
         // Prices that still move have trees hundreds of times larger than the final ones, and refuted ones too.
         double excess = context.getLpEstimate() - lowerBound;
-        if (context.getLpDrift() > MAX_LP_DRIFT_SHARE * excess) {
+        boolean isStepwise = excess > MIN_STEPWISE_EXCESS;
+        if (context.getLpDrift() > (isStepwise ? MAX_STEPWISE_LP_DRIFT_SHARE : MAX_LP_DRIFT_SHARE) * excess) {
             workPerSlot = Math.min(workPerSlot, round.getMaxTaskBudget() / 2.0);
         }
-        if (excess > MIN_STEPWISE_EXCESS) {
+        if (isStepwise) {
             double stepWork = history.getStepWork() / context.limits().slotCount();
             workPerSlot = Math.min(workPerSlot, Math.max(round.getMaxTaskBudget() / 2.0, stepWork));
         }
@@ -109,26 +113,44 @@ final class PricingProverTasks implements TaskKind {
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         ProofGoal goal = input.getPricingProver();
+        DiscountShares shares = new DiscountShares(
+                task.root.getTypeCount(), task.getHints().getPricingProver().getDiscountSharesList());
         RootProver prover = new RootProver(
                 task.root,
                 new RootProver.Goal(goal.getMinBound(), goal.getMaxBound(), goal.getMaxWork()),
+                shares,
                 task.random,
                 task::addRootColumn);
         prover.runProximalLp(task.getRootStart(), budget);
-        task.summary.setHasPricingAttempt(true);
+        task.summary.addAllDiscountShares(shares.copyShares());
         prover.getProposal().ifPresent(task::reportProposal);
     }
 
     @Override
     public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
-        combined.setHasPricingAttempt(summaries.stream().anyMatch(TaskSummary::getHasPricingAttempt));
+        List<TaskSummary> attempts =
+                summaries.stream().filter(PricingProverTasks::hasAttempt).toList();
+        for (int type = 0; !attempts.isEmpty() && type < root.getTypeCount(); type++) {
+            float sum = 0;
+            for (TaskSummary attempt : attempts) {
+                sum += attempt.getDiscountShares(type);
+            }
+            combined.addDiscountShares(sum);
+        }
+    }
+
+    static boolean hasAttempt(TaskSummary summary) {
+        return summary.getDiscountSharesCount() > 0;
     }
 
     @Override
     public void concludeRound(TaskSummary summary, Conclusion conclusion) {
-        if (summary.getHasPricingAttempt()
-                && conclusion.hints.getProof().getCertificate().getBound() <= conclusion.state.lowerBound()) {
-            PricingProverRecord.Builder history = conclusion.hints.getPricingProverBuilder();
+        if (!hasAttempt(summary)) {
+            return;
+        }
+        PricingProverRecord.Builder history = conclusion.hints.getPricingProverBuilder();
+        history.clearDiscountShares().addAllDiscountShares(summary.getDiscountSharesList());
+        if (conclusion.hints.getProof().getCertificate().getBound() <= conclusion.state.lowerBound()) {
             double work = summary.hasProposal()
                     ? summary.getProposal().getWork()
                     : Math.max(history.getStepWork(), (double) summary.getWork());

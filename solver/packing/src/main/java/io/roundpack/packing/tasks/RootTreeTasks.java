@@ -12,12 +12,17 @@ import io.roundpack.packing.strategy.RoundDraft;
 import io.roundpack.packing.strategy.TaskKind;
 import io.roundpack.records.packing.BoundCertificate;
 import io.roundpack.search.BoundTree;
+import io.roundpack.search.TreeProgress;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Opens the tree of the best proposal for the root's bound, and searches it. At most one such tree is open. */
 final class RootTreeTasks implements TaskKind {
     private static final int MAX_REPAIR_COUNT = 2;
+
+    /** A tree that has outlasted its estimate is taken to need this share of its work again. */
+    private static final double MIN_REMAINING_SHARE = 0.25;
 
     @Override
     public String getName() {
@@ -48,6 +53,8 @@ final class RootTreeTasks implements TaskKind {
                                 (RootProof proof) -> proof.getCertificate().getBound())
                         .thenComparingDouble(proof -> -proof.getWork()))
                 .ifPresent(combined::setProposal);
+        combined.setRootTreeWork(
+                summaries.stream().mapToLong(TaskSummary::getRootTreeWork).sum());
     }
 
     @Override
@@ -70,14 +77,18 @@ final class RootTreeTasks implements TaskKind {
                     .filter(tree -> tree.definition().equals(definition))
                     .forEach(conclusion.abandonedTrees::add);
         } else if (isOpen) {
-            hints.getProofBuilder().setOpenRoundCount(proof.getOpenRoundCount() + 1);
+            hints.getProofBuilder()
+                    .setOpenRoundCount(proof.getOpenRoundCount() + 1)
+                    .setUsedWork(proof.getUsedWork() + summary.getRootTreeWork());
+            conclusion.treeProgress = estimateProgress(
+                    hints.getProof(), conclusion.state.incumbent().objective());
         } else if (proof.hasOpenRoundCount()) {
             handleRefutation(conclusion);
         } else if (!proof.hasRepair()) {
             openTree(conclusion, definition);
             return;
         }
-        if (summary.getHasPricingAttempt()) {
+        if (PricingProverTasks.hasAttempt(summary)) {
             // A root tree of the packing search is untuned, and may be larger than a prover's by many orders of
             // magnitude.
             conclusion.frontier.boundTrees().stream()
@@ -85,6 +96,15 @@ final class RootTreeTasks implements TaskKind {
                             tree.nodePath().isEmpty() && !tree.definition().equals(definition))
                     .forEach(conclusion.abandonedTrees::add);
         }
+    }
+
+    /** Users read the estimate as the time to an optimum, so a weaker tree has none. Nor has one that no prover finished or sampled. */
+    private static Optional<TreeProgress> estimateProgress(RootProof proof, int hostCount) {
+        double usedWork = proof.getUsedWork();
+        return proof.getCertificate().getBound() < hostCount || proof.hasMaxRoundCount() || usedWork == 0
+                ? Optional.empty()
+                : Optional.of(new TreeProgress(
+                        usedWork, Math.max(proof.getWork() - usedWork, MIN_REMAINING_SHARE * usedWork)));
     }
 
     /** Only pricing trees are repaired. A count tree's counterexample goes to the LP of the next provers. */

@@ -1,0 +1,85 @@
+package io.roundpack.packing.strategy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.roundpack.model.Instance;
+import io.roundpack.packing.count.CountTree;
+import io.roundpack.packing.hints.SearchHints;
+import io.roundpack.packing.hints.TaskSummary;
+import io.roundpack.packing.node.RootTypes;
+import io.roundpack.packing.tasks.Escalation;
+import io.roundpack.records.packing.SolverParameters;
+import io.roundpack.search.BoundTree;
+import io.roundpack.search.FrontierSummary;
+import io.roundpack.search.RoundConclusion;
+import io.roundpack.search.SearchState;
+import io.roundpack.search.Solution;
+import io.roundpack.search.TreeProgress;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a round of two tasks passes on about the root's proof, with two types and an incumbent of 200 hosts. */
+class RootProofHintsTest {
+    private final Strategy strategy = new Strategy(
+            new RootTypes(new Instance(new long[] {9}, new long[][] {{4}, {5}})).getNode(),
+            SolverParameters.getDefaultInstance(),
+            Escalation.RULES);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            certificate {bound: 200} work: 1000 | 600
+            certificate {bound: 200} work: 300 | 100
+            certificate {bound: 199} work: 1000 |
+            certificate {bound: 200} work: 1000 max_round_count: 9 |
+            """)
+    void treeOfKnownSizeThatWouldProveTheIncumbentHasAnEstimate(String proof, @Nullable Double expectedRemainingWork)
+            throws IOException {
+        RoundConclusion conclusion = concludeRound(
+                "proof {" + proof + " used_work: 100 open_round_count: 1}",
+                "root_tree_work: 120",
+                "root_tree_work: 180");
+
+        assertThat(conclusion.estimates().treeProgress())
+                .isEqualTo(Optional.ofNullable(expectedRemainingWork).map(work -> new TreeProgress(400, work)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"''", "proof {certificate {bound: 199} open_round_count: 1}"})
+    void nextProversInheritTheSumOfTheDiscountShares(String proof) throws IOException {
+        RoundConclusion conclusion = concludeRound(
+                proof + " pricing_prover {discount_shares: [1, 0]}",
+                "discount_shares: [0.25, 0.75]",
+                "discount_shares: [0.5, 0.5]");
+
+        assertThat(SearchHints.parseFrom(conclusion.hints()).getPricingProver().getDiscountSharesList())
+                .containsExactly(0.75f, 1.25f);
+    }
+
+    @Test
+    void roundWithoutProversKeepsTheDiscountShares() throws IOException {
+        RoundConclusion conclusion = concludeRound("pricing_prover {discount_shares: [1, 0]}", "", "");
+
+        assertThat(SearchHints.parseFrom(conclusion.hints()).getPricingProver().getDiscountSharesList())
+                .containsExactly(1f, 0f);
+    }
+
+    private RoundConclusion concludeRound(String hintsText, String firstSummary, String secondSummary)
+            throws IOException {
+        SearchHints hints = TextFormat.parse(hintsText, SearchHints.class);
+        ByteString definition = hints.getProof().getCertificate().toByteString();
+        return strategy.concludeRound(
+                new SearchState(new Solution(200, ByteString.EMPTY), 190, ByteString.EMPTY),
+                hints,
+                new FrontierSummary(1, List.of(new BoundTree(List.of(), 200, definition, CountTree.ROOT_CHILDREN))),
+                strategy.combineSummaries(List.of(
+                        TextFormat.parse(firstSummary, TaskSummary.class),
+                        TextFormat.parse(secondSummary, TaskSummary.class))));
+    }
+}
