@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.records.packing.RankOneCutRecord;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -25,22 +26,12 @@ final class CutIndex {
         sums = new int[allCuts.size()];
         cuts = new int[allCuts.size() + 1];
         coefficients = new int[allCuts.size()];
-        int[] lengths = new int[typeCount];
-        for (int cut = 0; cut < allCuts.size(); cut++) {
-            if (filter.test(cut)) {
-                allCuts.get(cut).getTypesList().forEach(type -> lengths[type] += 2);
-            }
-        }
-        entriesByType = new int[lengths.length][];
-        for (int type = 0; type < lengths.length; type++) {
-            entriesByType[type] = new int[lengths[type]];
-        }
-        for (int cut = 0; cut < allCuts.size(); cut++) {
-            List<Integer> types = allCuts.get(cut).getTypesList();
-            for (int index = 0; index < types.size() && filter.test(cut); index++) {
-                int type = types.get(index);
-                entriesByType[type][--lengths[type]] = allCuts.get(cut).getNumerators(index);
-                entriesByType[type][--lengths[type]] = cut;
+        entriesByType = new int[typeCount][0];
+        for (int cut = allCuts.size() - 1; cut >= 0; cut--) {
+            RankOneCutRecord record = allCuts.get(cut);
+            for (int index = 0; index < record.getTypesCount() && filter.test(cut); index++) {
+                int type = record.getTypes(index);
+                entriesByType[type] = Ints.concat(entriesByType[type], new int[] {cut, record.getNumerators(index)});
             }
         }
     }

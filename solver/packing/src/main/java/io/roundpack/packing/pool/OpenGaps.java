@@ -22,7 +22,12 @@ public final class OpenGaps {
     /** Returns the effect of {@code changes} in their order. */
     public static OpenGaps combineRecords(List<OpenGapRecord> changes) {
         OpenGaps combined = new OpenGaps();
-        changes.forEach(combined::applyChange);
+        for (OpenGapRecord change : changes) {
+            change.getRemovedNodesList().forEach(combined::removeNode);
+            for (int index = 0; index < change.getNodesCount(); index++) {
+                combined.gapsByNode.put(change.getNodes(index), change.getGaps(index));
+            }
+        }
         return combined;
     }
 
@@ -44,13 +49,6 @@ public final class OpenGaps {
                 .addAllGaps(gapsByNode.values())
                 .addAllRemovedNodes(removedNodes)
                 .build();
-    }
-
-    private void applyChange(OpenGapRecord change) {
-        change.getRemovedNodesList().forEach(this::removeNode);
-        for (int index = 0; index < change.getNodesCount(); index++) {
-            gapsByNode.put(change.getNodes(index), change.getGaps(index));
-        }
     }
 
     private void removeNode(long node) {

@@ -1,6 +1,7 @@
 package io.roundpack.packing.pool;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.roundpack.records.packing.PoolArgument;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -26,14 +27,8 @@ public final class PoolNode {
 
     /** Returns the descendant after {@code moreDecisions}. */
     public PoolNode addDecisions(List<PairDecision> moreDecisions) {
-        return new PoolNode(
-                ImmutableList.<PairDecision>builder()
-                        .addAll(decisions)
-                        .addAll(moreDecisions)
-                        .build(),
-                newDecisionCount + moreDecisions.size(),
-                start,
-                argument);
+        List<PairDecision> allDecisions = ImmutableList.copyOf(Iterables.concat(decisions, moreDecisions));
+        return new PoolNode(allDecisions, newDecisionCount + moreDecisions.size(), start, argument);
     }
 
     LpStart selectPatterns(WorkBudget budget) {

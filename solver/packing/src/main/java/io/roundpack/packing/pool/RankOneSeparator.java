@@ -1,5 +1,6 @@
 package io.roundpack.packing.pool;
 
+import com.google.common.primitives.Ints;
 import io.roundpack.records.packing.RankOneCutRecord;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -64,10 +65,7 @@ final class RankOneSeparator {
         indexesByType = new int[numerators.length][0];
         for (int index = 0; index < patterns.length; index++) {
             for (int entry = pool.starts[patterns[index]]; entry < pool.starts[patterns[index] + 1]; entry++) {
-                int[] indexes = indexesByType[pool.types[entry]];
-                indexes = Arrays.copyOf(indexes, indexes.length + 1);
-                indexes[indexes.length - 1] = index;
-                indexesByType[pool.types[entry]] = indexes;
+                indexesByType[pool.types[entry]] = Ints.concat(indexesByType[pool.types[entry]], new int[] {index});
                 for (int step = 1; step < denominator; step++) {
                     changes[pool.types[entry] * denominator + step] += step * values[index];
                 }

@@ -17,11 +17,10 @@ final class ColumnProducts {
         SparseVectors columns = program.columns();
         rows = new int[WIDTH * program.costs().length];
         Arrays.fill(rows, program.demands().length);
-        int column = 0;
-        while (column < program.costs().length && program.upperBounds()[column] == 0) {
-            column++;
-        }
-        for (firstColumn = column; column < program.costs().length; column++) {
+        firstColumn = (int) Arrays.stream(program.upperBounds())
+                .takeWhile(bound -> bound == 0)
+                .count();
+        for (int column = firstColumn; column < program.costs().length; column++) {
             for (int entry = columns.starts[column], count = 0; entry < columns.starts[column + 1]; entry++) {
                 if (count < WIDTH && columns.values[entry] == 1) {
                     rows[WIDTH * column + count++] = columns.indexes[entry];

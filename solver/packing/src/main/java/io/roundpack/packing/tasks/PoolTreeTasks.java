@@ -86,19 +86,13 @@ final class PoolTreeTasks implements TaskKind {
 
     /** Returns the weight of the open tree, which falls with its estimated work. */
     static double computeWeight(PlanningContext context) {
-        SolverParameters parameters = context.parameters();
-        double weight = Math.max(
-                MIN_WEIGHT,
-                HORIZON_WEIGHT
-                        * StrictMath.pow(
-                                context.getHorizonWork()
-                                        / estimateWork(context.hints().getPoolTree()),
-                                2));
-        // A tree that far outlasts its first estimate gives slots back, whatever the gaps of its open nodes promise.
         PoolTreeRecord tree = context.hints().getPoolTree();
+        double horizonCount = estimateWork(tree) / context.getHorizonWork();
+        double weight = Math.max(MIN_WEIGHT, HORIZON_WEIGHT / (horizonCount * horizonCount));
+        // A tree that far outlasts its first estimate gives slots back, whatever the gaps of its open nodes promise.
         double expectedWork =
                 estimateWork(PoolTreeRecord.newBuilder().setRoot(tree.getRoot()).build())
-                        + context.scaleBudget(parameters.getPoolTreeBudget());
+                        + context.scaleBudget(context.parameters().getPoolTreeBudget());
         double overrunFactor = Math.max(1, tree.getUsedWork() / (MAX_ESTIMATE_ERROR * expectedWork));
         return Math.min(weight, MAX_WEIGHT / (overrunFactor * overrunFactor) + MIN_WEIGHT);
     }
@@ -124,11 +118,8 @@ final class PoolTreeTasks implements TaskKind {
         double maxBudget = context.frontier().mainSubtreeCount() < (long) MIN_SUBTREES_PER_SLOT * slotCount
                 ? 0
                 : context.scaleBudget(parameters.getPoolTreeBudget());
-        return (long) Math.max(
-                minBudget,
-                Math.min(
-                        maxBudget,
-                        ESTIMATE_MARGIN * estimateWork(context.hints().getPoolTree()) / slotCount));
+        double slotWork = estimateWork(context.hints().getPoolTree()) / slotCount;
+        return (long) Math.max(minBudget, Math.min(maxBudget, ESTIMATE_MARGIN * slotWork));
     }
 
     private static double computeStartWork(PlanningContext context) {
@@ -141,11 +132,12 @@ final class PoolTreeTasks implements TaskKind {
         PoolTreeRecord tree = context.hints().getPoolTree();
         if (!tree.hasRoot()) {
             int partCount = Ints.constrainToRange(slotCount / SLOTS_PER_ROOT_TASK, 1, MAX_ROOT_TASK_COUNT);
-            addParts(
-                    context,
-                    aimsAtBound(context) ? 0 : partCount,
-                    Math.max(computeRootBudget(context), round.getBudget()),
-                    round);
+            // Where enumerations are slow, only a large cluster can close the tree, and only if the gap is small.
+            boolean isExtended = context.limits().slotCount() >= MIN_EXTENSION_SLOT_COUNT
+                    && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_UNDELAYED_GAP;
+            long budget = context.scaleBudget(context.parameters().getPoolRootBudget());
+            budget = Math.max(round.getBudget(), isExtended ? EXTENSION_FACTOR * budget : budget);
+            addParts(context, aimsAtBound(context) ? 0 : partCount, budget, round);
             return;
         }
         boolean isUnsplit = tree.getUsedWork() == 0 && context.frontier().mainSubtreeCount() == 1;
@@ -178,14 +170,6 @@ final class PoolTreeTasks implements TaskKind {
         }
     }
 
-    private static long computeRootBudget(PlanningContext context) {
-        // Where enumerations are slow, only a large cluster can close the tree, and only if the gap is small.
-        boolean isExtended = context.limits().slotCount() >= MIN_EXTENSION_SLOT_COUNT
-                && context.getHostCount() - 1 - context.getLpEstimate() <= MAX_UNDELAYED_GAP;
-        return (isExtended ? EXTENSION_FACTOR : 1)
-                * context.scaleBudget(context.parameters().getPoolRootBudget());
-    }
-
     @Override
     public void runTask(TaskInput input, TaskContext task, WorkBudget budget) {
         PoolTreeRecord tree = task.getHints().getPoolTree();
@@ -205,12 +189,8 @@ final class PoolTreeTasks implements TaskKind {
 
     @Override
     public void combineSummaries(PackingNode root, List<TaskSummary> summaries, TaskSummary.Builder combined) {
-        List<PoolTreeRecord> records = summaries.stream()
-                .filter(TaskSummary::hasPoolTree)
-                .map(TaskSummary::getPoolTree)
-                .toList();
-        if (!records.isEmpty()) {
-            combined.setPoolTree(combineRecords(records));
+        if (summaries.stream().anyMatch(TaskSummary::hasPoolTree)) {
+            combined.setPoolTree(combineRecords(Lists.transform(summaries, TaskSummary::getPoolTree)));
         }
     }
 
