@@ -35,18 +35,13 @@ final class IntList {
         values[size++] = value;
     }
 
-    /** Returns the first index of {@code value}, which must be present. */
-    private int indexOf(int value) {
+    /** Removes one occurrence of {@code value}, which must be present. */
+    void removeValue(int value) {
         int index = 0;
         while (values[index] != value) {
             index++;
         }
-        return index;
-    }
-
-    /** Removes one occurrence of {@code value}, which must be present. */
-    void removeValue(int value) {
-        values[indexOf(value)] = values[--size];
+        values[index] = values[--size];
     }
 
     void clear() {

@@ -22,7 +22,6 @@ final class OverloadSearch {
     /** Discounts current costs, so that rounding errors never pass for an improvement. */
     private static final float COST_DISCOUNT = 0.9999f;
 
-    private static final int MAX_SUBSET_SIZE = 3;
     private static final int ENTRIES_PER_BLOCK = 1024;
 
     private final Assignment assignment;
@@ -60,7 +59,7 @@ final class OverloadSearch {
         slotsPerHost = itemsPerHost < 3.2 ? 8 : itemsPerHost < 5.2 ? 16 : itemsPerHost < 20 ? 32 : 64;
         entryCounts = new int[hostCount];
         int entryCount = hostCount * slotsPerHost;
-        entries = new SubsetList(items.demands, dimensionCount, entryCount, MAX_SUBSET_SIZE, 2 * ScaledItems.CAPACITY);
+        entries = new SubsetList(items, entryCount);
         blocks = new ExchangeBlock[(entryCount + ENTRIES_PER_BLOCK - 1) / ENTRIES_PER_BLOCK];
         for (int block = 0; block < blocks.length; block++) {
             blocks[block] = new ExchangeBlock(

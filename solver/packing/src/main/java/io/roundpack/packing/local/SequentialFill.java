@@ -26,12 +26,12 @@ final class SequentialFill {
 
     private SequentialFill() {}
 
-    /** Returns a feasible placement in the order of filling. It aims at {@code targetHostCount} and uses all of {@code budget}. */
+    /** Returns a feasible placement in the order of filling. First fit adds the items that {@code budget} does not reach. */
     static List<Pattern> packItems(PackingNode node, int targetHostCount, SeededRandom random, WorkBudget budget) {
         int[] counts = node.copyCounts();
         List<Pattern> hosts = new ArrayList<>();
         int[] anchors = FirstFitDecreasing.sortTypesByDecreasingSize(node);
-        int index = 0;
+        int index = findUnassigned(anchors, 0, counts);
         while (index < anchors.length && !budget.isExhausted()) {
             PackingNode rest = node.withCounts(counts);
             double[] volumes = rest.computeVolumes();
@@ -40,19 +40,26 @@ final class SequentialFill {
             HeuristicPricer pricer = new HeuristicPricer(rest, computePrices(rest, volumes, hostCount), random);
             budget.charge((long) PRICE_WORK * counts.length * volumes.length);
             long workPerHost = (long) (budget.getRemaining() / (hostCount + 1));
-            double batchEnd = hosts.size() + BATCH_SHARE * hostCount;
-            while (index < anchors.length && (hosts.size() < batchEnd || counts[anchors[index]] == 0)) {
-                if (counts[anchors[index]] == 0) {
-                    index++;
-                } else {
-                    Pattern host = pricer.takePattern(anchors[index], workPerHost, budget);
-                    hosts.add(host);
-                    Arrays.stream(host.toArray()).forEach(type -> counts[type]--);
-                }
+            for (int count = 0;
+                    count < BATCH_SHARE * hostCount && index < anchors.length && !budget.isExhausted();
+                    count++) {
+                Pattern host = pricer.takePattern(anchors[index], workPerHost, budget);
+                hosts.add(host);
+                Arrays.stream(host.toArray()).forEach(type -> counts[type]--);
+                index = findUnassigned(anchors, index, counts);
             }
         }
         hosts.addAll(FirstFitDecreasing.packItems(node.withCounts(counts)));
         return hosts;
+    }
+
+    /** Returns the first index from {@code fromIndex} on whose type has a positive count, or the length of {@code types}. */
+    private static int findUnassigned(int[] types, int fromIndex, int[] counts) {
+        int index = fromIndex;
+        while (index < types.length && counts[types[index]] == 0) {
+            index++;
+        }
+        return index;
     }
 
     /**

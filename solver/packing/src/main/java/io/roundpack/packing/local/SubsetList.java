@@ -1,32 +1,26 @@
 package io.roundpack.packing.local;
 
-/** A reusable buffer of item subsets, smallest first, with their column sums. */
+/** A reusable buffer of item subsets, smallest first, with their total demands. */
 final class SubsetList {
-    /** Indexed by {@code subset * columnCount + column}. */
+    private static final int MAX_SIZE = 3;
+    /** A subset with a larger sum in any dimension is skipped, along with its supersets. */
+    private static final int MAX_SUM = 2 * ScaledItems.CAPACITY;
+
+    /** Indexed by {@code subset * dimensionCount + dimension}. */
     final int[] sums;
     /** Bit {@code i} stands for the item at index {@code i} of the enumerated list. */
     private final long[] members;
 
-    private final int[] values;
-    private final int columnCount;
-    private final int sizeLimit;
-    private final int sumLimit;
+    private final int[] demands;
+    private final int dimensionCount;
     private int next;
     private int parent;
 
-    /**
-     * Creates a buffer for {@code capacity} subsets of at most {@code sizeLimit} items.
-     *
-     * @param values indexed by {@code item * columnCount + column}
-     * @param sumLimit a subset with a larger sum in any column is skipped, along with its supersets
-     */
-    SubsetList(int[] values, int columnCount, int capacity, int sizeLimit, int sumLimit) {
-        this.values = values;
-        this.columnCount = columnCount;
-        this.sizeLimit = sizeLimit;
-        this.sumLimit = sumLimit;
+    SubsetList(ScaledItems items, int capacity) {
+        demands = items.demands;
+        dimensionCount = items.dimensionCount;
         members = new long[capacity];
-        sums = new int[capacity * columnCount];
+        sums = new int[capacity * dimensionCount];
     }
 
     /** Lists at most {@code countLimit} subsets of the first 64 of {@code items} from index {@code first} on, and returns how many. */
@@ -39,7 +33,7 @@ final class SubsetList {
         }
         // The first subset with the same parent as parent.
         int firstSibling = ++parent;
-        for (; parent < next && next < end && Long.bitCount(members[parent]) < sizeLimit; parent++) {
+        for (; parent < next && next < end && Long.bitCount(members[parent]) < MAX_SIZE; parent++) {
             if (getParentMembers(parent) != getParentMembers(firstSibling)) {
                 firstSibling = parent;
             }
@@ -65,17 +59,18 @@ final class SubsetList {
     private void addChild(IntList items, int index) {
         members[next] = members[parent] | (1L << index);
         // A constant count lets the compiler unroll the loop for the usual five dimensions and a price.
-        int signs = columnCount == 6 ? addValues(items.get(index), 6) : addValues(items.get(index), columnCount);
+        int signs =
+                dimensionCount == 6 ? addDemands(items.get(index), 6) : addDemands(items.get(index), dimensionCount);
         next += ~signs >>> 31;
     }
 
-    /** Returns a negative value if a sum exceeds {@code sumLimit}. */
-    private int addValues(int item, int count) {
+    /** Returns a negative value if a sum exceeds {@link #MAX_SUM}. */
+    private int addDemands(int item, int count) {
         int signs = 0;
-        for (int column = 0; column < count; column++) {
-            int sum = sums[parent * count + column] + values[item * count + column];
-            sums[next * count + column] = sum;
-            signs |= sumLimit - sum;
+        for (int dimension = 0; dimension < count; dimension++) {
+            int sum = sums[parent * count + dimension] + demands[item * count + dimension];
+            sums[next * count + dimension] = sum;
+            signs |= MAX_SUM - sum;
         }
         return signs;
     }
