@@ -12,7 +12,7 @@ import java.util.List;
 /** Randomized LP dives within one task. Every step tries to complete its node by rounding, and a dead end backtracks. */
 public final class BacktrackingDive {
     private static final double FIXED_SHARE = 0.1;
-    private static final double MAX_STEP_SIZE = 0.05;
+    private static final double MAX_STEP_SIZE = 0.1;
     private static final int ITERATION_COUNT = 3;
     private static final int BACKTRACK_ITERATION_COUNT = 2;
     /** The work of a step's rounding, relative to that of its LP. */
@@ -51,8 +51,8 @@ public final class BacktrackingDive {
             budget.charge(STEP_WORK);
             DiveNode parent = path.getFirst();
             double coarseness = computeCoarseness(stepWorkPerType * parent.residual.getTypeCount(), budget);
-            DiveNode node = parent.fixBestColumns(FIXED_SHARE * coarseness, random)
-                    .solveLp(MAX_STEP_SIZE, (int) Math.round(ITERATION_COUNT / coarseness), random, budget);
+            DiveNode node = parent.fixBestColumns(FIXED_SHARE * coarseness, true, random)
+                    .solveLp(MAX_STEP_SIZE, (int) Math.round(ITERATION_COUNT / coarseness), 1, random, budget);
             int itemCount = node.residual.countItems();
             double optimisticEstimate =
                     node.estimateHostCount() - MIN_ESTIMATE_ERROR - ESTIMATE_ERROR_PER_ITEM * itemCount;
@@ -74,7 +74,7 @@ public final class BacktrackingDive {
                 path.pop();
             }
             // Otherwise every dive from this node would inherit the same errors of its LP.
-            path.push(path.pop().solveLp(MAX_STEP_SIZE, BACKTRACK_ITERATION_COUNT, random, budget));
+            path.push(path.pop().solveLp(MAX_STEP_SIZE, BACKTRACK_ITERATION_COUNT, 1, random, budget));
         }
         path.getFirst().completeByFirstFit(path.getFirst().solution.roundColumns(), incumbent);
     }

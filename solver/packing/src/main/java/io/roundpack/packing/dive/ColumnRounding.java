@@ -11,25 +11,41 @@ import java.util.List;
 
 /** Selects disjoint patterns from an LP solution, greedily by their values with random noise. */
 final class ColumnRounding {
-    private static final double VALUE_NOISE = 0.2;
+    private static final double VALUE_NOISE = 0.1;
     /** Each pass takes the columns whose unselected items have at least this share of the column's total price. */
     private static final double[] MIN_PRICE_SHARES = {1, 0.8, 0.6, 0.4};
 
     private final int[] unselectedCounts;
     private final double[] prices;
     private final List<Pattern> selected = new ArrayList<>();
-    /** By descending value. A column occurs as often as its rounded-up value. */
+    /** By descending weighted value. A column occurs as often as its rounded-up value. */
     private List<WarmStart.Column> candidates = new ArrayList<>();
 
-    ColumnRounding(PackingNode node, WarmStart solution, SeededRandom random) {
+    /** @param prefersLargeItems whether columns of large items come earlier, since few columns fit those at the end of a dive */
+    ColumnRounding(PackingNode node, WarmStart solution, boolean prefersLargeItems, SeededRandom random) {
         unselectedCounts = node.copyCounts();
         prices = solution.copyPrices();
         for (WarmStart.Column column : solution.getColumns()) {
+            double weight = prefersLargeItems && column.value() > 0 ? computeWeight(node, column.pattern()) : 1;
             for (double value = column.value(); value > 0; value--) {
-                candidates.add(new WarmStart.Column(column.pattern(), value * (1 + VALUE_NOISE * random.nextDouble())));
+                candidates.add(new WarmStart.Column(
+                        column.pattern(), weight * value * (1 + VALUE_NOISE * random.nextDouble())));
             }
         }
         candidates.sort(Comparator.comparingDouble(column -> -column.value()));
+    }
+
+    /** Grows with the sum of the squares of the items' largest relative demands (journal/accumulating-search.md). */
+    private static double computeWeight(PackingNode node, Pattern pattern) {
+        double sum = 0;
+        for (int index = 0; index < pattern.size(); index++) {
+            double size = 0;
+            for (int dimension = 0; dimension < node.getDimensionCount(); dimension++) {
+                size = Math.max(size, node.getRelativeDemand(pattern.getType(index), dimension));
+            }
+            sum += size * size;
+        }
+        return StrictMath.exp(sum);
     }
 
     /** Returns up to {@code patternCount} columns. */

@@ -69,16 +69,18 @@ final class DiveNode {
     }
 
     /** Fixes {@code share} of the remaining hosts, at least one, to columns of high value. */
-    DiveNode fixBestColumns(double share, SeededRandom random) {
+    DiveNode fixBestColumns(double share, boolean prefersLargeItems, SeededRandom random) {
         int patternCount = (int) Math.max(1, share * solution.computeObjective(residual));
-        return fixHosts(new ColumnRounding(residual, solution, random).selectWholeColumns(patternCount));
+        return fixHosts(
+                new ColumnRounding(residual, solution, prefersLargeItems, random).selectWholeColumns(patternCount));
     }
 
     /** Offers a placement on at most {@code hostCount} hosts, if the rounded LP solution can be repaired to one. */
     void completeByRounding(int hostCount, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
         int freeHostCount = hostCount - fixedHosts.size();
         budget.charge((long) ROUNDING_WORK_PER_TYPE * residual.getTypeCount());
-        List<Pattern> rounded = new ColumnRounding(residual, solution, random).selectPartialColumns(freeHostCount);
+        List<Pattern> rounded =
+                new ColumnRounding(residual, solution, true, random).selectPartialColumns(freeHostCount);
         LocalSearch.repairPlacement(residual, solution.copyPrices(), rounded, freeHostCount, random, budget)
                 .ifPresent(patterns -> incumbent.offer(appendHosts(patterns)));
     }
@@ -99,17 +101,21 @@ final class DiveNode {
         return hosts;
     }
 
-    /** Runs column generation until {@code budget} is exhausted, from one to {@code iterationCount} iterations. */
-    DiveNode solveLp(double maxStepSize, int iterationCount, SeededRandom random, WorkBudget budget) {
+    /**
+     * Runs column generation until {@code budget} is exhausted, from one to {@code iterationCount} iterations.
+     *
+     * @param walkFactor multiplies the length of the pricing walks, and the range of pattern sizes in which it grows
+     */
+    DiveNode solveLp(double maxStepSize, int iterationCount, int walkFactor, SeededRandom random, WorkBudget budget) {
         if (residual.getTypeCount() == 0) {
             return this;
         }
         ColumnGeneration lp = new ColumnGeneration(residual, solution, random);
         // One move tries all patterns of up to three entries. Larger patterns need longer walks and steadier prices.
-        int moveCount = (int) Math.max(1, Math.min(MAX_MOVE_COUNT, 2 * estimatePatternSize() - 5));
+        int moveCount = (int) Math.max(1, Math.min(walkFactor * MAX_MOVE_COUNT, 2 * estimatePatternSize() - 5));
         int iteration = 0;
         do {
-            lp.runIteration(maxStepSize / moveCount, moveCount, budget);
+            lp.runIteration(maxStepSize / moveCount, moveCount == 1 ? 1 : walkFactor * moveCount, budget);
         } while (++iteration < iterationCount && !budget.isExhausted());
         budget.charge((long) COLUMN_COPY_WORK * solution.getColumns().size());
         return withSolution(lp.createSnapshot(COLUMNS_PER_TYPE));

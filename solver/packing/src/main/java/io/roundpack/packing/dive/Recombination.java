@@ -28,10 +28,16 @@ public final class Recombination {
     /** The LP of those items alone would reward fractional solutions, so the estimate also continues to this many. */
     private static final int LOOKAHEAD_ITEM_COUNT = 25;
 
-    private static final double FIXED_SHARE = 0.2;
-    private static final double MAX_STEP_SIZE = 0.05;
-    private static final int FIRST_ITERATION_COUNT = 8;
+    /** From this budget per type on, a task can afford dives of effort 2, which are several times as likely to succeed per second. */
+    private static final long MIN_HIGH_EFFORT_WORK_PER_TYPE = 2_500_000;
+
+    /** For a step at effort 1. */
+    private static final double FIXED_SHARE = 0.16;
+
     private static final int ITERATION_COUNT = 3;
+
+    private static final double MAX_STEP_SIZE = 0.2;
+    private static final int FIRST_ITERATION_COUNT = 8;
     private static final int FINAL_ITERATION_COUNT = 4;
     private static final long COMPLETION_WORK = 30_000_000;
     private static final int CHILD_WORK = 100_000;
@@ -49,6 +55,8 @@ public final class Recombination {
     private final Incumbent incumbent;
     private final SeededRandom random;
     private final WorkBudget budget;
+    /** Divides the hosts that a step fixes, and multiplies its iterations and pricing walks. */
+    private final int effort;
 
     public Recombination(
             PackingNode root, WarmStart start, Incumbent incumbent, SeededRandom random, WorkBudget budget) {
@@ -56,6 +64,7 @@ public final class Recombination {
         this.incumbent = incumbent;
         this.random = random;
         this.budget = budget;
+        effort = budget.getRemaining() < MIN_HIGH_EFFORT_WORK_PER_TYPE * root.getTypeCount() ? 1 : 2;
     }
 
     /** Returns the first member with the lowest estimate for each index, by ascending index. */
@@ -115,17 +124,18 @@ public final class Recombination {
         budget.charge((long) COLUMN_WORK * columns.size());
         WarmStart mean = new WarmStart(columns, root.solution.copyPrices()).limitColumns(columns.size());
         return root.withSolution(mean)
-                .fixBestColumns(INHERITED_SHARE, random)
-                .solveLp(MAX_STEP_SIZE, FIRST_ITERATION_COUNT, random, budget);
+                .fixBestColumns(INHERITED_SHARE, false, random)
+                .solveLp(MAX_STEP_SIZE, FIRST_ITERATION_COUNT, effort, random, budget);
     }
 
     /** Dives until at most {@code itemCount} items remain or the budget is exhausted. */
     private DiveNode runDive(DiveNode start, int itemCount) {
         DiveNode node = start;
         while (node.residual.countItems() > itemCount && !budget.isExhausted()) {
-            double share = Math.min(FIXED_SHARE, 1 - (itemCount - 1.0) / node.residual.countItems());
-            node = node.fixBestColumns(share, random).solveLp(MAX_STEP_SIZE, ITERATION_COUNT, random, budget);
+            double share = Math.min(FIXED_SHARE / effort, 1 - (itemCount - 1.0) / node.residual.countItems());
+            node = node.fixBestColumns(share, true, random)
+                    .solveLp(MAX_STEP_SIZE, effort * ITERATION_COUNT, effort, random, budget);
         }
-        return node.solveLp(MAX_STEP_SIZE / 3, FINAL_ITERATION_COUNT, random, budget);
+        return node.solveLp(MAX_STEP_SIZE / 3, FINAL_ITERATION_COUNT, effort, random, budget);
     }
 }

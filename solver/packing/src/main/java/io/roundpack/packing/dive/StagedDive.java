@@ -40,10 +40,11 @@ public final class StagedDive {
             return DiveCheckpoint.getDefaultInstance();
         }
         for (int step = 0; step < STEP_COUNT && node.residual.getTypeCount() > 0; step++) {
-            node = node.fixBestColumns(1 - StrictMath.pow(CHECKPOINT_RATIO, 1.0 / STEP_COUNT), random)
+            node = node.fixBestColumns(1 - StrictMath.pow(CHECKPOINT_RATIO, 1.0 / STEP_COUNT), true, random)
                     .solveLp(
                             MAX_STEP_SIZE,
                             Integer.MAX_VALUE,
+                            1,
                             random,
                             budget.createSlice(budget.getRemaining() / (STEP_COUNT - step)));
         }

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 final class RecombinationTasks implements TaskKind {
     static final int POPULATION_SIZE = 16;
     /** A population is discarded once this many children have lowered its mean estimate by less than these hosts. */
-    private static final int MAX_STALLED_CHILD_COUNT = 300;
+    private static final int MAX_STALLED_CHILD_COUNT = 100;
 
     private static final double MIN_IMPROVEMENT = 0.015;
     /** Each costs about 30 kB of hints at 1,000 VMs. */

@@ -25,9 +25,9 @@ class RecombinationTasksTest {
 
     @Test
     void aPopulationIsDiscardedOnlyAfterManyChildrenWithoutProgress() {
-        Population stalled = advancePopulation(full, createOffspring(POPULATION_SIZE, 99.999, 200));
-        Population improved = advancePopulation(stalled, createOffspring(POPULATION_SIZE, 99.9, 200));
-        Population discarded = advancePopulation(stalled, createOffspring(POPULATION_SIZE, 99.998, 200));
+        Population stalled = advancePopulation(full, createOffspring(POPULATION_SIZE, 99.999, 70));
+        Population improved = advancePopulation(stalled, createOffspring(POPULATION_SIZE, 99.9, 70));
+        Population discarded = advancePopulation(stalled, createOffspring(POPULATION_SIZE, 99.998, 70));
 
         assertThat(stalled.getMembersList()).hasSize(POPULATION_SIZE);
         assertThat(improved.getMembersList()).hasSize(POPULATION_SIZE);
