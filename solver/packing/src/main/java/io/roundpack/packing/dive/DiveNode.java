@@ -130,7 +130,7 @@ final class DiveNode {
         return !incumbent.isOptimal() && estimateHostCount() - MAX_ESTIMATE_ERROR < incumbent.getHostCount() - 1;
     }
 
-    private double estimatePatternSize() {
+    double estimatePatternSize() {
         return Math.max(1, residual.countItems() / Math.max(1, solution.computeObjective(residual)));
     }
 

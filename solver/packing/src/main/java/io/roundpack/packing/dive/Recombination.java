@@ -30,6 +30,8 @@ public final class Recombination {
 
     /** From this budget per type on, a task can afford dives of effort 2, which are several times as likely to succeed per second. */
     private static final long MIN_HIGH_EFFORT_WORK_PER_TYPE = 2_500_000;
+    /** Smaller patterns are priced exhaustively at any effort, and gain more from further generations. */
+    private static final int MIN_HIGH_EFFORT_PATTERN_SIZE = 3;
 
     /** For a step at effort 1. */
     private static final double FIXED_SHARE = 0.16;
@@ -64,7 +66,8 @@ public final class Recombination {
         this.incumbent = incumbent;
         this.random = random;
         this.budget = budget;
-        effort = budget.getRemaining() < MIN_HIGH_EFFORT_WORK_PER_TYPE * root.getTypeCount() ? 1 : 2;
+        boolean isLongTask = budget.getRemaining() >= MIN_HIGH_EFFORT_WORK_PER_TYPE * root.getTypeCount();
+        effort = isLongTask && this.root.estimatePatternSize() >= MIN_HIGH_EFFORT_PATTERN_SIZE ? 2 : 1;
     }
 
     /** Returns the first member with the lowest estimate for each index, by ascending index. */
