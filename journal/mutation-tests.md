@@ -120,7 +120,7 @@ a wasted tree. The last is the merge's refusal of a root that a heuristic closes
 
 Twenty more mutants followed for the bound from the pool's cuts (5a2b9758), and for count trees that keep their ancestors and their
 shards (a5c9ea90). Five survived. `CutProofTest` kills an interrupted enumeration that counts as a proof, and a threshold that is one unit too
-high. `CountTreeReuseTest` kills three ways to continue from a node that is not on the new path.
+high. `CountSubtreeTest` kills three ways to continue from a node that is not on the new path.
 
 `verify` derives the host failures and `next-hosts.csv` with the code that wrote them. `HostsAfterPlanTest` now derives both from its own
 rows by brute force, and killed ten of ten mutants. It found no fault in the code. Its first failure showed that the manual omitted that

@@ -207,14 +207,13 @@ This too is the review of a model that had written none of the code. No person h
 | An empty `ROUNDPACK_HOME` selected the working directory | Credentials were created there | df0b361f |
 | An unchecked error of a trial counted as its timeout | The error was hidden | e76748b9 |
 | `CutProof` enumerated the whole tree again for each range of subtrees | Wasted work | f5dab6cf |
+| `RatioTest` ordered ratios by their raw bits, and Java does not specify the sign of a NaN | After a numerical failure, two processor architectures could search different trees. No run showed that | 007bfba5 |
 
 `HostsAfterPlanTest` (3550ef4c) now compares the counts of absorbed host failures and `next-hosts.csv` with a separate enumeration.
 It found no fault.
 
 ## Limits that the fourth review left
 
-- `RatioTest` orders ratios by their raw bits, and Java does not specify the sign of a NaN. After a numerical failure of an LP,
-  two processor architectures could therefore search different trees. Both would be valid. No run showed that.
 - `CutProof`'s searcher does not charge its enumeration, so the estimate of that proof's check is near 0.
 - `HeadroomBalancer` compares a `DoubleStream.sum()` with a threshold, and the last bit of that sum may depend on the JDK.
 - `cluster start --port 65535 --masters 3` ends with an internal error instead of a usage error.

@@ -35,17 +35,10 @@ class CountSubtreeTest {
     void nodeAtAnyPathIsRefutedIfItHoldsACounterexample(@ForAll long seed) {
         SeededRandom random = new SeededRandom(seed);
         RandomKnapsack knapsack = new RandomKnapsack(random);
-        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices);
-        long bestDualValue = knapsack.patterns.stream()
-                .mapToLong(prices::computeDualValue)
-                .max()
-                .orElseThrow();
-        Assume.that(bestDualValue > 0);
-        int bound = prices.computeBound(bestDualValue) + 1;
-        BoundCertificate certificate = CountRepair.createCertificate(prices, bound, new WorkBudget(Long.MAX_VALUE));
+        BoundCertificate certificate = createFalseCertificate(knapsack);
         PriceArgument argument = certificate.getPrices();
         PriceVector certified = PriceCertificates.readPrices(knapsack.node, certificate);
-        long threshold = certified.computeThreshold(bound);
+        long threshold = certified.computeThreshold(certificate.getBound());
         List<Pattern> expected = new ArrayList<>(knapsack.patterns);
         expected.removeIf(pattern -> certified.computeDualValue(pattern) <= threshold);
         List<Step> path = new ArrayList<>(CountTree.ROOT_CHILDREN.path());
@@ -67,6 +60,30 @@ class CountSubtreeTest {
                 .hasSizeGreaterThanOrEqualTo(Math.min(1, expected.size()))
                 .allMatch(knapsack.patterns::contains)
                 .allMatch(pattern -> certified.computeDualValue(pattern) > threshold);
+    }
+
+    /** A tree keeps the ancestors of its last node. Paths from few steps often share, repeat or extend those. */
+    @Property(tries = 300, seed = "1")
+    void searchOfAnyPathDoesNotDependOnEarlierSearches(@ForAll long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        RandomKnapsack knapsack = new RandomKnapsack(random);
+        BoundCertificate certificate = createFalseCertificate(knapsack);
+        PriceArgument argument = certificate.getPrices();
+        CountTree reused = new CountTree(knapsack.node, certificate);
+
+        for (int index = 0; index < 20; index++) {
+            List<Step> path = new ArrayList<>(CountTree.ROOT_CHILDREN.path());
+            for (int depth = random.nextInt(4); depth > 0; depth--) {
+                int position = (depth + random.nextInt(2)) % argument.getOrderCount();
+                Branching branching = new Branching(argument.getCountBranching().getRowsCount() + position, 0);
+                path.add(new Step(branching.encode(), Branching.CHILD_COUNT, random.nextInt(2)));
+            }
+            long budget = random.nextInt(2) == 0 ? 0 : Long.MAX_VALUE;
+
+            assertThat(reused.search(Subtree.ofNode(path), new WorkBudget(budget), pattern -> {}))
+                    .isEqualTo(new CountTree(knapsack.node, certificate)
+                            .search(Subtree.ofNode(path), new WorkBudget(budget), pattern -> {}));
+        }
     }
 
     /** Small integer prices make ties between a reduced profit and the slack common. */
@@ -120,6 +137,18 @@ class CountSubtreeTest {
                         .isEqualTo(childIndex == 0 ? upperBound > limit : lowerBound <= limit);
             }
         }
+    }
+
+    /** Claims one host more than the prices prove. */
+    private static BoundCertificate createFalseCertificate(RandomKnapsack knapsack) {
+        PriceVector prices = PriceVector.roundPrices(knapsack.node, knapsack.prices);
+        long bestDualValue = knapsack.patterns.stream()
+                .mapToLong(prices::computeDualValue)
+                .max()
+                .orElseThrow();
+        Assume.that(bestDualValue > 0);
+        int bound = prices.computeBound(bestDualValue) + 1;
+        return CountRepair.createCertificate(prices, bound, new WorkBudget(Long.MAX_VALUE));
     }
 
     private static NodeLp createLp(CountModel model) {
