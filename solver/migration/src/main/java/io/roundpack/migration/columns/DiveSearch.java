@@ -1,5 +1,6 @@
 package io.roundpack.migration.columns;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.Indexes;
@@ -26,6 +27,11 @@ public final class DiveSearch {
     private static final double RESERVE_COST = 3;
 
     private static final double MAX_RESERVE = 0.5;
+    /** The greatest factor of the penalty and of the cost of the reserve in a dive on all hosts. */
+    private static final double MAX_COST_FACTOR = 2.5;
+    /** In moves. It keeps the factor near 1 where few VMs move. */
+    private static final double COST_FACTOR_OFFSET = 10;
+
     private static final int FIRST_ITERATION_COUNT = 6;
     /** The relaxation of a part may be this many moves worse than its placement, since it has not converged. */
     private static final double CUTOFF_TOLERANCE = 0.3;
@@ -72,11 +78,21 @@ public final class DiveSearch {
                         .build());
     }
 
-    /** Replaces the placement by that of a dive on all hosts. */
+    /**
+     * Replaces the placement by that of a dive on all hosts. The further the placement is above the estimate, the more moves
+     * the dive pays to be complete.
+     */
     public void diveFromRoot(WorkBudget budget) {
+        double costFactor = Doubles.constrainToRange(
+                (fleet.countMovedVms(hostByItem) + COST_FACTOR_OFFSET)
+                        / (Math.max(0, root.estimateBound()) + COST_FACTOR_OFFSET),
+                1,
+                MAX_COST_FACTOR);
+        penalty *= costFactor;
         Relaxation copy = root.deriveRelaxation(root.restrictions, root.hostLimit);
         setCeilings(copy);
-        var unused = new Dive(copy, hostByItem, random, budget).fixColumns(drawReserve(), Double.NEGATIVE_INFINITY, 2);
+        var unused = new Dive(copy, hostByItem, random, budget)
+                .fixColumns(drawReserve(costFactor), Double.NEGATIVE_INFINITY, 2);
         insertItems(hostByItem, budget);
     }
 
@@ -97,8 +113,8 @@ public final class DiveSearch {
         }
     }
 
-    private double drawReserve() {
-        double cost = RESERVE_COST * (isComplete() ? 1 : penalty);
+    private double drawReserve(double costFactor) {
+        double cost = RESERVE_COST * costFactor;
         return random.nextDouble() * Math.min(MAX_RESERVE, cost / (Math.max(0, root.hostPrice) + 1));
     }
 
@@ -148,7 +164,7 @@ public final class DiveSearch {
         budget.charge(20_000 + 80L * next.length);
         if (new Dive(part, next, random, budget)
                 .fixColumns(
-                        random.nextDouble() * drawReserve(),
+                        random.nextDouble() * drawReserve(isComplete ? 1 : penalty),
                         computeScore(hostByItem, items) - CUTOFF_TOLERANCE,
                         FIRST_ITERATION_COUNT)) {
             insertItems(next, budget);
