@@ -23,15 +23,12 @@ public final class DiveSearch {
     private static final double MAX_PENALTY = 30;
     /** Items that are left out need room from more hosts. */
     private static final double INCOMPLETE_SIZE_FACTOR = 2.5;
-    /** In moves: what a dive pays at most for its reserve. */
-    private static final double RESERVE_COST = 3;
+    /** A dive pays at most this share of the estimated moves for its reserve, within the limits below. */
+    private static final double RESERVE_COST_SHARE = 0.1;
 
+    private static final double MIN_RESERVE_COST = 3;
+    private static final double MAX_RESERVE_COST = 15;
     private static final double MAX_RESERVE = 0.5;
-    /** The greatest factor of the penalty and of the cost of the reserve in a dive on all hosts. */
-    private static final double MAX_COST_FACTOR = 2.5;
-    /** In moves. It keeps the factor near 1 where few VMs move. */
-    private static final double COST_FACTOR_OFFSET = 10;
-
     private static final int FIRST_ITERATION_COUNT = 6;
     /** The relaxation of a part may be this many moves worse than its placement, since it has not converged. */
     private static final double CUTOFF_TOLERANCE = 0.3;
@@ -44,6 +41,7 @@ public final class DiveSearch {
     /** By host, the value of its best column. */
     private final double[] bestValues;
 
+    private final double reserveCost;
     private double penalty = INITIAL_PENALTY;
     private int[] hostByItem;
 
@@ -57,6 +55,8 @@ public final class DiveSearch {
         hostIndexLimit = Indexes.findHostLimit(hostByItem, Indexes.findHostLimit(root.hosts, fleet.getHostCount()));
         bestValues = new double[hostIndexLimit];
         Arrays.setAll(bestValues, host -> Math.max(root.hostPrice, root.findBestValue(host)));
+        reserveCost =
+                Doubles.constrainToRange(RESERVE_COST_SHARE * root.estimateBound(), MIN_RESERVE_COST, MAX_RESERVE_COST);
     }
 
     /** Goes on with {@code draft}. */
@@ -78,21 +78,11 @@ public final class DiveSearch {
                         .build());
     }
 
-    /**
-     * Replaces the placement by that of a dive on all hosts. The further the placement is above the estimate, the more moves
-     * the dive pays to be complete.
-     */
+    /** Replaces the placement by that of a dive on all hosts. */
     public void diveFromRoot(WorkBudget budget) {
-        double costFactor = Doubles.constrainToRange(
-                (fleet.countMovedVms(hostByItem) + COST_FACTOR_OFFSET)
-                        / (Math.max(0, root.estimateBound()) + COST_FACTOR_OFFSET),
-                1,
-                MAX_COST_FACTOR);
-        penalty *= costFactor;
         Relaxation copy = root.deriveRelaxation(root.restrictions, root.hostLimit);
         setCeilings(copy);
-        var unused = new Dive(copy, hostByItem, random, budget)
-                .fixColumns(drawReserve(costFactor), Double.NEGATIVE_INFINITY, 2);
+        var unused = new Dive(copy, hostByItem, random, budget).fixColumns(drawReserve(), Double.NEGATIVE_INFINITY, 2);
         insertItems(hostByItem, budget);
     }
 
@@ -113,8 +103,8 @@ public final class DiveSearch {
         }
     }
 
-    private double drawReserve(double costFactor) {
-        double cost = RESERVE_COST * costFactor;
+    private double drawReserve() {
+        double cost = reserveCost * (isComplete() ? 1 : penalty);
         return random.nextDouble() * Math.min(MAX_RESERVE, cost / (Math.max(0, root.hostPrice) + 1));
     }
 
@@ -164,7 +154,7 @@ public final class DiveSearch {
         budget.charge(20_000 + 80L * next.length);
         if (new Dive(part, next, random, budget)
                 .fixColumns(
-                        random.nextDouble() * drawReserve(isComplete ? 1 : penalty),
+                        random.nextDouble() * drawReserve(),
                         computeScore(hostByItem, items) - CUTOFF_TOLERANCE,
                         FIRST_ITERATION_COUNT)) {
             insertItems(next, budget);
