@@ -20,6 +20,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [Subset exchanges and size-dependent costs for few moves](migration-subsets.md)
 - [Prices, dives and a proof for the moves](move-bound.md)
 - [Effort that follows the gap in moves](move-effort.md)
+- [Effort that follows the expected gain in moves](move-return.md)
 - [Memory moved](memory-moved.md)
 - [What a planner decides: prices, sites and host failures](planner-decisions.md)
 
