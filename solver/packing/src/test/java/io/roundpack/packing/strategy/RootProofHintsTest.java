@@ -14,6 +14,8 @@ import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.search.BoundTree;
 import io.roundpack.search.FrontierSummary;
 import io.roundpack.search.RoundConclusion;
+import io.roundpack.search.RoundLimits;
+import io.roundpack.search.RoundRequest;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.Solution;
 import io.roundpack.search.TreeProgress;
@@ -27,6 +29,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a round of two tasks passes on about the root's proof, with two types and an incumbent of 200 hosts. */
 class RootProofHintsTest {
+    private static final SearchState STATE =
+            new SearchState(new Solution(200, ByteString.EMPTY), 190, ByteString.EMPTY);
+
     private final Strategy strategy = new Strategy(
             new RootTypes(new Instance(new long[] {9}, new long[][] {{4}, {5}})).getNode(),
             SolverParameters.getDefaultInstance(),
@@ -70,12 +75,31 @@ class RootProofHintsTest {
                 .containsExactly(1f, 0f);
     }
 
+    @Test
+    void treeThatReplacesAnUnfinishedOneIsSearchedWithoutProvers() throws IOException {
+        RoundConclusion conclusion = concludeRound(
+                "root_lp {iteration_count: 50 objective: 199.5} proof {certificate {bound: 192} work: 1 open_round_count: 0}",
+                "proposal {certificate {bound: 195 prices {count_branching {}}} work: 1}",
+                "");
+
+        RoundRequest request = strategy.planRound(
+                        STATE,
+                        SearchHints.parseFrom(conclusion.hints()),
+                        new FrontierSummary(1, conclusion.openedTrees()),
+                        new RoundLimits(5, 8, 0, 1000))
+                .orElseThrow();
+
+        assertThat(conclusion.abandonedTrees()).hasSize(1);
+        assertThat(request.heuristics()).isEmpty();
+        assertThat(request.boundTreeSlotCount()).isEqualTo(8);
+    }
+
     private RoundConclusion concludeRound(String hintsText, String firstSummary, String secondSummary)
             throws IOException {
         SearchHints hints = TextFormat.parse(hintsText, SearchHints.class);
         ByteString definition = hints.getProof().getCertificate().toByteString();
         return strategy.concludeRound(
-                new SearchState(new Solution(200, ByteString.EMPTY), 190, ByteString.EMPTY),
+                STATE,
                 hints,
                 new FrontierSummary(1, List.of(new BoundTree(List.of(), 200, definition, CountTree.ROOT_CHILDREN))),
                 strategy.combineSummaries(List.of(
