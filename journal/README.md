@@ -45,6 +45,7 @@ of its decision, and [the manual](../README.md#manual) the present. Within a sub
 - [A packing tree that closes gaps](pool-tree.md)
 - [The remaining work of a pool tree](pool-tree-estimate.md)
 - [A faster pool tree, and one that fills a cluster](pool-tree-speed.md)
+- [Rounds of a pool tree, planned from its estimates](pool-tree-rounds.md)
 
 ## The solver's strategy
 
