@@ -80,6 +80,27 @@ On 8 slots, in virtual time, with the placement search of the same commit:
 
 A pass now takes about a second, so we did not build the repair of one count tree by many tasks.
 
+## A night that we had not tuned on
+
+`storage-clusters` of seed 41 then ended 152 hosts short after 75 s. Its passes took 2 s, but their trees 5 s and more, in chains that removed single VMs from a plateau of
+equal LP values. Provers run beside a tree that should close in one task, and each round's higher proposal abandoned the last tree. Letting the replacing tree have its rounds
+to itself was not enough: it outlasted its estimate too, and the next proposal replaced it, six times in a row. Now a count tree is replaced only after its estimated work, by one that may take
+three times as much, so that some tree closes.
+
+Eleven stored trees, three of them from that night, as a geometric mean:
+
+| Least gain, as a share of the gap | Power of the class size in the order of new rows | Work | Trees above 4 s |
+|---|---|---|---|
+| 0.003 | 0.75 | 0.79 | 2 |
+| 0.00001 | 0.75 | 0.62 | 1 |
+| 0.003 | 0.3 | 0.56 | 0 |
+| 0.0001 | 0.5 | 0.76 | 2 |
+| 0.0001 | 0.25 (kept) | 0.39 | 0 |
+| 0.00001 | 0 | 0.47 | 0 |
+
+The sizes still have a heavy tail, so part of that difference is luck. Repair passes were no faster with the power 0.3 (0.83 s against 0.75 s), and the replay of
+`series-noise` below rose from 0.48 s to 0.81 s.
+
 ## The move bound
 
 Its trees have about 150 nodes, and its thresholds rise during the search, so the replay cannot be the same tree. We replayed the claims of three nights with each rule.

@@ -2,7 +2,7 @@ package io.roundpack.packing.count;
 
 import org.jspecify.annotations.Nullable;
 
-/** Selects a fractional count by strong branching on the most promising ones. See journal/count-tree.md. */
+/** Selects a fractional count by strong branching on the most promising ones. See journal/count-tree-replay.md. */
 final class BranchSelector {
     /** The most candidates that strong branching tries among those without pseudo-costs, and among the others. */
     private static final int MAX_NEW_TRIAL_COUNT = 12;
@@ -11,7 +11,7 @@ final class BranchSelector {
     private static final int MAX_TRIAL_ITERATION_COUNT = 6;
 
     /** Keeps a child that gains nothing from hiding the gain of its sibling. A share of the distance to the cutoff. */
-    private static final double MIN_GAIN_SHARE = 0.003;
+    private static final double MIN_GAIN_SHARE = 1e-4;
 
     private static final double MIN_DISTANCE = 0.05;
     private static final double MIN_GAP = 1e-9;
@@ -60,12 +60,9 @@ final class BranchSelector {
         }
         for (int row = 0; row < model.listedRowCount; row++) {
             // Between the mean price of a class, which favors large VMs, and its total.
-            priorities[row] /= raiseToThreeQuarters(model.getListedRow(row).end - model.getListedRow(row).start);
+            Row range = model.getListedRow(row);
+            priorities[row] /= Math.sqrt(Math.sqrt(range.end - range.start));
         }
-    }
-
-    private static double raiseToThreeQuarters(double value) {
-        return Math.sqrt(value * Math.sqrt(value));
     }
 
     /** Returns a branching that cuts off {@code solution}, or null if that is integral. */
@@ -129,9 +126,9 @@ final class BranchSelector {
         return partialCounts[candidate] - Math.floor(partialCounts[candidate]);
     }
 
-    /** Gaps fall a thousandfold along a path, and gains fall with them, though less. */
+    /** Gaps fall a thousandfold along a path, and gains with about their power 0.75. */
     private static double computeGainUnit(double fraction, int childIndex, double gap) {
-        return Math.max(MIN_DISTANCE, childIndex == 0 ? 1 - fraction : fraction) * raiseToThreeQuarters(gap);
+        return Math.max(MIN_DISTANCE, childIndex == 0 ? 1 - fraction : fraction) * Math.sqrt(gap * Math.sqrt(gap));
     }
 
     private double tryChild(NodeLp lp, Choice choice, int childIndex, double cutoff) {

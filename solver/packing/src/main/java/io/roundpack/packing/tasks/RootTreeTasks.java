@@ -21,6 +21,9 @@ import java.util.Optional;
 final class RootTreeTasks implements TaskKind {
     private static final int MAX_REPAIR_COUNT = 2;
 
+    /** A count tree may take this many times the work of the one that it replaced. */
+    private static final double REPLACEMENT_GROWTH = 3;
+
     /** A tree that has outlasted its estimate is taken to need this share of its work again. */
     private static final double MIN_REMAINING_SHARE = 0.25;
 
@@ -63,7 +66,7 @@ final class RootTreeTasks implements TaskKind {
         int lowerBound = conclusion.state.lowerBound();
         if (summary.getProposal().getCertificate().getBound()
                 >= Math.max(lowerBound + 1, hints.getProof().getCertificate().getBound())) {
-            hints.setProof(summary.getProposal());
+            hints.setProof(selectProof(hints.getProof(), summary.getProposal(), lowerBound));
         }
         RootProof proof = hints.getProof();
         ByteString definition = proof.getCertificate().toByteString();
@@ -96,6 +99,23 @@ final class RootTreeTasks implements TaskKind {
                             tree.nodePath().isEmpty() && !tree.definition().equals(definition))
                     .forEach(conclusion.abandonedTrees::add);
         }
+    }
+
+    /**
+     * A count tree can be far larger than its prover's pass, and the next prover's tree too. So each one that replaces
+     * another gets more work, and some tree closes.
+     */
+    private static RootProof selectProof(RootProof proof, RootProof proposal, int lowerBound) {
+        if (!proof.hasOpenRoundCount()
+                || proof.getCertificate().getBound() <= lowerBound
+                || !proof.getCertificate().getPrices().hasCountBranching()) {
+            return proposal;
+        }
+        return proof.getOpenRoundCount() > 0 && proof.getUsedWork() < proof.getWork()
+                ? proof
+                : proposal.toBuilder()
+                        .setWork(Math.max(proposal.getWork(), REPLACEMENT_GROWTH * proof.getUsedWork()))
+                        .build();
     }
 
     /** Users read the estimate as the time to an optimum, so a weaker tree has none. Nor has one that no prover finished or sampled. */

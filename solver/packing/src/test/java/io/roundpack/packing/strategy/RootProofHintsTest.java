@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.roundpack.model.Instance;
 import io.roundpack.packing.count.CountTree;
+import io.roundpack.packing.hints.RootProof;
 import io.roundpack.packing.hints.SearchHints;
 import io.roundpack.packing.hints.TaskSummary;
 import io.roundpack.packing.node.RootTypes;
@@ -92,6 +93,21 @@ class RootProofHintsTest {
         assertThat(conclusion.abandonedTrees()).hasSize(1);
         assertThat(request.heuristics()).isEmpty();
         assertThat(request.boundTreeSlotCount()).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"99, 192, 100", "120, 195, 360"})
+    void countTreeIsReplacedOnlyAfterItsWorkAndByOneWithMore(int usedWork, int expectedBound, double expectedWork)
+            throws IOException {
+        RoundConclusion conclusion = concludeRound(
+                "proof {certificate {bound: 192 prices {count_branching {}}} work: 100 open_round_count: 5 used_work: %s}"
+                        .formatted(usedWork),
+                "proposal {certificate {bound: 195 prices {count_branching {}}} work: 1}",
+                "");
+
+        RootProof proof = SearchHints.parseFrom(conclusion.hints()).getProof();
+        assertThat(proof.getCertificate().getBound()).isEqualTo(expectedBound);
+        assertThat(proof.getWork()).isEqualTo(expectedWork);
     }
 
     private RoundConclusion concludeRound(String hintsText, String firstSummary, String secondSummary)
