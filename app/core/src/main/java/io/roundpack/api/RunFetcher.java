@@ -3,6 +3,7 @@ package io.roundpack.api;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
@@ -62,7 +63,13 @@ final class RunFetcher {
                 if (directory.getStore().countCommits() == 0 && stop.reason() != StopReason.FAILED) {
                     ClusterExecution.computeInitialRound(follower, definition.getSpec());
                 }
-                return writer.writeResult(definition, stop);
+                // Another release may balance the same round differently, and the stored plan may be in use.
+                Optional<RunResult> storedResult = new ResultFiles(directory, definition)
+                        .readResult(setup.workload())
+                        .filter(result -> status.hasStop()
+                                && result.stop().reason() == stop.reason()
+                                && result.maxGap().equals(directory.getMaxGap()));
+                return storedResult.isPresent() ? storedResult.get() : writer.writeResult(definition, stop);
             }
         }
     }

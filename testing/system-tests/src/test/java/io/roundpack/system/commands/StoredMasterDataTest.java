@@ -54,6 +54,9 @@ class StoredMasterDataTest extends CommandTestBase {
         assertThat(proven.readResult().get("state_digest").textValue())
                 .isEqualTo("de57fba08847e22c4daffe775ff43b6e91800acc9632a51f050c042d25ab5428");
         harness.runCommand("verify", proven, "--input", DIRECTORY.resolve("vms.csv"));
+        JsonNode firstResult = proven.readResult();
+        harness.runCommand("fetch", proven);
+        assertThat(proven.readResult()).as("result with its wall_seconds").isEqualTo(firstResult);
 
         harness.runCommand("fetch", OPEN_RUN_ID, "-o", output, clusterOption);
         int lastRound = output.readResult().get("rounds").intValue() + 3;
