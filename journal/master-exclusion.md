@@ -145,6 +145,8 @@ Two copies of this module's tests ran on 8 cores beside 16 busy threads and the 
 |---|---|
 | `oneFullDiskStopsNothingEvenIfAnotherMasterRestarts` failed in 2 of 12 runs. A returning master had received its own exclusion when the leader stopped. Ratis shuts down if an election is due in that state. The master reported a storage failure instead of its full disk, and stayed down for 3 s | It reloads its log at once, and the status names a full disk in every state |
 | `twoMastersRestartInTurnAndTogetherWithoutTheThird` failed in 1 of 27 runs. The only follower was down for just under 1.2 s. Its first probe confirmed a read, and Ratis then stepped down, since no append had succeeded yet | A probe that confirms a read counts as the follower's reply, and the read waits for a step-down that has begun |
+| `singleMasterRefusesADamagedLogAndKeepsItsPacks` accepted a truncated log in 1 of about 100 runs. By reading: a single master could record its applied entry in the middle of its replay, which lowered it | It waits until it has applied its whole log. Not reproduced deterministically |
+| `leaderThatCannotWriteGivesWayToAnother` failed in 1 of about 100 runs. A thread of a closing Ratis server ended on its closed log, and Awaitility rethrows the uncaught exception of any thread | The tests' waits no longer do that |
 | Ratis repeats a failed snapshot without a delay: about 10 calls and 20 log lines per millisecond to a master that is down | A delay of 100 to 200 ms |
 | A data directory that was copied without its empty `sm` directory failed every snapshot, so its log grew without a limit | The directory is created at the start |
 | By reading: the check for obsolete members looked for a leader only in probes of the last 500 ms, and read the probes twice. A slow probe could still replace a log that was catching up | Both conditions use one list of replies |

@@ -120,6 +120,11 @@ final class RaftNode implements Closeable {
         return RaftSettings.getPeerId(masterIndex).equals(division.getInfo().getLeaderId());
     }
 
+    /** Returns whether Ratis has elected this master and applied every entry of earlier terms. */
+    boolean isLeaderReady() {
+        return division.getInfo().isLeaderReady();
+    }
+
     /** Returns the term if this master leads, has caught up, and has applied every entry of earlier terms. */
     OptionalLong findLeaderTerm() {
         DivisionInfo info = division.getInfo();

@@ -217,6 +217,10 @@ public final class Replica implements Closeable {
         if (node == null || !node.getGuard().isLogComplete(node.getLastApplied())) {
             return POLL_INTERVAL;
         }
+        // A single master has no bound from a peer. During its replay it would record an applied entry that is too low.
+        if (peers.isEmpty() && !node.isLeaderReady()) {
+            return POLL_INTERVAL;
+        }
         try {
             maintenance.synchronizePacks(node);
         } catch (IOException e) {

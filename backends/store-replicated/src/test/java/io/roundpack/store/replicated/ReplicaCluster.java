@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 
 /**
  * Replicas in one process that talk over loopback. Each direction between two masters has its own port, so that a test
@@ -41,6 +42,11 @@ import java.util.stream.IntStream;
  */
 final class ReplicaCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    static {
+        // Otherwise any wait fails when a thread of Ratis, even of a concurrent test, ends on its closed log.
+        Awaitility.doNotCatchUncaughtExceptionsByDefault();
+    }
 
     private final Path root;
     private final int masterCount;
