@@ -77,3 +77,54 @@ The runs without it on the last two nights used a build that was a few commits o
 | `new_class3`, 315 hosts | 10, 11, 11, 13 | 13, 13, 27, 37 |
 | `measured-bind5-k05-s307`, 202 | 17, 22, 34, 46 | 22, 39, 51, 56 |
 | `measured-bind5-k03-s305`, 382 | 34; three runs open at 60 | Four runs open at 60 |
+
+## Large VMs first, and more accurate dives
+
+Without the beam search ([solver-portfolio.md](solver-portfolio.md)), `measured-bind5-k05`, `-k05-s307` and `-k03-s305` closed later or not at all. The beam's beliefs had
+lost less at the end of a dive, because they place the VMs with few good patterns first. So we weighted each column's value by a measure of that.
+
+Mean loss of 33 to 82 dives from the root, in hosts above the LP. The weight is the exponential of a sum over the column's VMs:
+
+| Sum | `k05` | `k05-s307` | `k03-s305` | `new_class3` |
+|---|---|---|---|---|
+| None | 0.82 | 0.68 | 1.42 | 0.69 |
+| 3 times the squared price | 0.86 | 0.70 | 0.52 | 0.69 |
+| 2 times the mean squared demand | 0.72 | 0.69 | 1.01 | 0.66 |
+| 0.5 / 1.5 times the squared largest demand (kept, as 1) | 0.69 / 0.75 | 0.64 / 0.64 | 0.98 / 0.51 | 0.66 / 0.66 |
+| -0.1 times the relative number of the LP's columns that hold the VM | 0.71 | 0.62 | 1.40 | 0.65 |
+| 0.3 times the inverse of that number | 1.08 | 0.84 | 1.95 | 0.66 |
+
+The number of columns is closest to the beliefs, but added nothing to the demand. [last-host.md](last-host.md) had dropped a preference for large VMs, because it measured at 230
+remaining VMs, before the gain. The weight must not apply to the vote of the parents: populations on the two `k05` instances then stood at 0.47 and 0.46 after 21 s, against 0.41 and 0.39.
+
+Successes of the backtracking dive in 8 s on each of six instances, with VMs removed to a slack of 0.6 to 0.7 hosts:
+
+| Change, each on top of the last | Successes | Kept |
+|---|---|---|
+| Before | 59 | |
+| The weight | 122 | Yes |
+| LP steps of 0.1, not 0.05 | 137 | Yes |
+| Steps of 0.2 | 143 | No: up to three hosts worse in single dives at 10,000 VMs |
+| Twice the pricing moves | 114 | No |
+
+For the recombination we counted successes too, on eight instances with a slack of 0.3 to 0.5 hosts. Each run of 75 or 85 s drew every constant at random from two or three values,
+and a Poisson fit gave each one's factor on the successes, at most four per run. The noise is about 15%, and the cap hides larger gains.
+
+| Constant | First 176 runs | Next 144 runs, around the better values |
+|---|---|---|
+| Hosts fixed per step | 13% for 20%: 1.45 | 8% for 13%: 1.2 |
+| Iterations per step | 3 for 2: 1.4 | 5 for 3: 1.15 |
+| Pricing moves | At most 7 for 4: 1.4 | Twice as many: 1.0 |
+| LP step | 0.1 for 0.05: 1.15 | 0.2 for 0.1: 1.1 |
+| Children until a population has stalled | 150 for 300: 1.2 | 80 for 150: 1.1 |
+| Noise on the values | 0.2 for 0.5: 1.1 | 0.05 for 0.2: 1.2 |
+| The weight | 1.0 | 1.3 |
+| The root LP's columns in a child's first LP | | 0.9; with a fifth of their values 0.8 |
+| Members, parents, inherited share, VMs at the two estimates, first iterations | No value beat the old one | The same |
+
+The factors multiply: `k05-s307` had 1 success in 19 runs of the first set and 88 in 18 of the second. On four `k05` instances, 36 s each at six iterations gave 1 success with at most 4 moves,
+6 with twice the moves, and 17 with twice at most 7. So the old rule that many rough dives beat few careful ones holds only at three VMs per host or fewer, where one move prices exhaustively.
+A careful dive takes over a second, so only long tasks use it.
+
+`k03-s305` succeeded about once a minute per population under all settings. With careful dives its whole runs took 66 to 92 s, because no population matured in time. With rough ones, and with the slots
+that the root LP and the other searches had held without a result, four of six simulated runs closed within 35 s. The staged dive gained nothing at 10,000 VMs from the weight or from larger steps, and longer walks cost it a host.

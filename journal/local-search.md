@@ -1,5 +1,7 @@
 # Local search: overload weights or a priced pool
 
+The priced pool of this entry became the ejection search, which a [sequential fill](solver-portfolio.md#the-ejection-search-and-the-sequential-fill) later replaced.
+
 ## Problem
 
 The prototype's weighted overload search closes the trace-derived nights at once, but stays one to four hosts above the best
@@ -78,7 +80,7 @@ The range was expected to hold 10 to 20% of the entries, and the sorted index wa
 at four per host reached 4.6 above the volume bound in 4 s of work; tiles took 15 s for 4.3 to 5.4. The vector loop now gains 1.0 to 1.5 times
 over a scalar one on the whole search. With 128-bit vectors on JDK 17 it was 2.5 times slower, so those use the scalar loop.
 
-Neither kernel reaches half of its roofline on this machine (docs/local-search.md). Unrolling the scan would raise the benchmark's figure,
+Neither kernel reaches half of its roofline on this machine (33% for the scan). Unrolling the scan would raise the benchmark's figure,
 but real scans are one to three vectors long.
 
 The overload search uses plain float loops that the compiler vectorizes, since an easy night ends before Vector API code is compiled: a cold

@@ -75,12 +75,56 @@ We expected the pool's core to need four-digit prices. Mean wall seconds of thre
 The last two columns also compute the pool's prices with a host value of 2^24, not 2^30. Filters store them times 64, so the certificate formats are unchanged.
 A pool's definition still stores its cuts as `SubsetRowCut`. One stored format would need a new proof rule, while the verifier must keep the old one.
 
-## What stayed
+## The ejection search and the sequential fill
 
-**The ejection search** (1,012 lines; removed in 2997ba2, restored in 8284fb5). Without it the fleets and the nightly suite took 0.98 to 1.00 times as
-long, because LP rounding now closes the instances that it was built for. That would have met the aim. But of 20 generated fleets of 10,000 VMs at 20 and 25
-per host, 0.2.0 proves all within 35 s and that build 10. The four suites have no such fleet. In the other direction, `services-spread` at 10,000 VMs took
-6 s in place of 26 s on ten seeds, since the overload search had the whole opening. A better division of the opening is untried.
+The ejection search had 1,012 lines. We first removed it without a replacement (2997ba2, restored in 8284fb5). The fleets and the nightly suite then took 0.98 to 1.00
+times as long, because LP rounding now closes the instances that it was built for. But of 20 generated fleets of 10,000 VMs at 20 and 25 per host,
+0.2.0 proves all within 35 s and that build 10. The four suites have no such fleet.
+
+Two things made it win there. A step of the overload search scans 1.6 million exchanges in 2.4 ms, so 400 hosts get one step each per second, while the
+ejection search looks only at exchanges of nearly equal price. And it exchanges with unassigned VMs, at weights that follow each resource's slack, so only one host
+must fit. Its index, its price schedule and its controller only served those two.
+
+The heuristic pricer already exchanges VMs of one pattern with a set ranked by price. `SequentialFill` (cb9b0f01) calls it once per host, and derives the weights from
+the slack that is left, which needs no controller. The first prototype closed as many of 24 generated fleets of 10,000 VMs in 2 s of work as the ejection search in 4 s.
+
+*Waste* is the geometric mean of the hosts that a fill loses before its last hosts, on 6 to 15 such fleets in 0.7 to 2 s. Rows have different baselines.
+
+| Change, by itself | Waste before | After | Kept |
+|---|---|---|---|
+| The walk accepts a loss of 0.0005, not 0.05 | 0.34 | 0.26 | Yes, as no loss at all |
+| Weights by the inverse of the slack, not its power -0.75 / -0.5 | 0.41 / 0.55 | 0.34 | Yes |
+| A random VM in 30% of the moves, not 10% / none | 0.41 / 0.56 | 0.35 | Yes, as 40% |
+| In 70% / all of the moves, not 40% | 0.28 | 0.30 / 0.37 | No |
+| New weights after 2% / 10% of the remaining hosts, not 5% | 0.34 | 0.34 / 0.35 | 10% |
+| Three times the work per move | 0.41 | 0.41 | No |
+| A convex price term of 0.01 | 0.45 | 0.41 | Yes, as 0.015: `archetypes` at nine per host ends 1 host above its volume, not 8 |
+
+The fill is poor on catalogue sizes and large anti-affinity groups, where the overload search is good. So they alternate. Of 16 dense fleets, hosting and generated, 1.7 s of work closed:
+
+| Division of the opening | Closed | `services-spread` |
+|---|---|---|
+| The overload search for 1 s, then the ejection search | 4 | One host short |
+| The overload search alone, removing a quarter of the gap at a time | 4 | 0.8 s |
+| Both in turn, from 0.15 s, one host at a time | 11 | Two hosts short |
+| The same, a quarter of the gap at a time | 11 | One host short |
+| The same, from 0.3 s (kept, with twice that for the fill) | 11 | 1.4 s |
+| The overload search until one host takes 0.09 to 0.22 s | 11 of 13 of them | One host short |
+
+Whole runs on 8 simulated workers, in seconds of work on the critical path. Of 83 fleets and nightly instances, none ended worse. These were also the tuning set.
+
+| 10,000 VMs | Ejection search | Sequential fill |
+|---|---|---|
+| Four shapes at 14 per host | One proven in 2.9 s, three open after 13 s | 0.8 to 0.9 s |
+| The same at 20 and 25 per host | 0.9 to 8.3 s, median 8.0 s | 0.8 to 1.0 s |
+| `uniform` at nine per host | 27 s | 15 s |
+| `services-spread`, `vps-shared` | 7.6 s, 7.5 s | 1.5 s, 0.8 s |
+| `services-interference` | 4.9 s | 8.4 s |
+
+On 16 fleets of an unseen seed, at 5 to 25 per host, 6 s of local search alone closed 9 against 8, and none ended worse. Six that had taken 4.7 to 5.2 s took 0.8 s.
+The fill cannot find exact fits: it leaves `triplet_classF` three hosts above the optimum that the ejection search reached in 0.33 s. Whole runs round the LP there, in 0.1 s either way.
+
+## What stayed
 
 **The two primal simplex solvers** (3babb68, removed in 376089a), on a busy machine:
 
@@ -100,7 +144,8 @@ stages came back for the instances that recombination does not take. Hosts after
 
 **The recombination's constants.** Eight members and steps of 8% (56f930b, since reverted) were to make up for the beam. On one core, 30 s of work then left
 the mean estimate of `measured-bind5-k05` 0.04 to 0.11 hosts above the target, against 0.14. Whole runs gained nothing: see the last column above, and 8 against 10
-of 19 further seeds on `measured-bind5-k03-s305` in 90 s. The estimate is a poor measure to tune on.
+of 19 further seeds on `measured-bind5-k03-s305` in 90 s. The estimate is a poor measure to tune on. Counting successes instead later
+[won those instances back](accumulating-search.md#large-vms-first-and-more-accurate-dives).
 
 ## The strategy
 
