@@ -53,5 +53,6 @@ Three tests failed on 6 cores beside 12 busy threads and three other test runs, 
 | `anAttachedClientMeetsTheDeadlineWhileTheClusterHangs` got a stop at the deadline instead of `cluster_unreachable`. The likely cause is a round 0 so late that the test paused the master less than 2 s before the command's end, for which that reason is right | A longer deadline, which is less strict; a shorter silence, which would blame healthy clusters | The test keeps its deadline, and accepts that reason only if the pause came after the first 8 s |
 | The proof check of a false optimum was abandoned after 0.5 s and reported as `owed`, in 10 of 12 runs | A higher floor, which every underestimated check would add to a short run; count CPU time, of which cold code needs nearly as much | The limit stays, since `owed` is true. The test reports 3 minutes of elapsed time, which gives it a budget of 1 minute, and then passed 12 of 12 |
 
-**Open:** under the same load, `outageAcrossTheDeadlineReturnsTheLastAnnouncedRound` once had its result on disk after 15.6 s of 15 s. A caller of the Java API has
-no start-up that measures the machine, so its reserve does not grow with the load.
+Under the same load, `outageAcrossTheDeadlineReturnsTheLastAnnouncedRound` once had its result on disk after 15.6 s of 15 s. A caller of the Java API has
+no start-up that measures the machine, so its reserve does not grow with the load, and its writers were still cold. A larger reserve would shorten every short
+run. A process now loads the writers when its first run on a cluster starts, as the commands do. The failure was too rare to measure that gain.

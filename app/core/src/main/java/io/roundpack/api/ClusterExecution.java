@@ -11,6 +11,7 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.runtime.TaskCode;
+import io.roundpack.runtime.WarmUp;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.service.client.RunFollower;
@@ -88,6 +89,8 @@ final class ClusterExecution implements Execution {
 
     @Override
     public Stop runSearch(Runnable commitListener) throws IOException {
+        // A caller of the Java API would otherwise load the writers inside the reserve before its deadline.
+        WarmUp.startOutput();
         RunFollower follower = new RunFollower(client, runId, store, commitListener);
         Deadline fallbackTime = selectFallbackTime(deadlines.cutoff());
         Thread fallback = new Thread(

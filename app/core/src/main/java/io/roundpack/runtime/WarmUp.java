@@ -33,6 +33,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -52,6 +53,8 @@ public final class WarmUp {
 
     /** With fewer cores, compiling ahead would take them from the command itself. */
     private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
+
+    private static final AtomicBoolean IS_OUTPUT_STARTED = new AtomicBoolean();
 
     private interface Action {
         void run() throws IOException, InterruptedException;
@@ -110,8 +113,11 @@ public final class WarmUp {
                 () -> solveWorkload(SampleFleet.createWorkload(SMALL_VM_COUNT, LARGE_VMS_PER_HOST), SMALL_BUDGET, 1));
     }
 
-    /** Loads round 0, which a cluster's client may have to compute, and the writers of the output directory. */
+    /** Loads round 0, which a cluster's client may have to compute, and the writers of the output directory. Acts once. */
     public static void startOutput() {
+        if (IS_OUTPUT_STARTED.getAndSet(true)) {
+            return;
+        }
         startThread("output", () -> {
             Workload workload =
                     SampleFleet.createWorkload(HAS_SPARE_CORES ? MEDIUM_VM_COUNT : SMALL_VM_COUNT, SMALL_VMS_PER_HOST);
