@@ -68,7 +68,7 @@ memory traffic, but thousands of columns have a reduced cost near 0, so their er
 
 ## Results
 
-On 8 slots, in virtual time, with the placement search of the same commit:
+On 8 slots, in virtual time, with the placement search of the same commit. The first column is the wall time of real runs, except for the last row and the seed 31 of `storage-clusters`:
 
 | Night | Before | After |
 |---|---|---|
@@ -100,6 +100,8 @@ Eleven stored trees, three of them from that night, as a geometric mean:
 
 The sizes still have a heavy tail, so part of that difference is luck. Repair passes were no faster with the power 0.3 (0.83 s against 0.75 s), and the replay of
 `series-noise` below rose from 0.48 s to 0.81 s.
+
+On 8 slots that night's bound then reached the rounded-up LP after 59 s of virtual time.
 
 ## The move bound
 

@@ -56,3 +56,12 @@ only five steps, because the first selection of multipliers used the larger samp
 | Small samples for the multipliers | 2,025 and 2,026 |
 | That, and steps of 1 / (n + 10) without scaling | 2,033 |
 | That, and three quarters of the budget for tuning instead of half (kept) | 2,037 |
+
+## Results and what is left
+
+On the tuning night, 8 slots reached a bound of 2,043 after 92 s of virtual time, where 300 s had given 2,037. [performance.md](../docs/performance.md#10000-vms) has other seeds.
+
+On `analytics` of seed 41, 8 workers spent eight rounds without a proposal for the last host. A bound that moves shortens the rounds, and provers of 5 s found no tree
+within the limit; the first of 11 s found one of 200 s. A least budget that grows with the failures should save those 100 s. It was not tried.
+
+On `heavy-tailed` the LP estimate still fell by 0.1 per round on 20 slots, and the placement was three hosts above it. Both would have to improve for a gap of 0.15%.
