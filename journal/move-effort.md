@@ -26,6 +26,8 @@ Both tasks first did the same, and proved 28 of 66 ordinary nights. With one on 
 
 ## When to stop
 
+[move-return.md](move-return.md) has since replaced these rules for the rounds after the opening.
+
 | Rule | Result on the nights of seed 21 | Kept |
 |---|---|---|
 | Go on while the proven gap is 6 or more | 21 of 66 ordinary nights went on, for 16 to 77 s each, mostly to raise a bound. Four of them saved more than one move | After round 2 only |

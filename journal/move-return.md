@@ -70,3 +70,26 @@ a boxed map lookup (5% of the samples) and most exact checks of candidates that 
 
 **The client's fallback** now has up to 0.1 s of work for each 1,000 VMs, not 0.02 s. One night of 3,000 VMs has 2,999 rows after 0.04 s and 888 after 0.15 s. It does not help a client
 whose deadline has passed, or a night on which no short repair is feasible.
+
+## Result
+
+238ac762, on 8-core virtual machines.
+
+**The 13 nights**, with `solve` and its defaults on an idle machine, have 2,741 rows, 13% fewer than 0.2.0's 3,157, and a bound of 2,503, or 91%. The old rule had 2,714 and 95%. They took 2.5 to 126 worker-seconds, not 3 to 435, and
+`verify --full` took 1.4 to 6.1 s, not up to 49. The margin to the target of 2,778 rows is about two standard deviations between seeds, nearly all from `services-equal`.
+
+**The midnight of seed 7** was not used for tuning. The sample has all 327 ordinary nights that had needed more than one round, every fifth night that had needed one, and every fourth of the others. It leaves out the 15 nights whose host count had stayed open.
+They were planned for 400 workers, and ran on two saturated clusters of 8. Figures are extrapolated.
+
+| Nights | Count | Worker-seconds: before | Now | Rows: 0.2.0 | Before | Now |
+|---|---|---|---|---|---|---|
+| Ordinary, one round | 1,386 | 1,740 | 1,190 | 11,208 | 11,113 | 11,068 |
+| Ordinary, more rounds | 327 | 27,870 | 5,783 | 23,512 | 20,046 | 20,601 |
+| Others of up to 1,000 VMs | 205 | 28,979 | 7,052 | | 19,750 | 19,872 |
+| 3,000 and 10,000 VMs | 47 | 26,666 | 2,663 | | 5,547 | 5,724 |
+
+So a quarter of the work keeps 86% of the ordinary nights' gain over 0.2.0. Their worker-seconds have a median of 0.5, a p95 of 22, a p99 of 48 and a maximum of 113. The sum of each round's longest kind of task has a p99 of 7.3 s of work.
+They need 164 temporary hosts, against 182 in 0.2.0 and 144 before.
+
+Five sampled nights, which stand for 20, were still searching for hosts when the run was stopped, and are not in the table. With the 15, such nights took 18,000 worker-seconds before, and are now the largest part of the load.
+The saturated client left the proof of the moves owed on 127 of 665 nights, against 38 before; the cause was not isolated.
