@@ -84,3 +84,10 @@ new proof rule and would also leave the solver one format of cuts. It is the bes
 
 The merge accepts a closed node of the packing tree only at the incumbent's host count, so a tree cannot aim lower without a change to the ledger. The root alone can: its
 duals are a price certificate with subset-row cuts, which the verifier has always read. `new_class1_1000_5_45` has its bound of 290 again, after 12 s.
+
+## Whole runs
+
+The six nights of performance.md take 60% of release 0.2.0's worker-seconds at c6d3a114, or 53% by the geometric mean, so the target of half is missed. The
+58% of [the earlier entry](pool-tree-speed.md#whole-runs) compared different machines and one seed. The two nights of 1,000 VMs are four fifths of the sum, and
+nearly all their work is nodes, which got only a little faster. In a local worker, the serial collector stopped all threads for a tenth of a tree's
+time. `-XX:NewSize=512m` cut one round from 115 to 104 worker-seconds; we did not measure its cost in memory, and left it out.
