@@ -141,9 +141,8 @@ final class RootTreeTasks implements TaskKind {
     private static void openTree(Conclusion conclusion, ByteString definition) {
         BoundCertificate certificate = conclusion.hints.getProof().getCertificate();
         // Provers run beside a new tree that one task should close. If the last such tree did not close, this one
-        // counts as
-        // overdue at once, or each round's higher proposal could replace its predecessor and no bound would ever be
-        // proven.
+        // counts as overdue at once. Otherwise each round's higher proposal could replace its predecessor, and no
+        // bound would ever be proven.
         boolean replacesTree = conclusion.frontier.boundTrees().stream()
                 .anyMatch(other -> other.nodePath().isEmpty());
         conclusion.hints.getProofBuilder().setOpenRoundCount(replacesTree ? 1 : 0);
