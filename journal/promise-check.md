@@ -236,3 +236,70 @@ Not violations:
 - Two results have the `stop_reason` `optimal` and the outcome `not_searched`: the client's fallback had reached the bound, and round 0 had not.
 
 Not covered: commits after e0472748, more than 32 worker cores, slow or full disks, clock skew, Slurm, several clusters in one command, and a rolling upgrade.
+
+## Check of 0.3.0, at 3a6acc59
+
+This is a model's check. The model wrote none of the code and fixed nothing. It reused the scripts of the previous check, and added a replay of every step of
+the moves against the original input, which rejected all 28 forged plans and placements of a control. It checked the promises above and these:
+
+| Source | Promise |
+|---|---|
+| durability.md | An excluded master that returns with an old or empty disk catches up and is readmitted. A wrong wall clock moves no deadline |
+| commands.md | `resume` refuses a deleted run, also without the file `submitted`. `result.json` is written after the files that it describes |
+| batch-framework.md | The wait for slots cuts no round short |
+
+### Method and counts
+
+Separate virtual machines with AMD EPYC cores: three masters of 4 cores, nine workers of 8 cores, two clients of 8 cores, and a third client that
+repeatedly lost power. Each phase ran once. Every night was planned for 72 workers.
+
+1. A random 144 of midnight's 2,000 nights, two for each worker core, submitted within 10 s with a deadline of 5 minutes, beside one open night. No fault; the
+   two runs that were left after 80 s were cancelled. These are the reference digests.
+2. The same, and after 8 s the leader and one worker lost power. The leader then held 26 runs. It returned 39 s later.
+3. From 96 s after that start, for 175 s: about 22 nights per second with deadlines of 8 to 50 s, and loops of `solve`, `--detach`, `fetch`, `cancel`, `delete`, `resume`,
+   `list` and SIGKILL. The leader was killed twice, and returned after its exclusion with an old and with an empty disk. Two masters' clocks were then set an hour
+   ahead. Three partitions of 12 s followed: a follower, the leader in one direction, and the leader with a client and two workers. Last, all masters lost power, one with the wrong clock,
+   and the first leader after that was killed as soon as it reported its role.
+4. Phase 3 left the leader with at most 227 runs, and 32 during the disk faults, which is too few for finding 4 above. So both disk faults were repeated with 32 nights per second on 6
+   slots, a deadline of 30 s and up to 800 queued runs. Meanwhile the third client rewrote the results of an open run with `fetch`.
+
+| | Phase 1 | Phase 2 |
+|---|---|---|
+| The 123 ordinary nights, all proven: p50, p99, maximum | 2.1, 18.4, 34.2 s | 1.5, 16.6, 31.6 s |
+| Their moves; 0.2.0 has 2,448 | 2,244 | 2,244 |
+| Their worker-seconds; 0.2.0 has 1,012 | 848 | 525 |
+| All 144 nights: proven; worker-seconds | 143; 2,238 | 143; 3,594 |
+| Of those, the unproven night of 10,000 VMs | 349, until it was cancelled | 2,277 |
+
+The processes were cold in phase 1 and warm in phase 2, so the columns do not isolate the cost of the fault. The p99 is the second slowest night.
+
+| | Phases 1 to 3 | Phase 4 |
+|---|---|---|
+| Results checked; of these with `verify --full` | 4,137; 205 | 2,047; 20 |
+| Moves replayed | 40,227 | 36,672 |
+| Failed checks of a placement, plan or bound | 0 | 0 |
+| Confirmed submissions; lost or duplicated ones | 4,114; 0 | 2,047; 0 |
+| Rounds compared with `fetch`; lost commits | 8,971; 0 | 4,936; 0 |
+| Digests compared; of these after round 0; unequal ones | 8,515; 4,464; 0 | 2,395; 406; 0 |
+| Late results | 0 | 0 |
+| From the restart with an old and an empty disk to the role `follower` | 7 s, 10 s | 24 s, 19 s |
+| Power losses of the client; its results, all whole; directories resumed without error | 7; 1,138; 47 | 5; 58; 2 |
+
+No round of phase 1 was cut short or shortened, and in phase 2 only rounds of the two runs that reached their deadline were. No run ended early under the wrong clocks. All 41 deleted
+runs were refused, both at once and after the faults. In phase 4 the second disk fault began about 1 s after the first master had caught up.
+
+On one machine, three masters of 0.2.0 stored four finished runs, a cancelled one and an open one, and were killed. 3a6acc59 opened their data with all rounds, continued
+both unfinished runs and verified all six. At ed89d3ad, 23 local runs had their command or their workers killed within 2.5 s of a worker's start. No worker outlived its command by 20 s, and
+all digests and plans equalled the clean runs'. `strace` of that build showed an `fsync` of every result file and of the directory before the rename of `result.json`.
+
+### Findings
+
+| | Finding | State |
+|---|---|---|
+| 1 | At ed89d3ad, `fetch DIR` replaced the placement of a finished 0.2.0 run without current hosts by another one on as many hosts, in which up to 884 of 1,000 VMs differed. The client repeats the balancing, which 070d5920 changed | Fixed by c6d3a114, and checked again. A `fetch` into a new directory still writes the other placement |
+| 2 | A healthy master reports the role `failed` for up to 4 s of its start | Open. operations.md advises an alert only if that role stays |
+
+The scripts reported 19 `fetch` commands without a result, because they expected a newer `result.json` where c6d3a114 keeps the stored one.
+
+Not covered: more than 72 worker cores, slow or full disks, Slurm, several clusters in one command, a rolling upgrade, and the data of 0.1.0. The cluster's power loss keeps all
+renames once any file is synchronized, so only `strace` checked the order of the directory's `fsync`.
