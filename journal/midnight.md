@@ -3,20 +3,33 @@
 ## Problem
 
 The goal for 2,000 nights at once is a p99 of 30 s on 1,000 machines, over the nights that 0.2.0 finishes in 6 s. The leader was expected to
-decide it. [scaling.md](../docs/scaling.md#many-nights-at-once) has the figures: the easy loads are from a2b8f575 and midnight from 43f33162.
+decide it. [scaling.md](../docs/scaling.md#many-nights-at-once) has the current figures: the easy loads are from a2b8f575, and the sample of midnight from 3a6acc59.
 No parameter was tuned on the midnight of seed 7, but one client's nights had been run before, on 40 one-core workers.
+
+The whole load on 400 cores at 43f33162, with ten client machines and ten open nights, of whose other nights 1,713 are ordinary:
+
+| | No fault, stopped after 140 s | The leader and 10% of the workers lose power after 8 s |
+|---|---|---|
+| Ordinary nights: p50 | 6.9 s | 12.4 s |
+| Of those, finished within 30 s; within 45 s | 86%; 90% | 85%; 88% |
+| Their p99 | Above 140 s | 214 s |
+| Their hosts proven | All 1,669 that finished | All |
+| Their moves, against 0.2.0's on the same nights | 25,293 against 27,643 | 31,156 against 34,766 |
+| All 2,010 nights | | 1,985 proven; none late or lost; 104,000 worker-seconds |
+
+Of the 1,829 nights that both runs finished, one had other digests, from a round that was cut short while its tasks waited for slots.
 
 ## What decides the tail
 
 Not the leader. It used 5 to 6 cores for the first 20 s and under 3 after that. A new leader's profile in that burst is 41% JIT compiler,
 22% drivers and 8% scheduler.
 
-The migration phase decides it. [move-effort.md](move-effort.md) gives a night with a large gap in moves up to ten core-minutes, where 0.2.0
+The migration phase decides it. [move-effort.md](move-effort.md) gave a night with a large gap in moves up to ten core-minutes, where 0.2.0
 spent a fixed 6 to 30 worker-seconds. So "ordinary" by 0.2.0's clock includes about a tenth of the nights that now run for minutes. They
 gain from it: `services-equal` at 1,000 VMs goes from 217 moves to 148, for 605 worker-seconds instead of 29. In all, the ordinary nights move 10% fewer
 VMs for 2.1 times the worker time. 1,000 machines would shorten their waits, but not a chain of seven rounds with tasks of 3 s.
 
-| Option, none built yet | Expected effect |
+| Option | Expected effect |
 |---|---|
 | Scale the total budget with the square of the VM count, not linearly | 200 VMs get 24 s instead of 120. One such night took 127 worker-seconds. It leaves the slow nights of 1,000 VMs |
 | An option for the effort, which a provider lowers | Meets the p99 by construction, and gives up most of the 10% |
@@ -32,7 +45,8 @@ its own total, so no other order of the slots helps unless it knows the totals i
 |---|---|---|---|---|---|---|
 | All nights' work up to x, in seconds of 1,000 cores | 7 | 12 | 20 | 26 | 37 | 58 |
 
-A p99 of 30 s therefore needs 99% of the ordinary nights below about 55 worker-seconds. In that run their p99 was 345.
+A p99 of 30 s therefore needs 99% of the ordinary nights below about 55 worker-seconds. In that run their p99 was 345. None of the four options above was built. An effort that follows
+the expected gain (809ffb06) brought that p99 to 48 and their total from 29,600 to 7,000, by a stratified sample of 670 nights.
 
 ## Overload against the peak
 
