@@ -93,3 +93,6 @@ They need 164 temporary hosts, against 182 in 0.2.0 and 144 before.
 
 Five sampled nights, which stand for 20, were still searching for hosts when the run was stopped, and are not in the table. With the 15, such nights took 18,000 worker-seconds before, and are now the largest part of the load.
 The saturated client left the proof of the moves owed on 127 of 665 nights, against 38 before; the cause was not isolated.
+
+**Not measured on this code:** a fresh week against 0.2.0, and so the wall time and the proofs of an ordinary night with cold workers, the week's temporary hosts, its later nights,
+short deadlines and 10,000 VMs at equal time. [move-effort.md](move-effort.md#result) has the last figures for them.
