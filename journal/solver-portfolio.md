@@ -152,9 +152,9 @@ of 19 further seeds on `measured-bind5-k03-s305` in 90 s. The estimate is a poor
 The conditions and weights of all kinds moved to the table `Escalation`, and 36 parameters became constants. The work units of every round were
 unchanged on three instances. An upgraded run drops its hints and open bound trees ([stored-runs.md](stored-runs.md)), so the removed messages need no reader.
 
-## Result
+## The first result
 
-`solver/packing` lost about 1,800 lines, 54 of them by moving the record conversions to `model`. That misses the aim by 700.
+Before the sequential fill, `solver/packing` had lost about 1,800 lines, 54 of them by moving the record conversions to `model`. That missed the aim by 700.
 
 The table has commit 8d76abe against 0.2.0, with seed 0. That commit lacks the staged dive's LP stages and has the finer recombination. It also has
 unrelated changes outside the solver, which wall times include and work units do not. Every result of it passed `verify --full`. Ratios are geometric means
@@ -170,3 +170,38 @@ over the instances that both prove, and work has 0.3 s added.
 - The nightly suite loses `measured-bind5-k05`. Release 0.2.0 proves it within 120 s on seed 0 and on 2 of 10 other seeds.
 - The ratio of `narrow` is one instance, `measured-bind5-k03-s305`, at 145 s against 21 s. The other three take 374 s against 398 s. Its larger gap is `new_class1_1000_5_45`.
 - With the LP stages, seven of the slowest fleets of 10,000 VMs ran again: the same four are proven, at 1.04 and 1.00, and the summed gap is 20 against 22.
+
+## Result
+
+The fill removed 852 more lines, and the dives' tuning added 35. So this work removed about 2,620 lines, or 2,565 without the moved ones. Other work added about 1,490,
+which leaves 15,022 of the former 16,148.
+
+The table has commit b23257fc against 0.2.0, with solver seed 41 and fleets of unseen seeds. That commit also has better count trees, pool trees and start-up, so the gains are not this entry's alone.
+Four runs shared a 32-core virtual machine, each on 8 cores, and the two builds alternated by suite. Its host was busy during the first and third rows, so their work ratios are more reliable than their wall times.
+The builds ran `narrow` on different machines, and 18 of its results are from c6d3a114. Ratios are as above.
+
+| Suite | Deadline | Proven, 0.2.0 | Proven now | Summed gap, 0.2.0 | Now | Wall time | Work |
+|---|---|---|---|---|---|---|---|
+| 54 fleets of 1,000 VMs, seeds 41 and 42 | 60 s | 53 | 53 | 1 | 1 | 0.77 | 0.97 |
+| 27 fleets of 10,000 VMs, seed 41 | 60 s | 18 | 20 | 204 | 17 | 0.60 | 0.42 |
+| Nightly | 120 s | 61 | 62 | 3 | 2 | 0.71 | 0.83 |
+| `narrow` | 100 s | 1 | 3 | 27 | 26 | 0.87 | 0.59 |
+
+Every instance that 0.2.0 proves is still proven, and no bound of one build exceeds a placement of the other. The new results pass `verify --full`, except that those of `narrow` had only `verify`.
+The ratios of `narrow` are one instance. Four open instances end worse on this seed:
+
+| Instance | Hosts / bound, 0.2.0 | Now |
+|---|---|---|
+| `database-replicas`, 10,000 VMs | 2,328 / 2,327 | 2,330 / 2,327 |
+| `compute-optimized`, 10,000 VMs | 969 / 968 | 969 / 967 |
+| `storage-clusters`, 10,000 VMs | 2,119 / 1,968 | 2,121 / 2,117 |
+| `new_class1_1000_5_45` | 291 / 290 | 291 / 289 |
+
+The three instances that the first result had lost or slowed, in wall seconds to the proof. Seeds 100 to 102 ran before e62e0d1c, on separate 8-core machines. These samples are small,
+and the dives were tuned on these instances and their variants.
+
+| Instance | 0.2.0, the ten seeds above | 0.2.0, seed 41 | Now, seed 41 | Now, other seeds |
+|---|---|---|---|---|
+| `measured-bind5-k05` | 5 within 200 s, mean 159 | Open at 120 | 76 | 77, 84, 105 (100 to 102) |
+| `measured-bind5-k05-s307` | 10, mean 81 | 67 | 59 | 78, 88, 96 (100 to 102), of which the bound takes longest |
+| `measured-bind5-k03-s305` | 6 within 60 s, mean 49 | Open at 100 | 35 | 32, 33 (42 and 43) |
