@@ -94,5 +94,22 @@ They need 164 temporary hosts, against 182 in 0.2.0 and 144 before.
 Five sampled nights, which stand for 20, were still searching for hosts when the run was stopped, and are not in the table. With the 15, such nights took 18,000 worker-seconds before, and are now the largest part of the load.
 The saturated client left the proof of the moves owed on 127 of 665 nights, against 38 before; the cause was not isolated.
 
-**Not measured on this code:** a fresh week against 0.2.0, and so the wall time and the proofs of an ordinary night with cold workers, the week's temporary hosts, its later nights,
-short deadlines and 10,000 VMs at equal time. [move-effort.md](move-effort.md#result) has the last figures for them.
+**A fresh week** is in [performance.md](../docs/performance.md#migration-plans), from 2ec3dd8f. It misses two targets. An ordinary night takes 0.61 of 0.2.0's wall time, not half. The nights
+with few moves have 12% more rows in total, although the whole week has 8% fewer: `workers-large-pools` has 215 against 173 after its first night, and `workers-pools` 113
+against 88. That fits [the next night paying for a tight plan](move-effort.md#result), for which a price on full hosts inside the dive is still untried. The two builds were not
+given equal inputs on this code. `solve` left the proof of the moves owed on 44 of the 182 nights.
+
+**Equal deadlines**, on an idle machine, with 8 workers. Cells are the rows of three runs, at equal hosts unless given.
+
+| Night | Deadline | 0.2.0 | 2c598ade |
+|---|---|---|---|
+| `desktops`, 10,000 VMs | 30 s | 3,126, 3,126, 3,125 | 3,127 each, after 13 s |
+| `vps-shared`, 10,000 VMs | 30 s | 3,236, 3,235, 3,235 | 3,245, 3,248, 3,241, after 11 s |
+| `services-spread`, 10,000 VMs | 30 s | 3,912, 3,887, 3,846 | 4,015, 3,876, 3,884 |
+| `dedicated-overhead`, 10,000 VMs | 30 s | 3,124 on 813 hosts; 3,539 and 3,523 on 806 | 3,682, 3,619, 3,674, on 805 |
+| `cloud-overhead`, first | 6 s | 470, 446, 450 | 370, 371, 371 |
+| `dedicated-overhead`, first | 6 s | 305, 300, 306 | 297, 277, 280 |
+| `series-noise`, steady | 6 s | 99, 90, 93 | 87, 81, 89 |
+| `database-replicas`, steady | 6 s | 103, 118, 115 | 127, 131, 93 |
+
+At 12 s, the medians of the last four are 6% to 18% lower than 0.2.0's. Two large fleets stop after half of the time that 0.2.0 uses, and end up to 0.3% above it.

@@ -83,7 +83,7 @@ new proof rule and would also leave the solver one format of cuts. It is the bes
 ## A bound below the incumbent
 
 The merge accepts a closed node of the packing tree only at the incumbent's host count, so a tree cannot aim lower without a change to the ledger. The root alone can: its
-duals are a price certificate with subset-row cuts, which the verifier has always read. `new_class1_1000_5_45` has its bound of 290 again, after 12 s.
+duals are a price certificate with subset-row cuts, which the verifier has always read. `new_class1_1000_5_45` has its bound of 290 again, after 12 s. With solver seed 41 and a deadline of 100 s, b23257fc ended at 289.
 
 ## Whole runs
 
