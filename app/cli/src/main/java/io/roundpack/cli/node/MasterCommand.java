@@ -3,6 +3,7 @@ package io.roundpack.cli.node;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.roundpack.cli.Console;
+import io.roundpack.cli.Durations;
 import io.roundpack.cli.SchedulerMixin;
 import io.roundpack.cli.StateHome;
 import io.roundpack.engine.SearchTaskFunction;
@@ -76,6 +77,7 @@ public final class MasterCommand implements Callable<Integer> {
 
     @Option(
             names = "--retention",
+            converter = Durations.AgeConverter.class,
             paramLabel = "DURATION",
             description = "Delete each run this long after it has stopped, such as 30d. Default: keep all runs.")
     private @Nullable Duration retention;
