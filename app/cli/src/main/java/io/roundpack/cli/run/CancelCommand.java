@@ -4,6 +4,7 @@ import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.Console;
 import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -23,8 +24,11 @@ public final class CancelCommand implements Callable<Integer> {
         int exitStatus = ExitCode.OK;
         for (RunArgument run : target.listRuns()) {
             try (ClusterClient client = run.getCluster().openClient()) {
-                Stop stop = Stop.fromStatus(client.cancelRun(run.getRunId()));
-                Console.printLine("Run " + run.getRunId() + " has stopped: " + stop.formatReason());
+                RunStatus status = client.cancelRun(run.getRunId());
+                Console.printLine("Run " + run.getRunId()
+                        + (status.hasStop()
+                                ? " has stopped: " + Stop.fromStatus(status).formatReason()
+                                : " has stopped, and another command has resumed it since."));
             } catch (IOException e) {
                 // A command that was killed may have submitted the runs of some clusters only.
                 if (!RunDeletedException.isRunMissing(e)) {

@@ -4,6 +4,7 @@ import io.roundpack.api.Backend;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
+import io.roundpack.cli.Durations;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.service.client.ClusterClient;
@@ -17,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,7 @@ public final class DeleteCommand implements Callable<Integer> {
 
     @Option(
             names = "--older-than",
+            converter = Durations.AgeConverter.class,
             paramLabel = "DURATION",
             description = "Delete every run that stopped at least this long ago, such as 30d. 0s selects all of them.")
     private @Nullable Duration minAge;
@@ -54,22 +58,27 @@ public final class DeleteCommand implements Callable<Integer> {
         if (names.isEmpty() == (minAge == null)) {
             throw new BadInputException("Give either the runs to delete or --older-than.");
         }
-        Map<Backend.Cluster, Set<String>> runIdsByCluster = minAge == null ? findNamedRuns() : findOldRuns(minAge);
-        for (Map.Entry<Backend.Cluster, Set<String>> entry : runIdsByCluster.entrySet()) {
+        Map<Backend.Cluster, List<RunStatus>> runsByCluster = minAge == null ? findNamedRuns() : findOldRuns(minAge);
+        int exitStatus = ExitCode.OK;
+        for (Map.Entry<Backend.Cluster, List<RunStatus>> entry : runsByCluster.entrySet()) {
             try (ClusterClient client = entry.getKey().openClient()) {
-                for (String runId : entry.getValue()) {
-                    if (!dryRun) {
-                        client.deleteRun(runId);
+                for (RunStatus run : entry.getValue()) {
+                    if (dryRun || client.deleteRun(run, Objects.requireNonNullElse(minAge, Duration.ZERO))) {
+                        Console.printLine("Run " + run.getRunId() + (dryRun ? " would be deleted." : " is deleted."));
+                    } else if (minAge != null) {
+                        Console.printLine("Run " + run.getRunId() + " is kept, because it is no longer that old.");
+                    } else {
+                        Console.printError("Run " + run.getRunId() + " is kept, because it has just been resumed.");
+                        exitStatus = ExitCode.SOFTWARE;
                     }
-                    Console.printLine("Run " + runId + (dryRun ? " would be deleted." : " is deleted."));
                 }
             }
         }
-        return ExitCode.OK;
+        return exitStatus;
     }
 
     /** Fails before anything is deleted if a name is mistyped or its run is still running. */
-    private Map<Backend.Cluster, Set<String>> findNamedRuns() throws IOException {
+    private Map<Backend.Cluster, List<RunStatus>> findNamedRuns() throws IOException {
         Map<Backend.Cluster, Set<String>> runIdsByCluster = new LinkedHashMap<>();
         // A command that was killed may have submitted or deleted only some runs of a fleet.
         Set<String> fleetRunIds = new HashSet<>();
@@ -83,41 +92,47 @@ public final class DeleteCommand implements Callable<Integer> {
                         .add(run.getRunId());
             }
         }
+        Map<Backend.Cluster, List<RunStatus>> runsByCluster = new LinkedHashMap<>();
         for (Map.Entry<Backend.Cluster, Set<String>> entry : runIdsByCluster.entrySet()) {
+            List<RunStatus> runs = new ArrayList<>();
             try (ClusterClient client = entry.getKey().openClient()) {
                 for (String runId : entry.getValue()) {
-                    checkStopped(client, runId, fleetRunIds.contains(runId));
+                    findStoppedRun(client, runId, fleetRunIds.contains(runId)).ifPresent(runs::add);
                 }
             }
+            runsByCluster.put(entry.getKey(), runs);
         }
-        return runIdsByCluster;
+        return runsByCluster;
     }
 
-    private static void checkStopped(ClusterClient client, String runId, boolean mayBeMissing) throws IOException {
+    private static Optional<RunStatus> findStoppedRun(ClusterClient client, String runId, boolean mayBeMissing)
+            throws IOException {
         try {
-            if (!client.getRunStatus(runId).hasStop()) {
+            RunStatus run = client.getRunStatus(runId);
+            if (!run.hasStop()) {
                 throw new IOException("Run " + runId + " is still running. Cancel it first.");
             }
+            return Optional.of(run);
         } catch (IOException e) {
             if (!mayBeMissing || !RunDeletedException.isRunMissing(e)) {
                 throw e;
             }
+            Console.printLine("Run " + runId + " is not on the cluster.");
+            return Optional.empty();
         }
     }
 
-    private Map<Backend.Cluster, Set<String>> findOldRuns(Duration age) throws IOException {
+    private Map<Backend.Cluster, List<RunStatus>> findOldRuns(Duration age) throws IOException {
         Backend.Cluster cluster = clusterOptions.getCluster();
-        Set<String> runIds = new LinkedHashSet<>();
+        List<RunStatus> runs;
         try (ClusterClient client = cluster.openClient()) {
-            for (RunStatus run : client.listRuns()) {
-                if (run.hasStop() && run.getMillisSinceStop() >= age.toMillis()) {
-                    runIds.add(run.getRunId());
-                }
-            }
+            runs = client.listRuns().stream()
+                    .filter(run -> run.hasStop() && run.getMillisSinceStop() >= age.toMillis())
+                    .toList();
         }
-        if (runIds.isEmpty()) {
+        if (runs.isEmpty()) {
             Console.printLine("No run stopped that long ago.");
         }
-        return Map.of(cluster, runIds);
+        return Map.of(cluster, runs);
     }
 }

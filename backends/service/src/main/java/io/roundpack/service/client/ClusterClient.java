@@ -12,11 +12,15 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import io.grpc.Context;
 import io.grpc.Deadline;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.service.proto.CancelRunRequest;
+import io.roundpack.service.proto.DeleteRunRequest;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
+import io.roundpack.service.proto.LeaderTime;
 import io.roundpack.service.proto.ListRunsRequest;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.ReadBlobsRequest;
@@ -37,6 +41,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,37 +94,81 @@ public final class ClusterClient implements AutoCloseable {
         return callLeader(deadline.minimum(createDeadline()), stub -> stub.getLeaderStatus(Empty.getDefaultInstance()));
     }
 
+    /** @param limits also has the id of the resume that submits the run, if any */
     public void submitRun(RunDefinition definition, Deadline runDeadline, RunMetadata limits) throws IOException {
         RunDefinition compressed = RunDefinitions.compressAttachment(definition);
-        callLeader(stub -> stub.submitRun(SubmitRunRequest.newBuilder()
-                .setDefinition(compressed)
-                .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
+        callWithDeadline(
+                runDeadline,
+                latestDeadline -> stub -> stub.submitRun(SubmitRunRequest.newBuilder()
+                        .setDefinition(compressed)
+                        .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
+                        .setLatestDeadline(latestDeadline)
+                        .setMaxRound(limits.getMaxRound())
+                        .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
+                        .addAllResumeIds(limits.getResumeIdsList())
+                        .build()));
+    }
+
+    /** Resumes the run from its present state. Keeps its deadline if {@code newDeadline} is null. */
+    public void resumeRun(String runId, @Nullable Deadline newDeadline, RunMetadata limits) throws IOException {
+        resumeRun(getRunStatus(runId), ThreadLocalRandom.current().nextLong(), newDeadline, limits);
+    }
+
+    /**
+     * Has no effect if a resume has changed the run since {@code observed}, so it may be repeated with the same arguments.
+     *
+     * @param resumeId is among the run's resume ids afterwards if the call has changed it
+     */
+    public void resumeRun(RunStatus observed, long resumeId, @Nullable Deadline newDeadline, RunMetadata limits)
+            throws IOException {
+        ResumeRunRequest request = ResumeRunRequest.newBuilder()
+                .setRunId(observed.getRunId())
                 .setMaxRound(limits.getMaxRound())
                 .setMaxWorkerSeconds(limits.getMaxWorkerSeconds())
+                .setResumeId(resumeId)
+                .setPrecondition(ResumeRunRequest.Precondition.newBuilder()
+                        .addAllResumeIds(observed.getResumeIdsList())
+                        .setStopped(observed.hasStop()))
+                .build();
+        if (newDeadline == null) {
+            callLeader(stub -> stub.resumeRun(request));
+        } else {
+            callWithDeadline(
+                    newDeadline,
+                    latestDeadline -> stub -> stub.resumeRun(request.toBuilder()
+                            .setRemainingMillis(newDeadline.timeRemaining(MILLISECONDS))
+                            .setLatestDeadline(latestDeadline)
+                            .build()));
+        }
+    }
+
+    /** Cancels the run in its present state. */
+    public RunStatus cancelRun(String runId) throws IOException {
+        return cancelRun(getRunStatus(runId));
+    }
+
+    /** Has no effect if the run has stopped and been resumed since {@code observed}, so it may be repeated. */
+    public RunStatus cancelRun(RunStatus observed) throws IOException {
+        return callLeader(stub -> stub.cancelRun(CancelRunRequest.newBuilder()
+                .setRunId(observed.getRunId())
+                .setExpectedReopenCount(observed.getReopenCount())
                 .build()));
     }
 
-    /** Keeps the run's deadline if {@code newDeadline} is null. */
-    public void resumeRun(String runId, @Nullable Deadline newDeadline, RunMetadata limits) throws IOException {
-        callLeader(stub -> {
-            ResumeRunRequest.Builder request = ResumeRunRequest.newBuilder()
-                    .setRunId(runId)
-                    .setMaxRound(limits.getMaxRound())
-                    .setMaxWorkerSeconds(limits.getMaxWorkerSeconds());
-            if (newDeadline != null) {
-                request.setRemainingMillis(newDeadline.timeRemaining(MILLISECONDS));
-            }
-            return stub.resumeRun(request.build());
-        });
-    }
-
-    public RunStatus cancelRun(String runId) throws IOException {
-        return callLeader(stub -> stub.cancelRun(createRequest(runId)));
-    }
-
-    /** Succeeds also if the run does not exist. */
+    /** Deletes a stopped run without a precondition. Succeeds also if the run does not exist. */
     public void deleteRun(String runId) throws IOException {
-        callLeader(stub -> stub.deleteRun(createRequest(runId)));
+        callLeader(stub ->
+                stub.deleteRun(DeleteRunRequest.newBuilder().setRunId(runId).build()));
+    }
+
+    /** Returns false if the run is kept, because it has been resumed since {@code observed} or is younger than {@code minAge}. */
+    public boolean deleteRun(RunStatus observed, Duration minAge) throws IOException {
+        DeleteRunRequest request = DeleteRunRequest.newBuilder()
+                .setRunId(observed.getRunId())
+                .setExpectedReopenCount(observed.getReopenCount())
+                .setMinAgeMillis(minAge.toMillis())
+                .build();
+        return !callLeader(stub -> stub.deleteRun(request)).getKept();
     }
 
     /** Returns the runs, oldest first. One that is created or deleted during the call may be absent. */
@@ -210,6 +260,21 @@ public final class ClusterClient implements AutoCloseable {
             }
         }
         return blobs;
+    }
+
+    /** Reads the leader's clock before each attempt, and passes {@code call} an upper bound of {@code runDeadline} in it. */
+    private <T> void callWithDeadline(Deadline runDeadline, Function<LeaderTime, LeaderConnection.Call<T>> call)
+            throws IOException {
+        callLeader(stub -> {
+            long remainingMillis = runDeadline.timeRemaining(MILLISECONDS);
+            return Futures.transformAsync(
+                    stub.getLeaderStatus(Empty.getDefaultInstance()),
+                    leader -> call.apply(leader.getTime().toBuilder()
+                                    .setMillis(leader.getTime().getMillis() + remainingMillis)
+                                    .build())
+                            .apply(stub),
+                    Context.current().fixedContextExecutor(Runnable::run));
+        });
     }
 
     @CanIgnoreReturnValue

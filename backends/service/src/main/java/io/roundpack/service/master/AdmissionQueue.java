@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which open runs have a driver in memory. A run's level counts its committed rounds in steps, and runs are
@@ -54,7 +55,7 @@ final class AdmissionQueue<T> {
     /**
      * Queues {@code driver}, which gives up its admission if it has one.
      *
-     * @param driverByteCount the memory that its admission reserves; zero if its spec has not been read
+     * @param driverByteCount the memory that its admission reserves; zero if that is unknown, which reserves all
      */
     void addDriver(T driver, int commitCount, long driverByteCount, long deadlineNanos, long nowNanos) {
         removeDriver(driver);
@@ -63,7 +64,7 @@ final class AdmissionQueue<T> {
         Entry<T> entry = new Entry<>(
                 driver,
                 commitCount / COMMITS_PER_LEVEL,
-                driverByteCount,
+                driverByteCount == 0 ? maxByteCount : driverByteCount,
                 deadlineNanos,
                 deadlineNanos - leadNanos,
                 nextSequenceNumber++);
@@ -87,9 +88,9 @@ final class AdmissionQueue<T> {
     /** Admits and returns the queued drivers that fit. More new runs than workers would only slow each other down. */
     List<T> admitDrivers(int workerCount) {
         List<T> drivers = new ArrayList<>();
-        while (!byPriority.isEmpty() && loadingCount < MAX_LOADING_COUNT && byteCount < maxByteCount) {
-            Entry<T> next = byPriority.first();
-            if (next.level() == 0 && newRunCount >= MIN_NEW_RUN_COUNT + workerCount) {
+        while (loadingCount < MAX_LOADING_COUNT && byteCount < maxByteCount) {
+            Entry<T> next = findNextEntry(workerCount);
+            if (next == null) {
                 break;
             }
             setAdmission(next.driver(), new Admission(next.level(), next.byteCount(), /* loading= */ true));
@@ -129,10 +130,13 @@ final class AdmissionQueue<T> {
     }
 
     /** Returns whether a run of a lower level waits for the memory of a run with {@code commitCount} commits. */
-    boolean shouldYield(int commitCount) {
-        return byteCount >= maxByteCount
-                && !byPriority.isEmpty()
-                && byPriority.first().level() < commitCount / COMMITS_PER_LEVEL;
+    boolean shouldYield(int commitCount, int workerCount) {
+        Entry<T> next = findNextEntry(workerCount);
+        return byteCount >= maxByteCount && next != null && next.level() < commitCount / COMMITS_PER_LEVEL;
+    }
+
+    boolean isAdmitted(T driver) {
+        return admissions.containsKey(driver);
     }
 
     boolean isQueued(T driver) {
@@ -141,6 +145,17 @@ final class AdmissionQueue<T> {
 
     int countQueuedDrivers() {
         return entries.size();
+    }
+
+    /** While new runs wait for their limit, the older ones pass them. */
+    private @Nullable Entry<T> findNextEntry(int workerCount) {
+        if (byPriority.isEmpty()) {
+            return null;
+        }
+        Entry<T> first = byPriority.first();
+        return newRunCount < MIN_NEW_RUN_COUNT + workerCount
+                ? first
+                : byPriority.ceiling(new Entry<>(first.driver(), 1, 0, Long.MIN_VALUE, 0, Long.MIN_VALUE));
     }
 
     private void setAdmission(T driver, Admission admission) {

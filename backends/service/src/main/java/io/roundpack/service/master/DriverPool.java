@@ -13,15 +13,20 @@ final class DriverPool {
     /** The interval of {@link #handleTick}. */
     static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
+    /** How long a large run that is queued after its deadline waits for the memory to get round 0. */
+    private static final long LATE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final DriverContext context;
     private final Map<String, HostedDriver> drivers = new HashMap<>();
     private final AdmissionQueue<HostedDriver> queue;
+    private final ClosingQueue<HostedDriver> closingQueue;
     private boolean stopped;
 
-    /** @param maxByteCount the memory for the admitted drivers */
+    /** @param maxByteCount the memory for the admitted drivers. The runs that are about to be closed get half as much again */
     DriverPool(DriverContext context, long maxByteCount) {
         this.context = context;
         queue = new AdmissionQueue<>(maxByteCount);
+        closingQueue = new ClosingQueue<>(maxByteCount / 2);
     }
 
     /**
@@ -43,7 +48,9 @@ final class DriverPool {
     }
 
     synchronized boolean isQueued(String runId) {
-        return findDriver(runId).filter(queue::isQueued).isPresent();
+        return findDriver(runId)
+                .filter(driver -> queue.isQueued(driver) || closingQueue.isQueued(driver))
+                .isPresent();
     }
 
     Optional<IOException> findLastError(String runId) {
@@ -55,22 +62,29 @@ final class DriverPool {
     }
 
     synchronized int countQueuedRuns() {
-        return queue.countQueuedDrivers();
+        return queue.countQueuedDrivers() + closingQueue.countQueuedDrivers();
     }
 
     /** Ends the queued runs that are near their deadlines, and admits runs for the workers that have joined. */
     synchronized void handleTick() {
         admitDrivers();
-        queue.takeExpiredDrivers(context.ticker().read()).forEach(HostedDriver::startWithoutSearch);
+        long nowNanos = context.ticker().read();
+        for (HostedDriver driver : queue.takeExpiredDrivers(nowNanos)) {
+            driver.markExpired();
+            addToClosingQueue(driver, nowNanos);
+        }
+        closingQueue.takeTimedOutDrivers(nowNanos).forEach(HostedDriver::startClosing);
+        admitDrivers();
     }
 
-    /** Starts a queued run that lacks round 0 without an admission, because the caller is about to cancel it. */
+    /** Lets a queued run commit round 0 without an admission, because the caller is about to cancel it. */
     synchronized void requestInitialRound(String runId) {
         findDriver(runId)
                 .filter(driver -> queue.isQueued(driver) && driver.getCommitCount() == 0)
                 .ifPresent(driver -> {
                     queue.removeDriver(driver);
-                    driver.startDriver();
+                    addToClosingQueue(driver, context.ticker().read());
+                    admitDrivers();
                 });
     }
 
@@ -91,15 +105,15 @@ final class DriverPool {
         admitDrivers();
     }
 
-    /** Returns whether {@code driver} must give its memory to a queued run. */
+    /** Returns whether {@code driver} must give its memory to a queued run, or has no admission to search. */
     synchronized boolean shouldYield(HostedDriver driver) {
-        return queue.shouldYield(driver.getCommitCount());
+        return !queue.isAdmitted(driver)
+                || queue.shouldYield(driver.getCommitCount(), context.host().getWorkerCount());
     }
 
     /** Takes the admission of {@code driver}, which holds no state, and queues it again after {@code delay}. */
     synchronized void requeueDriver(HostedDriver driver, Duration delay) {
-        queue.removeDriver(driver);
-        admitDrivers();
+        releaseMemory(driver);
         context.executor().accept(delay, () -> {
             synchronized (this) {
                 if (driver.equals(drivers.get(driver.getRunId()))) {
@@ -110,10 +124,24 @@ final class DriverPool {
         });
     }
 
+    /** Lets the run get another driver. {@link #releaseMemory} must follow. */
     synchronized void removeDriver(HostedDriver driver) {
         drivers.remove(driver.getRunId(), driver);
+    }
+
+    /** Removes {@code driver}, which holds no state, from the queues, and takes its admission. */
+    synchronized void releaseMemory(HostedDriver driver) {
         queue.removeDriver(driver);
+        closingQueue.removeDriver(driver);
         admitDrivers();
+    }
+
+    private void addToClosingQueue(HostedDriver driver, long nowNanos) {
+        long deadlineNanos = driver.getDeadlineNanos();
+        closingQueue.addDriver(
+                driver,
+                driver.getByteCount(),
+                nowNanos < deadlineNanos ? deadlineNanos : nowNanos + LATE_TIMEOUT_NANOS);
     }
 
     private void addToQueue(HostedDriver driver) {
@@ -128,6 +156,7 @@ final class DriverPool {
     private void admitDrivers() {
         if (!stopped) {
             queue.admitDrivers(context.host().getWorkerCount()).forEach(HostedDriver::startDriver);
+            closingQueue.admitDrivers().forEach(HostedDriver::startDriver);
         }
     }
 }

@@ -3,8 +3,10 @@ package io.roundpack.service.master;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
+import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.DriverEnvironment;
 import io.roundpack.engine.DriverStep;
 import io.roundpack.engine.RoundLoop;
@@ -20,6 +22,7 @@ import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
 import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,22 +46,29 @@ final class HostedDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostedDriver.class);
     /** The decoded problem, the verifier's copy of it and a round's state. See journal/admission.md. */
     static final int HEAP_BYTES_PER_SPEC_BYTE = 200;
+    /** The copies of a definition between its pack and its spec. */
+    private static final int HEAP_BYTES_PER_DEFINITION_BYTE = 4;
 
     private static final String MEMORY_ADVICE =
             "Give the masters more memory and resume it, or solve it without a cluster.";
     private static final CloseReason HEAP_EXHAUSTED =
             CloseReason.forFailure("The run exhausted the leader's heap. " + MEMORY_ADVICE);
-    private static final CloseReason TRIAL_TIMED_OUT = CloseReason.forFailure(
-            "The deadline passed before the leader had checked that the run fits its heap. " + MEMORY_ADVICE);
+    private static final String TRIAL_TIMED_OUT =
+            "The deadline passed before the leader had checked that the run fits its heap.";
+    private static final String MEMORY_TIMED_OUT = "The deadline passed before the leader had memory for the run.";
 
     private final DriverContext context;
     private final DriverPool pool;
     private final RunInfo run;
+    private final RunMetadata metadata;
     private final long deadlineNanos;
     private final boolean suspected;
+    private final AtomicInteger runningStepCount = new AtomicInteger();
 
     private volatile int commitCount;
-    private volatile long byteCount;
+    private volatile int specBytes;
+    private volatile boolean expired;
+    private volatile boolean inTrial;
     private volatile boolean stopped;
     private volatile @Nullable Future<?> pendingResult;
     private volatile @Nullable IOException lastError;
@@ -80,6 +92,12 @@ final class HostedDriver {
         deadlineNanos =
                 LongMath.saturatedAdd(context.ticker().read(), TimeUnit.NANOSECONDS.convert(run.remainingTime()));
         commitCount = run.commitCount();
+        try {
+            metadata = RunMetadata.parseFrom(run.metadata());
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+        specBytes = metadata.getSpecBytes();
     }
 
     String getRunId() {
@@ -90,9 +108,16 @@ final class HostedDriver {
         return commitCount;
     }
 
-    /** Returns the memory that the driver needs, or zero until it has read its spec. */
+    /** Returns the memory that the driver needs, or zero if an earlier release stored the run and its spec is unread. */
     long getByteCount() {
-        return byteCount;
+        return Math.max(
+                (long) HEAP_BYTES_PER_SPEC_BYTE * specBytes,
+                (long) HEAP_BYTES_PER_DEFINITION_BYTE * metadata.getDefinitionBytes());
+    }
+
+    /** Returns whether the run waits for the result of its trial process. */
+    boolean isInTrial() {
+        return inTrial;
     }
 
     long getDeadlineNanos() {
@@ -104,13 +129,19 @@ final class HostedDriver {
         return Optional.ofNullable(lastError);
     }
 
+    /** Loads the run. The pool must have reserved {@link #getByteCount}. */
     void startDriver() {
-        startStep(() -> loadRun(/* searches= */ true));
+        startStep(this::loadRun);
     }
 
-    /** Commits round 0 if it is missing, and closes the run. That takes one step, so it needs no admission. */
-    void startWithoutSearch() {
-        startStep(() -> loadRun(/* searches= */ false));
+    /** Makes the driver only commit round 0, if it is missing, and close the run. */
+    void markExpired() {
+        expired = true;
+    }
+
+    /** Closes a run for which there was no memory by its deadline. */
+    void startClosing() {
+        startStep(() -> closeWithoutLoad(MEMORY_TIMED_OUT));
     }
 
     /** Starts no further step and leaves the run open. The next driver's epoch fences a commit that is under way. */
@@ -118,6 +149,7 @@ final class HostedDriver {
         stopped = true;
         cancelPendingResult();
         pool.removeDriver(this);
+        releaseMemoryIfIdle();
     }
 
     /** Like {@link #requestStop}, and returns only once this driver can no longer close the run. */
@@ -129,7 +161,15 @@ final class HostedDriver {
         context.executor().accept(Duration.ZERO, () -> runStep(step));
     }
 
+    /** A step that is running holds its memory until it ends. One that starts later sees {@code stopped}. */
+    private void releaseMemoryIfIdle() {
+        if (stopped && runningStepCount.get() == 0) {
+            pool.releaseMemory(this);
+        }
+    }
+
     private void runStep(Step step) {
+        runningStepCount.incrementAndGet();
         MDC.put("run_id", run.runId());
         if (account == null) {
             account = context.heapAccounts().openAccount(run.runId(), () -> closeOrRetry(HEAP_EXHAUSTED));
@@ -155,23 +195,29 @@ final class HostedDriver {
             finishRun(CloseReason.forFailure(e.toString()));
         } finally {
             MDC.remove("run_id");
+            runningStepCount.decrementAndGet();
+            releaseMemoryIfIdle();
         }
     }
 
-    private void loadRun(boolean searches) throws IOException {
+    private void loadRun() throws IOException {
         loadedAfterDeadline = context.ticker().read() > deadlineNanos;
         RunStore store = context.host().openStore(run.runId());
         if (lastError instanceof DiskFullException) {
             setLastError(null);
         }
-        RunSpec spec = context.host().readSpec(run, store);
-        byteCount = (long) HEAP_BYTES_PER_SPEC_BYTE * spec.getSerializedSize();
-        if (!passedTrial && context.trial().isRequired(spec, suspected)) {
+        if (specBytes == 0) {
+            specBytes = context.host().readSpec(run, store).getSerializedSize();
+        }
+        if (!passedTrial && context.trial().isRequired(specBytes, suspected)) {
             // A run that waits for its trial must not keep others from loading.
-            pool.recordStep(this, spec.getSerializedSize());
+            pool.recordStep(this, 0);
+            inTrial = true;
             CompletableFuture<Boolean> exhaustsHeap = context.trial()
-                    .startTrial(spec, deadlineNanos - context.ticker().read());
-            continueAfter(exhaustsHeap, () -> finishTrial(exhaustsHeap, searches));
+                    .startTrial(
+                            () -> context.host().readSpec(run, store),
+                            deadlineNanos - context.ticker().read());
+            continueAfter(exhaustsHeap, () -> finishTrial(exhaustsHeap));
             return;
         }
         if (!pool.reserveMemory(this)) {
@@ -180,9 +226,9 @@ final class HostedDriver {
         }
         LOGGER.atInfo().addKeyValue("committed_rounds", commitCount).log("Starting the driver");
         context.host().recordDriverStart();
-        RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
+        RunSpec spec = context.host().readSpec(run, store);
         Duration timeLimit =
-                Duration.ofNanos(searches ? deadlineNanos - context.ticker().read() : 0);
+                Duration.ofNanos(expired ? 0 : deadlineNanos - context.ticker().read());
         RoundLoop loop = new RoundLoop(
                 // The step writes each commit itself, once it has started the next job.
                 new DriverEnvironment(
@@ -198,16 +244,39 @@ final class HostedDriver {
         startRound(loop);
     }
 
-    private void finishTrial(CompletableFuture<Boolean> exhaustsHeap, boolean searches) throws IOException {
-        if (exhaustsHeap.isCompletedExceptionally()) {
-            finishRun(commitCount > 0 ? new CloseReason(StopReason.DEADLINE, "") : TRIAL_TIMED_OUT);
-        } else if (exhaustsHeap.join()) {
+    private void finishTrial(CompletableFuture<Boolean> result) throws IOException, InterruptedException {
+        inTrial = false;
+        boolean exhaustsHeap;
+        try {
+            exhaustsHeap = result.get();
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof TimeoutException)) {
+                throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+            }
+            closeWithoutLoad(TRIAL_TIMED_OUT);
+            return;
+        }
+        if (exhaustsHeap) {
             finishRun(CloseReason.forFailure("The run needs more than %d MiB, which is half of the leader's heap. %s"
                     .formatted(context.trial().getHeapBytes() >> 20, MEMORY_ADVICE)));
         } else {
             passedTrial = true;
-            loadRun(searches);
+            loadRun();
         }
+    }
+
+    /** If the run has no round, its clients compute round 0, which is a function of the definition. */
+    private void closeWithoutLoad(String cause) throws IOException {
+        loadedAfterDeadline = true;
+        boolean searched = commitCount > 0
+                && new CommittedRun(context.host().openStore(run.runId()))
+                                .readManifest(commitCount - 1)
+                                .getCompleteTaskCount()
+                        > 0;
+        finishRun(
+                searched
+                        ? new CloseReason(StopReason.DEADLINE, "")
+                        : new CloseReason(StopReason.DEADLINE_WITHOUT_SEARCH, cause));
     }
 
     private void startRound(RoundLoop loop) throws IOException {
@@ -234,7 +303,7 @@ final class HostedDriver {
 
     /** Returns null without submitting {@code job} if a queued run needs this driver's memory. */
     private @Nullable CompletableFuture<JobResult> submitOrYield(Job job) throws IOException {
-        pool.recordStep(this, byteCount);
+        pool.recordStep(this, getByteCount());
         return pool.shouldYield(this) ? null : context.host().submitJob(job);
     }
 
@@ -273,6 +342,7 @@ final class HostedDriver {
 
     private void requeueRun(Duration delay) {
         unloadRun();
+        expired = false;
         pool.requeueDriver(this, delay);
     }
 

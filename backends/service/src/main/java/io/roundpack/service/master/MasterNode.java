@@ -90,6 +90,7 @@ public final class MasterNode implements Closeable {
                             StatusReporter.cacheWorkerGroups(batchMaster),
                             supervisor,
                             function.getCodeVersion(),
+                            new LeaderClock(),
                             options),
                     new ClientJobs(batchMaster),
                     options.runs().getMaxPendingBytes()));

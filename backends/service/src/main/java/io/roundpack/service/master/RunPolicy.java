@@ -24,7 +24,10 @@ public record RunPolicy(Optional<Duration> retention, long heapBytes, List<Strin
         return Math.min(RunCatalog.MAX_BLOB_BYTES, heapBytes / HEAP_BYTES_PER_DEFINITION_BYTE);
     }
 
-    /** The submissions that wait for their turn to be stored. One of the largest size always fits. */
+    /**
+     * The submissions that wait for their turn to be stored, and separately the definitions of the runs that are being
+     * read. One of the largest size always fits.
+     */
     long getMaxPendingBytes() {
         return heapBytes / HEAP_BYTES_PER_DEFINITION_BYTE;
     }

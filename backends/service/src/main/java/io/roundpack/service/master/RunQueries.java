@@ -26,6 +26,8 @@ import io.roundpack.store.replicated.RunInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** The linearizable reads of runs. */
@@ -54,6 +56,14 @@ final class RunQueries {
 
     RunDefinition getDefinition(String runId) throws IOException {
         return readDefinition(supervisor.getRun(runId), catalog.openStore(runId));
+    }
+
+    /** Returns the size of the run's definition, which no other blob of an ordinary run exceeds, if it is recorded. */
+    OptionalInt findDefinitionBytes(String runId) throws IOException {
+        Optional<RunInfo> run = catalog.peekRun(runId);
+        int byteCount =
+                run.isPresent() ? RunMetadata.parseFrom(run.get().metadata()).getDefinitionBytes() : 0;
+        return byteCount > 0 ? OptionalInt.of(byteCount) : OptionalInt.empty();
     }
 
     RunStatus getStatus(String runId) throws IOException {
@@ -133,7 +143,12 @@ final class RunQueries {
                 .setMovesLimited(metadata.getMovesLimited())
                 .setMaxRound(metadata.getMaxRound())
                 .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())
+                .setReopenCount(metadata.getReopenCount())
+                .addAllResumeIds(metadata.getResumeIdsList())
                 .setCommitCount(run.commitCount());
+        if (metadata.hasSharesLimits()) {
+            status.setSharesLimits(metadata.getSharesLimits());
+        }
         if (metadata.hasBoundLimit()) {
             status.setBoundLimit(metadata.getBoundLimit());
         }
@@ -143,6 +158,11 @@ final class RunQueries {
                 status.setCause(
                         "The run is queued. The leader admits its %d queued runs in the order of their deadlines."
                                 .formatted(Math.max(1, drivers.countQueuedRuns())));
+            } else if (drivers.findDriver(run.runId())
+                    .filter(HostedDriver::isInTrial)
+                    .isPresent()) {
+                status.setCause("The run waits for the leader's check that it fits the heap. Large runs are checked"
+                        + " one at a time.");
             }
             drivers.findLastError(run.runId())
                     .ifPresent(error -> status.setCause(String.valueOf(error.getMessage()))

@@ -1,7 +1,11 @@
 package io.roundpack.service.master;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -10,6 +14,9 @@ import io.roundpack.engine.CodeVersionException;
 import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.service.proto.BlobList;
+import io.roundpack.service.proto.CancelRunRequest;
+import io.roundpack.service.proto.DeleteRunRequest;
+import io.roundpack.service.proto.DeleteRunResponse;
 import io.roundpack.service.proto.JobRequest;
 import io.roundpack.service.proto.JobResponse;
 import io.roundpack.service.proto.LeaderStatus;
@@ -28,12 +35,12 @@ import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,14 +61,22 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
     /** The limit on the bytes of pending submissions also bounds their number, and so their wait. */
     private static final long MAX_PENDING_SUBMISSION_COUNT = 1024;
 
+    /** The concurrent reads of runs that an earlier release has stored without their size. */
+    private static final int UNSIZED_READ_COUNT = 2;
+
     private final RunSupervisor supervisor;
     private final RunQueries queries;
     private final StatusReporter statusReporter;
     private final ClientJobs clientJobs;
     private final long maxPendingBytes;
+    private final int maxReadBytes;
+    /** One permit for each byte. */
+    private final Semaphore readPermits;
+
     private final AtomicLong pendingBytes = new AtomicLong();
     private final Executor statusThreads = DaemonThreads.createPool("status-call", 2);
     private final Executor readThreads = DaemonThreads.createPool("read-call", 32);
+    private final Executor blobThreads = DaemonThreads.createPool("blob-call", 32);
     private final Executor writeThreads = DaemonThreads.createPool("write-call", 64);
 
     RunService(
@@ -75,6 +90,8 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         this.statusReporter = statusReporter;
         this.clientJobs = clientJobs;
         this.maxPendingBytes = maxPendingBytes;
+        maxReadBytes = Ints.saturatedCast(maxPendingBytes);
+        readPermits = new Semaphore(maxReadBytes, /* fair= */ true);
     }
 
     private interface Action {
@@ -94,21 +111,23 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
     @Override
     public void submitRun(SubmitRunRequest request, StreamObserver<Empty> response) {
         long byteCount = Math.max(request.getSerializedSize(), maxPendingBytes / MAX_PENDING_SUBMISSION_COUNT);
-        long receivedNanos = System.nanoTime();
+        Deadline deadline =
+                statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
         CompletableFuture<Empty> result = pendingBytes.getAndAdd(byteCount) >= maxPendingBytes
                 ? CompletableFuture.failedFuture(new IOException("The leader is busy with other submissions."))
-                : writeAsLeader(
-                        () -> supervisor.submitRun(request, Duration.ofNanos(System.nanoTime() - receivedNanos)));
+                : writeAsLeader(() -> supervisor.submitRun(request, deadline));
         sendResponse(response, result.whenComplete((value, failure) -> pendingBytes.addAndGet(-byteCount)));
     }
 
     @Override
     public void resumeRun(ResumeRunRequest request, StreamObserver<Empty> response) {
-        sendResponse(response, writeAsLeader(() -> supervisor.resumeRun(request)));
+        Deadline deadline =
+                statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
+        sendResponse(response, writeAsLeader(() -> supervisor.resumeRun(request, deadline)));
     }
 
     @Override
-    public void cancelRun(RunRequest request, StreamObserver<RunStatus> response) {
+    public void cancelRun(CancelRunRequest request, StreamObserver<RunStatus> response) {
         String runId = request.getRunId();
         // Round 0 gives even a run that is cancelled at once a result.
         sendResponse(
@@ -116,14 +135,20 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 writeAsLeader(() -> supervisor.getDrivers().requestInitialRound(runId))
                         .thenCompose(unused -> watchRound(runId, 0, CANCEL_TIMEOUT_MILLIS, 0))
                         .thenCompose(unused -> callAsLeader(writeThreads, () -> {
-                            supervisor.cancelRun(runId);
+                            supervisor.cancelRun(request);
                             return queries.getStatus(runId);
                         })));
     }
 
     @Override
-    public void deleteRun(RunRequest request, StreamObserver<Empty> response) {
-        sendResponse(response, writeAsLeader(() -> supervisor.deleteRun(request.getRunId())));
+    public void deleteRun(DeleteRunRequest request, StreamObserver<DeleteRunResponse> response) {
+        sendResponse(
+                response,
+                callAsLeader(
+                        writeThreads,
+                        () -> DeleteRunResponse.newBuilder()
+                                .setKept(!supervisor.deleteRun(request))
+                                .build()));
     }
 
     @Override
@@ -138,21 +163,22 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void getRunDefinition(RunRequest request, StreamObserver<RunDefinition> response) {
-        sendResponse(response, callAsLeader(readThreads, () -> queries.getDefinition(request.getRunId())));
+        sendBlobs(response, request.getRunId(), completedFuture(true), () -> queries.getDefinition(request.getRunId()));
     }
 
     @Override
     public void watchRun(WatchRunRequest request, StreamObserver<RunUpdate> response) {
         long timeoutMillis = Math.max(request.getTimeoutMillis(), DEFAULT_WATCH_TIMEOUT_MILLIS);
-        sendResponse(
+        sendBlobs(
                 response,
-                watchRound(request.getRunId(), request.getFirstRound(), timeoutMillis, WATCH_LINGER_MILLIS)
-                        .thenCompose(unused -> callAsLeader(readThreads, () -> queries.readUpdate(request))));
+                request.getRunId(),
+                watchRound(request.getRunId(), request.getFirstRound(), timeoutMillis, WATCH_LINGER_MILLIS),
+                () -> queries.readUpdate(request));
     }
 
     @Override
     public void readBlobs(ReadBlobsRequest request, StreamObserver<BlobList> response) {
-        sendResponse(response, callAsLeader(readThreads, () -> queries.readBlobs(request)));
+        sendBlobs(response, request.getRunId(), completedFuture(true), () -> queries.readBlobs(request));
     }
 
     @Override
@@ -162,6 +188,25 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 response,
                 callAsLeader(readThreads, () -> clientJobs.startJob(request, call))
                         .thenCompose(job -> job));
+    }
+
+    /** Runs {@code handler} after {@code start}. Reserves the size of the run's definition until the response is serialized. */
+    private <T> void sendBlobs(
+            StreamObserver<T> response, String runId, CompletableFuture<?> start, Callable<T> handler) {
+        Context call = Context.current();
+        CompletableFuture<T> result = new CompletableFuture<>();
+        sendResponse(response, result);
+        Callable<Boolean> read = () -> {
+            int byteCount = Math.min(
+                    maxReadBytes, queries.findDefinitionBytes(runId).orElse(maxReadBytes / UNSIZED_READ_COUNT));
+            readPermits.acquire(byteCount);
+            try {
+                return call.isCancelled() ? result.cancel(false) : result.complete(handler.call());
+            } finally {
+                readPermits.release(byteCount);
+            }
+        };
+        start.thenCompose(unused -> callAsLeader(call, blobThreads, read)).exceptionally(result::completeExceptionally);
     }
 
     private CompletableFuture<?> watchRound(String runId, int round, long timeoutMillis, long lingerMillis) {
@@ -177,11 +222,20 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
     }
 
     private <T> CompletableFuture<T> callAsLeader(Executor threads, Callable<T> handler) {
+        return callAsLeader(Context.current(), threads, handler);
+    }
+
+    /** Skips {@code handler} if the client has given up {@code call} meanwhile, so that retries add no backlog. */
+    private <T> CompletableFuture<T> callAsLeader(Context call, Executor threads, Callable<T> handler) {
         CompletableFuture<T> result = new CompletableFuture<>();
         threads.execute(() -> {
             try {
                 var unused = supervisor.getDrivers();
-                result.complete(handler.call());
+                if (call.isCancelled()) {
+                    result.cancel(false);
+                } else {
+                    result.complete(handler.call());
+                }
             } catch (Exception | Error e) {
                 result.completeExceptionally(e);
             }

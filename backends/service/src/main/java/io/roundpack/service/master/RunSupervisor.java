@@ -3,11 +3,14 @@ package io.roundpack.service.master;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Striped;
-import com.google.protobuf.ByteString;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.roundpack.engine.StopReason;
 import io.roundpack.rpc.DaemonThreads;
 import io.roundpack.service.client.RunDefinitions;
+import io.roundpack.service.proto.CancelRunRequest;
+import io.roundpack.service.proto.DeleteRunRequest;
 import io.roundpack.service.proto.ResumeRunRequest;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
@@ -116,8 +119,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                         .asRuntimeException());
     }
 
-    /** @param delay the time since the request arrived */
-    void submitRun(SubmitRunRequest request, Duration delay) throws IOException {
+    void submitRun(SubmitRunRequest request, Deadline deadline) throws IOException {
         RunDefinition definition = request.getDefinition();
         // A resume repeats the submission of a run that an earlier version may have accepted.
         if (!definition.getSpec().getCodeVersion().equals(context.function().getCodeVersion())
@@ -129,10 +131,6 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 "The run has %s bytes, but the cluster accepts at most %s.",
                 definition.getSerializedSize(),
                 policy.getMaxDefinitionBytes());
-        RunMetadata.Builder metadata = RunMetadata.newBuilder().setMovesLimited(definition.getMovesLimited());
-        if (definition.hasBoundLimit()) {
-            metadata.setBoundLimit(definition.getBoundLimit());
-        }
         try (RunLock unused = lockRun(definition.getRunId())) {
             // A client that was killed before it recorded the response submits the run again.
             if (catalog.peekTombstone(definition.getRunId())) {
@@ -142,9 +140,9 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             }
             RunInfo run = catalog.createRun(
                     definition.getRunId(),
-                    createMetadata(metadata, request.getMaxRound(), request.getMaxWorkerSeconds()),
+                    createMetadata(request).toByteString(),
                     List.of(Blob.of(definition.toByteString())),
-                    Duration.ofMillis(request.getRemainingMillis()).minus(delay));
+                    getRemainingTime(deadline));
             getDrivers().addRun(run, /* suspected= */ false);
         } catch (WriteRejectedException e) {
             if (e.getReason() != WriteRejectedException.Reason.CONFLICT || !isStored(definition)) {
@@ -160,46 +158,55 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         return RunDefinitions.expandAttachment(stored).equals(RunDefinitions.expandAttachment(definition));
     }
 
-    void resumeRun(ResumeRunRequest request) throws IOException {
+    /** @param deadline is used if the request has one */
+    void resumeRun(ResumeRunRequest request, Deadline deadline) throws IOException {
         try (RunLock unused = lockRun(request.getRunId())) {
             RunInfo run = getRun(request.getRunId());
-            ByteString metadata = createMetadata(
-                    RunMetadata.parseFrom(run.metadata()).toBuilder(),
-                    request.getMaxRound(),
-                    request.getMaxWorkerSeconds());
-            boolean unchanged = run.isOpen()
-                    ? metadata.equals(run.metadata())
-                    : run.remainingTime().isNegative();
-            if (unchanged && !request.hasRemainingMillis()) {
+            RunMetadata metadata = RunMetadata.parseFrom(run.metadata());
+            if (!ResumeRules.changesRun(request, run, metadata)) {
                 return;
             }
             getDrivers().findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
-            Optional<Duration> timeLimit = request.hasRemainingMillis()
-                    ? Optional.of(Duration.ofMillis(request.getRemainingMillis()))
-                    : Optional.empty();
-            getDrivers().addRun(catalog.reopenRun(run.runId(), timeLimit, metadata), /* suspected= */ false);
+            RunInfo reopened = catalog.reopenRun(
+                    run.runId(),
+                    request.hasRemainingMillis() ? Optional.of(getRemainingTime(deadline)) : Optional.empty(),
+                    ResumeRules.applyRequest(request, run, metadata).toByteString());
+            getDrivers().addRun(reopened, /* suspected= */ false);
         }
     }
 
-    void cancelRun(String runId) throws IOException {
-        try (RunLock unused = lockRun(runId)) {
-            if (getRun(runId).isOpen()) {
-                getDrivers().findDriver(runId).ifPresent(HostedDriver::stopDriver);
-                context.host().closeRun(runId, new CloseReason(StopReason.CANCELLED, ""));
+    void cancelRun(CancelRunRequest request) throws IOException {
+        try (RunLock unused = lockRun(request.getRunId())) {
+            RunInfo run = getRun(request.getRunId());
+            if (run.isOpen()
+                    && (!request.hasExpectedReopenCount() || request.getExpectedReopenCount() == getReopenCount(run))) {
+                getDrivers().findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
+                context.host().closeRun(run.runId(), new CloseReason(StopReason.CANCELLED, ""));
             }
         }
     }
 
-    void deleteRun(String runId) throws IOException {
+    /** Returns false if the run is kept, because it fails the request's precondition. */
+    @CanIgnoreReturnValue
+    boolean deleteRun(DeleteRunRequest request) throws IOException {
+        String runId = request.getRunId();
         try (RunLock unused = lockRun(runId)) {
-            if (catalog.findRun(runId).filter(RunInfo::isOpen).isPresent()) {
+            RunInfo run = catalog.findRun(runId).orElse(null);
+            if (run == null) {
+                return true;
+            } else if (run.isOpen() && !request.hasExpectedReopenCount()) {
                 throw Status.FAILED_PRECONDITION
                         .withDescription("Run " + runId + " is still running. Cancel it first.")
                         .asRuntimeException();
+            } else if (run.isOpen()
+                    || run.timeSinceClose().toMillis() < request.getMinAgeMillis()
+                    || (request.hasExpectedReopenCount() && request.getExpectedReopenCount() != getReopenCount(run))) {
+                return false;
             }
             if (catalog.deleteRun(runId)) {
                 LOGGER.atInfo().addKeyValue("run_id", runId).log("Deleted a run");
             }
+            return true;
         }
     }
 
@@ -224,7 +231,11 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             addMissingDrivers(drivers);
             if (policy.retention().isPresent()) {
                 for (RunInfo run : catalog.listClosedRuns(policy.retention().get(), MAX_EXPIRED_RUNS_PER_PASS)) {
-                    deleteRun(run.runId());
+                    deleteRun(DeleteRunRequest.newBuilder()
+                            .setRunId(run.runId())
+                            .setExpectedReopenCount(getReopenCount(run))
+                            .setMinAgeMillis(policy.retention().get().toMillis())
+                            .build());
                 }
             }
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
@@ -250,10 +261,29 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         }
     }
 
-    private static ByteString createMetadata(RunMetadata.Builder metadata, int maxRound, int maxWorkerSeconds) {
-        return metadata.setMaxRound(maxRound)
-                .setMaxWorkerSeconds(maxWorkerSeconds)
-                .build()
-                .toByteString();
+    static RunMetadata createMetadata(SubmitRunRequest request) {
+        RunDefinition definition = request.getDefinition();
+        RunMetadata.Builder metadata = RunMetadata.newBuilder()
+                .setMaxRound(request.getMaxRound())
+                .setMaxWorkerSeconds(request.getMaxWorkerSeconds())
+                .addAllResumeIds(request.getResumeIdsList())
+                .setDefinitionBytes(definition.getSerializedSize())
+                .setSpecBytes(definition.getSpec().getSerializedSize())
+                .setMovesLimited(definition.getMovesLimited());
+        if (definition.hasBoundLimit()) {
+            metadata.setBoundLimit(definition.getBoundLimit());
+        }
+        if (definition.hasSharesLimits()) {
+            metadata.setSharesLimits(definition.getSharesLimits());
+        }
+        return metadata.build();
+    }
+
+    private static int getReopenCount(RunInfo run) throws IOException {
+        return RunMetadata.parseFrom(run.metadata()).getReopenCount();
+    }
+
+    private static Duration getRemainingTime(Deadline deadline) {
+        return Duration.ofMillis(deadline.timeRemaining(TimeUnit.MILLISECONDS));
     }
 }

@@ -23,6 +23,7 @@ record StatusReporter(
         Supplier<List<WorkerGroup>> workerGroups,
         RunSupervisor supervisor,
         String codeVersion,
+        LeaderClock clock,
         MasterNode.Options options) {
 
     /** Every client probes the leader, and listing the workers takes the scheduler's thread. */
@@ -71,6 +72,7 @@ record StatusReporter(
                         .filter(group -> group.getCodeVersion().equals(codeVersion))
                         .mapToInt(WorkerGroup::getSlotCount)
                         .sum())
+                .setTime(clock.readTime())
                 .setMaxDefinitionBytes(options.runs().getMaxDefinitionBytes())
                 .setLaunchDelayMillis(options.scheduler().launchDelay().toMillis())
                 .build();

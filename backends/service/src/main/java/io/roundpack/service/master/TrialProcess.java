@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -49,30 +50,39 @@ final class TrialProcess {
     }
 
     /** @param suspected whether even a small spec needs a trial */
-    boolean isRequired(RunSpec spec, boolean suspected) {
-        boolean small = (long) spec.getSerializedSize() * MAX_HEAP_BYTES_PER_SPEC_BYTE < heapBytes;
+    boolean isRequired(int specBytes, boolean suspected) {
+        boolean small = (long) specBytes * MAX_HEAP_BYTES_PER_SPEC_BYTE < heapBytes;
         return !command.isEmpty() && (suspected || !small);
     }
 
     /**
      * Returns whether the run exhausts the heap: false if the trial fails otherwise. Cancelling the future ends the trial.
      *
+     * @param specReader is called when the trial starts, so that a waiting run holds no memory. Its failure fails the future
      * @param timeoutNanos the time after which the future fails, the wait for other runs' trials included
      */
-    CompletableFuture<Boolean> startTrial(RunSpec spec, long timeoutNanos) {
+    CompletableFuture<Boolean> startTrial(Callable<RunSpec> specReader, long timeoutNanos) {
         CompletableFuture<Boolean> result =
                 new CompletableFuture<Boolean>().orTimeout(Math.max(MIN_TIMEOUT_NANOS, timeoutNanos), NANOSECONDS);
-        // Does not call the supplier once the result is done.
-        return result.completeAsync(
-                () -> {
-                    try {
-                        return runTrial(spec, result::isDone);
-                    } catch (IOException | InterruptedException | RuntimeException e) {
-                        LOGGER.warn("Cannot run the trial process: {}", e.toString());
-                        return false;
-                    }
-                },
-                thread);
+        thread.execute(() -> {
+            try {
+                if (!result.isDone()) {
+                    result.complete(exhaustsHeap(specReader.call(), result::isDone));
+                }
+            } catch (Exception e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    private boolean exhaustsHeap(RunSpec spec, BooleanSupplier isStopped) {
+        try {
+            return runTrial(spec, isStopped);
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            LOGGER.warn("Cannot run the trial process: {}", e.toString());
+            return false;
+        }
     }
 
     private boolean runTrial(RunSpec spec, BooleanSupplier isStopped) throws IOException, InterruptedException {

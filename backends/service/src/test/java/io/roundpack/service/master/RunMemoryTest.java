@@ -77,6 +77,20 @@ class RunMemoryTest extends MasterFixture {
     }
 
     @Test
+    void aRunThatWaitsForItsTrialSaysSoAndDoesNotFailAtItsDeadline() throws IOException {
+        restartMaster(createPolicy());
+        submitRun(createLargeDefinition("hanging", HANGING_SPEC_BYTES), 1);
+        waitForStatus("hanging", status -> status.getCause().contains("fits the heap"));
+
+        client.submitRun(
+                createLargeDefinition("waiting", HANGING_SPEC_BYTES).build(),
+                Deadline.after(0, TimeUnit.SECONDS),
+                createLimits(1));
+
+        assertThat(waitForStop("waiting").getStop().getReason()).isEqualTo(StopReason.DEADLINE_WITHOUT_SEARCH);
+    }
+
+    @Test
     void aSmallInputThatKeptItsLeaderFromRound0GetsATrialOnTheNext() throws IOException {
         CompletableFuture<Boolean> loading = new CompletableFuture<>();
         CompletableFuture<Boolean> release = new CompletableFuture<>();

@@ -8,6 +8,7 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.records.ledger.RunSpec;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.Blob;
 import io.roundpack.store.InMemoryRunStore;
 import io.roundpack.store.RunStore;
@@ -84,7 +85,11 @@ final class SimulatedLeader implements DriverHost, AutoCloseable {
                 new StoredRun(
                         new InMemoryRunStore(point -> injectFailure()),
                         Blob.of(definition.toByteString()),
-                        MasterFixture.createLimits(maxRound).toByteString(),
+                        RunSupervisor.createMetadata(SubmitRunRequest.newBuilder()
+                                        .setDefinition(definition)
+                                        .setMaxRound(maxRound)
+                                        .build())
+                                .toByteString(),
                         nowNanos,
                         nowNanos + timeLimit.toNanos()));
         addRun(definition.getRunId());

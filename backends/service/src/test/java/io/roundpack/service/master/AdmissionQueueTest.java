@@ -1,0 +1,33 @@
+package io.roundpack.service.master;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class AdmissionQueueTest {
+    private static final long DEADLINE_NANOS = 1L << 50;
+
+    private final AdmissionQueue<String> queue = new AdmissionQueue<>(1000);
+
+    @Test
+    void anOlderRunIsAdmittedWhileNewRunsWaitForTheirLimit() {
+        for (int index = 0; index < 100; index++) {
+            queue.addDriver("new-" + index, 0, 1, DEADLINE_NANOS, 0);
+        }
+        queue.admitDrivers(0).forEach(driver -> queue.updateDriver(driver, 1, 1));
+
+        queue.addDriver("old", 20, 1, DEADLINE_NANOS, 0);
+
+        assertThat(queue.admitDrivers(0)).containsExactly("old");
+    }
+
+    @Test
+    void runsOfUnknownSizeLoadOneAtATime() {
+        queue.addDriver("first", 0, 0, DEADLINE_NANOS, 0);
+        queue.addDriver("second", 0, 0, DEADLINE_NANOS, 0);
+
+        assertThat(queue.admitDrivers(0)).containsExactly("first");
+        queue.updateDriver("first", 1, 10);
+        assertThat(queue.admitDrivers(0)).containsExactly("second");
+    }
+}
