@@ -10,6 +10,7 @@ import io.roundpack.engine.state.MergedRound;
 import io.roundpack.engine.state.RoundState;
 import io.roundpack.records.ledger.RefinementRecord;
 import io.roundpack.records.ledger.RoundLedger;
+import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.search.HeuristicTask;
 import io.roundpack.search.Refinement;
@@ -121,11 +122,26 @@ record RefinementRounds(Refinement refinement, RunOptions options) {
                 ? new Solution(previous.getObjective(), content)
                 : refinement.mergeResults(replaceHints(state, content).search(), outputs);
         int roundCount = previous.getCompletedRoundCount() + (outputs.isEmpty() || shortened ? 0 : 1);
+        return createRound(state, ledger.build(), schedule.summarizeTaskKinds(workByKind), merged, roundCount);
+    }
+
+    /** Returns a round without tasks that keeps {@code content}, and derives the rest of {@code previous} again. */
+    MergedRound createEmptyRound(RoundState state, RefinementRecord previous, ByteString content) {
+        return createRound(
+                state,
+                RoundLedger.getDefaultInstance(),
+                List.of(),
+                new Solution(previous.getObjective(), content),
+                previous.getCompletedRoundCount());
+    }
+
+    private MergedRound createRound(
+            RoundState state, RoundLedger ledger, List<TaskKindRecord> taskKinds, Solution merged, int roundCount) {
         return new MergedRound(
                 new RoundState(
                         state.round() + 1, state.search(), state.proof(), state.rootCertificate(), state.feedback()),
-                ledger.build(),
-                schedule.summarizeTaskKinds(workByKind),
+                ledger,
+                taskKinds,
                 Optional.empty(),
                 Optional.of(createUpdate(state, merged, roundCount, true)));
     }

@@ -75,7 +75,10 @@ final class RoundExecutor {
                 "Run {} changes its code version, which abandons its hints and {} bound trees",
                 environment.runId(),
                 state.proof().liveTrees().size());
-        MergedRound round = RoundMerger.createUpgradeRound(state, planning);
+        return commitRoundWithoutTasks(RoundMerger.createUpgradeRound(state, planning));
+    }
+
+    RoundState commitRoundWithoutTasks(MergedRound round) throws IOException {
         RoundTimings previous = log.getLastManifest().getTimings();
         long planNanos = clock.measureElapsedNanos();
         commitRound(

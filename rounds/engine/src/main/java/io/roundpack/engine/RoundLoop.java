@@ -144,10 +144,14 @@ public final class RoundLoop implements Closeable {
         }
         boolean replacesSearchRound =
                 searchEnd.isEmpty() && !last.getRefinement().getOwnRound();
-        runningRound = refines
-                ? startRefinementRound(refinementRounds.orElseThrow(), replacesSearchRound)
-                : startSearchRound();
-        return new DriverStep.RunJob(runningRound.job());
+        return refines
+                ? planRefinementStep(refinementRounds.orElseThrow(), replacesSearchRound)
+                : runRound(startSearchRound());
+    }
+
+    private DriverStep runRound(RunningRound round) {
+        runningRound = round;
+        return new DriverStep.RunJob(round.job());
     }
 
     /** Merges the result of the last step's job and starts its commit. A cancelled job cancels the run. */
@@ -273,19 +277,25 @@ public final class RoundLoop implements Closeable {
                 .mergeResults(selectResults(result), result.combineSummaries(problem::combineSummaries));
     }
 
-    private RunningRound startRefinementRound(RefinementRounds rounds, boolean replacesSearchRound) throws IOException {
+    private DriverStep planRefinementStep(RefinementRounds rounds, boolean replacesSearchRound) throws IOException {
         RefinementRecord previous = log.getLastManifest().getRefinement();
         writer.awaitWrite();
         ByteString content = CommitLog.readRefinement(environment.store(), log.getLastManifest());
+        RoundRequest requested = rounds.requestRound(state, content, previous.getCompletedRoundCount());
+        if (requested.heuristics().isEmpty()) {
+            // The record is unfinished for another build's planner, or for the state of an earlier round.
+            state = executor.commitRoundWithoutTasks(rounds.createEmptyRound(state, previous, content));
+            return planStep();
+        }
         RoundState refinedState = RefinementRounds.replaceHints(state, content);
-        return executor.startRound(
+        return runRound(executor.startRound(
                 state,
-                rounds.requestRound(state, content, previous.getCompletedRoundCount()),
+                requested,
                 replacesSearchRound,
                 request -> new RoundScheduler(spec, options.seed(), options.planning(), refinedState, request)
                         .scheduleRefinementRound(),
                 (schedule, result, shortened) ->
-                        rounds.mergeResults(state, previous, content, schedule, result.results(), shortened));
+                        rounds.mergeResults(state, previous, content, schedule, result.results(), shortened)));
     }
 
     /**

@@ -20,6 +20,8 @@ import io.roundpack.search.WorkBudget;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,12 +32,12 @@ class RefinementTest {
     private static final int SLOT_COUNT = 2;
 
     /** Appends one byte of each task's seed to the content. */
-    private record SeedRecorder(int roundCount, boolean hasFollowUps) implements Refinement {
+    private record SeedRecorder(IntSupplier roundCount, boolean hasFollowUps) implements Refinement {
         private static final HeuristicTask TASK = new HeuristicTask("record_seed", ByteString.EMPTY, 20_000_000);
 
         @Override
         public Reserve estimateReserve(RoundLimits limits) {
-            return new Reserve(roundCount, TASK.budget(), limits.slotCount());
+            return new Reserve(roundCount.getAsInt(), TASK.budget(), limits.slotCount());
         }
 
         @Override
@@ -45,7 +47,7 @@ class RefinementTest {
 
         @Override
         public RoundRequest planRound(SearchState state, RoundLimits limits) {
-            int taskCount = limits.round() <= roundCount ? limits.slotCount() : 0;
+            int taskCount = limits.round() <= roundCount.getAsInt() ? limits.slotCount() : 0;
             return new RoundRequest(TASK.budget(), Collections.nCopies(taskCount, TASK), 0, 0);
         }
 
@@ -63,9 +65,13 @@ class RefinementTest {
     }
 
     private static TestRun createRun(long nodeCount) {
+        return createRun(nodeCount, () -> ROUND_COUNT);
+    }
+
+    private static TestRun createRun(long nodeCount, IntSupplier roundCount) {
         SearchProblem problem = new SyntheticProblem(
                 new SyntheticTree.KnownSize(1, nodeCount, 8, 100), 100_000, SyntheticProblem.Strategy.MAIN_TREE);
-        return new TestRun(problem, new SeedRecorder(ROUND_COUNT, false), SLOT_COUNT, PlanningOptions.DEFAULT);
+        return new TestRun(problem, new SeedRecorder(roundCount, false), SLOT_COUNT, PlanningOptions.DEFAULT);
     }
 
     /** Round 1 of this run has one heuristic. */
@@ -76,7 +82,7 @@ class RefinementTest {
     private static TestRun createRunWithFollowUp(int roundCount, PlanningOptions planning) {
         SearchProblem problem = new SyntheticProblem(
                 new SyntheticTree.KnownSize(1, 1L << 50, 8, 100), 100_000, SyntheticProblem.Strategy.BOUND_TREE);
-        return new TestRun(problem, new SeedRecorder(roundCount, true), SLOT_COUNT, planning);
+        return new TestRun(problem, new SeedRecorder(() -> roundCount, true), SLOT_COUNT, planning);
     }
 
     @Test
@@ -151,6 +157,28 @@ class RefinementTest {
                 .isTrue();
         assertThat(run.readDigests()).doesNotHaveDuplicates();
         assertThat(run.runUntilOptimal().lastRound()).isEqualTo(last);
+    }
+
+    @Test
+    void unfinishedRefinementEndsIfTheResumingPlannerHasNoTaskForIt() throws Exception {
+        AtomicInteger plannedRoundCount = new AtomicInteger(ROUND_COUNT);
+        TestRun run = createRun(1000, plannedRoundCount::get);
+        RunDriver driver = run.createDriver(InProcessBackend.Faults.NONE);
+        RoundReport interrupted = driver.startRun(run.options, RunLimits.NONE, report -> {
+                    if (report.refinement().getOwnRound()) {
+                        driver.cancelRun();
+                    }
+                })
+                .lastRound();
+        assertThat(interrupted.refinement().getFinished()).isFalse();
+        plannedRoundCount.set(1);
+
+        RunOutcome outcome = run.runUntilOptimal();
+
+        assertThat(outcome.stopReason()).isEqualTo(StopReason.OPTIMAL);
+        assertThat(outcome.lastRound().refinement().getFinished()).isTrue();
+        assertThat(outcome.lastRound().refinement().getContent())
+                .isEqualTo(interrupted.refinement().getContent());
     }
 
     @Test
