@@ -11,8 +11,9 @@ import io.roundpack.verifier.certificate.HostTreeProducer;
 public final class SolverHostTrees implements HostTreeProducer {
     private final CountKnapsacks knapsacks;
 
-    public SolverHostTrees(Instance instance, long[] itemPrices) {
-        knapsacks = new CountKnapsacks(ItemNode.createNode(instance), itemPrices, new WorkBudget(Long.MAX_VALUE));
+    public SolverHostTrees(Instance instance, long[] itemPrices, int maxGroupRowCount) {
+        knapsacks = new CountKnapsacks(
+                ItemNode.createNode(instance), itemPrices, maxGroupRowCount, new WorkBudget(Long.MAX_VALUE));
     }
 
     @Override

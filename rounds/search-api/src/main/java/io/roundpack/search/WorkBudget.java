@@ -46,10 +46,19 @@ public final class WorkBudget {
      * @throws CancellationException if the thread is interrupted, so that a cancelled attempt yields no output
      */
     public boolean isExhausted() {
+        checkInterrupt();
+        return used >= limit || isTimedOut.getAsBoolean();
+    }
+
+    /**
+     * For the loops that must finish even without budget.
+     *
+     * @throws CancellationException if the thread is interrupted
+     */
+    public static void checkInterrupt() {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("The task attempt was interrupted.");
         }
-        return used >= limit || isTimedOut.getAsBoolean();
     }
 
     public long getUsed() {

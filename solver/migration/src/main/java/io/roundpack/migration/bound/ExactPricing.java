@@ -9,6 +9,7 @@ import io.roundpack.migration.columns.HostModel;
 import io.roundpack.migration.columns.Relaxation;
 import io.roundpack.migration.columns.Restrictions;
 import io.roundpack.packing.count.CountKnapsacks;
+import io.roundpack.packing.count.CountTree;
 import io.roundpack.records.moves.MovePrices;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
@@ -55,7 +56,7 @@ public final class ExactPricing {
                 .toArray();
         margin = Math.max(MIN_MARGIN, (long) (totalMargin * (double) stayPrice / relaxation.hostLimit));
         marginalValue = findMarginalValue();
-        knapsacks = new CountKnapsacks(model.node, itemPrices, budget);
+        knapsacks = new CountKnapsacks(model.node, itemPrices, CountTree.MAX_GROUP_ROW_COUNT, budget);
     }
 
     private long roundPrice(double price) {
@@ -125,6 +126,7 @@ public final class ExactPricing {
         }
         MovePrices.Builder leaf = MovePrices.newBuilder()
                 .setStayPrice(stayPrice)
+                .setMaxGroupRowCount(CountTree.MAX_GROUP_ROW_COUNT)
                 .addAllItemPrices(Longs.asList(itemPrices))
                 .setNewHostValue(values[newHost]);
         IntStream.range(0, newHost).forEach(host -> leaf.addHostValues(values[isLikeNew(host) ? newHost : host]));

@@ -1,8 +1,6 @@
 package io.roundpack.packing.count;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /** The positions that a subtree may still use, numbered from 0 as the columns of its LPs. */
 final class ColumnSet {
@@ -11,13 +9,14 @@ final class ColumnSet {
 
     private final CountModel model;
     private final long[] prices;
-    private final Map<Integer, Row> rowsById = new HashMap<>();
+    private final RowCache rowsById;
     private int priceVersion = -1;
 
     ColumnSet(CountModel model, int[] positions) {
         this.model = model;
         this.positions = positions;
         prices = new long[positions.length];
+        rowsById = new RowCache(id -> model.getRow(id).selectIndexes(positions));
     }
 
     int size() {
@@ -40,6 +39,6 @@ final class ColumnSet {
     }
 
     Row getRow(int rowId) {
-        return rowsById.computeIfAbsent(rowId, id -> model.getRow(id).selectIndexes(positions));
+        return rowsById.getRow(rowId);
     }
 }

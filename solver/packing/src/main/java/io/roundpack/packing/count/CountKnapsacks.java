@@ -24,10 +24,16 @@ public final class CountKnapsacks {
     private final long[] commonPrices;
     private final SizeClasses classes;
     private final BranchGains gains;
+    private final int maxGroupRowCount;
 
-    /** {@code typePrices} has the common price of each type of {@code node}. A negative one counts as 0. */
-    public CountKnapsacks(PackingNode node, long[] typePrices, WorkBudget budget) {
+    /**
+     * {@code typePrices} has the common price of each type of {@code node}. A negative one counts as 0.
+     *
+     * @param maxGroupRowCount see {@link CountTree#MAX_GROUP_ROW_COUNT}; 0 for no limit
+     */
+    public CountKnapsacks(PackingNode node, long[] typePrices, int maxGroupRowCount, WorkBudget budget) {
         this.node = node;
+        this.maxGroupRowCount = maxGroupRowCount;
         commonPrices =
                 Arrays.stream(typePrices).map(price -> Math.max(0, price)).toArray();
         // The classes take the price total for a host count.
@@ -68,7 +74,8 @@ public final class CountKnapsacks {
             double[] shares = new double[typePrices.length];
             Arrays.setAll(shares, type -> (double) typePrices[type] / HOST_DUAL_VALUE);
             prices = PriceVector.roundPrices(node, shares);
-            search = new CountSearch(new CountModel(new Knapsack(prices, order), classes.rows), gains);
+            search =
+                    new CountSearch(new CountModel(new Knapsack(prices, order), classes.rows), gains, maxGroupRowCount);
         }
 
         /** Returns the type at each position, which the caller must not modify. */
@@ -101,8 +108,6 @@ public final class CountKnapsacks {
                     bestValue = prices.computeDualValue(search.counterexample);
                 } else if (outcome == CountSearch.Outcome.BRANCHED
                         && (budget.getUsed() >= nextDoublingWork || search.depth >= CountSearch.MAX_DESCENT)) {
-                    // The query throws if the attempt was cancelled.
-                    var unused = budget.isExhausted();
                     currentMargin *= 2;
                     nextDoublingWork = budget.getUsed() + workPerMargin;
                 } else {

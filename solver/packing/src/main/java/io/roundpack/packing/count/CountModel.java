@@ -5,9 +5,7 @@ import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceVector;
 import io.roundpack.records.packing.CountRow;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The integer program of one count tree, over the positions of the certificate's order. Rows are numbered as in a proof
@@ -26,7 +24,7 @@ final class CountModel {
     final int[][] listedRowsByPosition;
 
     private final Row[] rows;
-    private final Map<Integer, Row> rowsByGroup = new HashMap<>();
+    private final RowCache rowsByGroup = new RowCache(this::createGroupRow);
 
     /** Counts the changes of the prices. */
     int priceVersion;
@@ -107,9 +105,7 @@ final class CountModel {
     }
 
     Row getRow(int rowId) {
-        return rowId < rows.length
-                ? rows[rowId]
-                : rowsByGroup.computeIfAbsent(rowId - rows.length, this::createGroupRow);
+        return rowId < rows.length ? rows[rowId] : rowsByGroup.getRow(rowId - rows.length);
     }
 
     private Row createGroupRow(int group) {

@@ -114,7 +114,7 @@ public final class CountRepair {
             argument.addPrices(prices.getPrice(type));
         }
         Arrays.stream(classes.order).forEach(argument::addOrder);
-        argument.getCountBranchingBuilder().addAllRows(classes.rows);
+        argument.getCountBranchingBuilder().addAllRows(classes.rows).setMaxGroupRowCount(CountTree.MAX_GROUP_ROW_COUNT);
         return BoundCertificate.newBuilder().setBound(bound).setPrices(argument).build();
     }
 }

@@ -57,6 +57,7 @@ final class CountSearch {
     }
 
     final CountModel model;
+    private final int maxGroupRowCount;
     private final ColumnSet allColumns;
     private final RatioTest ratioTest;
     private final ExactBound exactBound;
@@ -81,12 +82,18 @@ final class CountSearch {
     Consumer<CountProofStep> proofSink;
 
     CountSearch(CountModel model) {
-        this(model, new BranchGains(model.listedRowCount + model.size(), /* isPathLocal= */ true));
+        this(model, CountTree.MAX_GROUP_ROW_COUNT);
+    }
+
+    /** A {@code maxGroupRowCount} of 0 is no limit. */
+    CountSearch(CountModel model, int maxGroupRowCount) {
+        this(model, new BranchGains(model.listedRowCount + model.size(), /* isPathLocal= */ true), maxGroupRowCount);
     }
 
     /** {@code gains} may come from the searches of similar models. */
-    CountSearch(CountModel model, BranchGains gains) {
+    CountSearch(CountModel model, BranchGains gains, int maxGroupRowCount) {
         this.model = model;
+        this.maxGroupRowCount = maxGroupRowCount > 0 ? maxGroupRowCount : Integer.MAX_VALUE;
         allColumns = new ColumnSet(model, IntStream.range(0, model.size()).toArray());
         ratioTest = new RatioTest(model.size());
         exactBound = new ExactBound(model.size());
@@ -217,6 +224,7 @@ final class CountSearch {
     private Outcome evaluateNode(@Nullable Branching pathBranching) {
         Frame frame = getFrame(depth);
         Frame parent = getFrame(Math.max(0, depth - 1));
+        WorkBudget.checkInterrupt();
         isUnevaluated = false;
         CountProofStep.Builder step = proofSink == null ? null : CountProofStep.newBuilder();
         exactBound.step = step;
@@ -251,9 +259,14 @@ final class CountSearch {
         NodeLp.Status status = lp.solve(cutoff, MAX_ITERATION_COUNT);
         solution.size = 0;
         for (int rowCount = 0; status == NodeLp.Status.OPTIMAL && rowCount < lp.rowCount; ) {
+            WorkBudget.checkInterrupt();
             rowCount = lp.rowCount;
             solution.readFrom(lp);
             ratioTest.work += lp.columns.size() / 2 + 20L * solution.size;
+            if (lp.countGroupRows() >= maxGroupRowCount) {
+                break;
+            }
+            ratioTest.work += 20L * solution.countMemberships();
             int group = solution.findViolatedGroup(MIN_GROUP_COUNT);
             if (model.hasGroupRow(group)) {
                 lp.restrictRow(model.toGroupRowId(group), 0, 1);

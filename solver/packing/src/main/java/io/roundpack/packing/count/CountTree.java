@@ -6,6 +6,7 @@ import io.roundpack.packing.node.Pattern;
 import io.roundpack.packing.pricing.Knapsack;
 import io.roundpack.packing.pricing.PriceCertificates;
 import io.roundpack.records.packing.BoundCertificate;
+import io.roundpack.records.packing.CountBranching;
 import io.roundpack.records.packing.CountProofStep;
 import io.roundpack.search.BoundTreeResult;
 import io.roundpack.search.Step;
@@ -17,6 +18,12 @@ import java.util.function.Consumer;
 
 /** The bound tree of a price certificate with count branching, as defined in docs/count-tree.md. Not thread-safe. */
 public final class CountTree {
+    /**
+     * The most conflict groups with a row in the LP of one node. A node's work grows with the cube of its rows, and a node cannot
+     * stop at its budget. Other groups are enforced by branching. A certificate records the limit of its tree.
+     */
+    public static final int MAX_GROUP_ROW_COUNT = 128;
+
     private static final Step ROOT_STEP = new Step(0, 1, 0);
     public static final Subtree ROOT_CHILDREN = Subtree.ofNode(List.of(ROOT_STEP));
 
@@ -25,8 +32,8 @@ public final class CountTree {
     /** Builds the search tables. Keep the tree between searches: the next subtree in depth-first order reuses its ancestors. */
     public CountTree(PackingNode root, BoundCertificate certificate) {
         Knapsack knapsack = PriceCertificates.readKnapsack(root, certificate);
-        search = new CountSearch(new CountModel(
-                knapsack, certificate.getPrices().getCountBranching().getRowsList()));
+        CountBranching branching = certificate.getPrices().getCountBranching();
+        search = new CountSearch(new CountModel(knapsack, branching.getRowsList()), branching.getMaxGroupRowCount());
         search.setThreshold(knapsack.priceVector.computeThreshold(certificate.getBound()));
     }
 

@@ -47,20 +47,42 @@ final class LpSolution {
         return count;
     }
 
-    /** Returns the conflict group with the highest count above {@code minCount}, or -1. */
+    /** Returns the sum of the conflict groups of all columns. */
+    int countMemberships() {
+        int count = 0;
+        for (int index = 0; index < size; index++) {
+            count += model.getGroups(positions[index]).length;
+        }
+        return count;
+    }
+
+    /**
+     * Returns the conflict group with the highest count above {@code minCount}, or -1. Ties go to the group of the first column, and
+     * then to the lowest group.
+     */
     int findViolatedGroup(double minCount) {
+        // A group in the high half, and the index of one of its columns in the low half.
+        long[] memberships = new long[countMemberships()];
+        for (int index = 0, offset = 0; index < size; index++) {
+            for (int group : model.getGroups(positions[index])) {
+                memberships[offset++] = (long) group << 32 | index;
+            }
+        }
+        Arrays.sort(memberships);
         int bestGroup = -1;
+        int bestFirstIndex = -1;
         double bestCount = minCount;
-        for (int first = 0; first < size; first++) {
-            for (int group : model.getGroups(positions[first])) {
-                double count = values[first];
-                for (int second = first + 1; second < size; second++) {
-                    count += Arrays.binarySearch(model.getGroups(positions[second]), group) >= 0 ? values[second] : 0;
-                }
-                if (count > bestCount) {
-                    bestCount = count;
-                    bestGroup = group;
-                }
+        for (int offset = 0; offset < memberships.length; ) {
+            int group = (int) (memberships[offset] >>> 32);
+            int firstIndex = (int) memberships[offset];
+            double count = 0;
+            while (offset < memberships.length && memberships[offset] >>> 32 == group) {
+                count += values[(int) memberships[offset++]];
+            }
+            if (count > bestCount || (count == bestCount && firstIndex < bestFirstIndex)) {
+                bestGroup = group;
+                bestFirstIndex = firstIndex;
+                bestCount = count;
             }
         }
         return bestGroup;

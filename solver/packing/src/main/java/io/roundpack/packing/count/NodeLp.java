@@ -153,6 +153,14 @@ final class NodeLp {
         return row;
     }
 
+    int countGroupRows() {
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            count += rowIds[row] >= model.toGroupRowId(0) ? 1 : 0;
+        }
+        return count;
+    }
+
     private void addRow(int rowId, long lowerBound, long upperBound) {
         ensureRowCapacity(rowCount + 1);
         int added = rowCount++;

@@ -28,7 +28,8 @@ class CountKnapsacksTest {
                 .max()
                 .orElse(0);
         WorkBudget budget = new WorkBudget(Long.MAX_VALUE);
-        CountKnapsacks knapsacks = new CountKnapsacks(knapsack.node, commonPrices, budget);
+        CountKnapsacks knapsacks =
+                new CountKnapsacks(knapsack.node, commonPrices, CountTree.MAX_GROUP_ROW_COUNT, budget);
 
         assertThat(knapsacks.openTree(prices).computeUpperBound(0, MARGIN, Integer.MAX_VALUE, budget, pattern -> {
                     assertThat(knapsack.patterns).contains(pattern);

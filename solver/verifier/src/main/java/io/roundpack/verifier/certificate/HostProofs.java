@@ -35,8 +35,8 @@ public final class HostProofs {
     public static long proveClaims(Instance instance, HostClaims claims, HostTreeProducer.Factory producers) {
         int[] items = IntStream.range(0, instance.getItemCount()).toArray();
         TypeTable table = new TypeTable(instance, items);
-        HostTreeProducer producer =
-                CountClaim.callProducer(() -> producers.openLeaf(instance, Longs.toArray(claims.getItemPricesList())));
+        HostTreeProducer producer = CountClaim.callProducer(() ->
+                producers.openLeaf(instance, Longs.toArray(claims.getItemPricesList()), claims.getMaxGroupRowCount()));
         long stepCount = 0;
         for (HostClaim claim : claims.getClaimsList()) {
             long[] dualValues = Longs.toArray(claims.getNewHostDualValuesList());

@@ -12,7 +12,7 @@ public interface HostTreeProducer {
     /** Must be thread-safe. */
     @FunctionalInterface
     interface Factory {
-        HostTreeProducer openLeaf(Instance instance, long[] itemPrices);
+        HostTreeProducer openLeaf(Instance instance, long[] itemPrices, int maxGroupRowCount);
     }
 
     /** A count tree in which each item is a type. {@code stream} writes the steps of its root to a sink. */

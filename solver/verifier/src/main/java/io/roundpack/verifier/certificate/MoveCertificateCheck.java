@@ -228,6 +228,7 @@ public final class MoveCertificateCheck {
         HostClaims leaf = HostClaims.newBuilder()
                 .setLocation(location)
                 .addAllItemPrices(prices.getItemPricesList())
+                .setMaxGroupRowCount(prices.getMaxGroupRowCount())
                 .addAllNewHostDualValues(Longs.asList(newHostDualValues))
                 .build();
         Lists.partition(openClaims, CLAIMS_PER_TASK)

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MoveCertificateCheckTest {
     /** Branches on every item, so it proves exactly the true claims. */
     private static final HostTreeProducer.Factory EXHAUSTIVE_TREES =
-            (instance, itemPrices) -> (dualValues, threshold) -> new HostTreeProducer.Tree(
+            (instance, itemPrices, maxGroupRowCount) -> (dualValues, threshold) -> new HostTreeProducer.Tree(
                     IntStream.range(0, dualValues.length).boxed().toList(),
                     List.of(),
                     sink -> writeSubtree(0, dualValues.length, sink));
@@ -149,7 +149,8 @@ class MoveCertificateCheckTest {
                 TextFormat.parse(rows, CountBranching.class).getRowsList(),
                 sink -> {});
 
-        assertThatThrownBy(() -> proveClaims(FLEET, check, (instance, prices) -> (dualValues, threshold) -> tree))
+        assertThatThrownBy(() -> proveClaims(
+                        FLEET, check, (instance, prices, maxGroupRowCount) -> (dualValues, threshold) -> tree))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContainingAll("the value of a new host", message);
     }
@@ -158,10 +159,13 @@ class MoveCertificateCheckTest {
     void aProducerCannotLowerTheDualValues() throws IOException {
         MoveCertificateCheck check = parseCertificates(LEAF.replace("[2,2]", "[2,1]"));
 
-        assertThatThrownBy(() -> proveClaims(FLEET, check, (instance, prices) -> (dualValues, threshold) -> {
-                    Arrays.fill(dualValues, 0);
-                    return EXHAUSTIVE_TREES.openLeaf(instance, prices).openTree(dualValues, threshold);
-                }))
+        assertThatThrownBy(() ->
+                        proveClaims(FLEET, check, (instance, prices, maxGroupRowCount) -> (dualValues, threshold) -> {
+                            Arrays.fill(dualValues, 0);
+                            return EXHAUSTIVE_TREES
+                                    .openLeaf(instance, prices, maxGroupRowCount)
+                                    .openTree(dualValues, threshold);
+                        }))
                 .hasMessageContainingAll("the value of host 1", "refuted");
     }
 
