@@ -18,6 +18,7 @@ import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.store.RunStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -46,11 +47,14 @@ final class ClusterExecution implements Execution {
     private final RunDeadlines deadlines;
     private final StartMode mode;
     private final ClusterWarnings warnings;
+    private final ClusterCancellation cancellation;
     private final CountDownLatch roundRequested = new CountDownLatch(1);
     private volatile boolean cancelRequested;
     private volatile boolean closed;
     private volatile Deadline responseDeadline = Deadline.after(0, TimeUnit.SECONDS);
     private volatile boolean submitted;
+    /** Whether another command has moved the run's deadline beyond that of this command's result. */
+    private volatile boolean extended;
 
     enum StartMode {
         CREATE,
@@ -73,6 +77,7 @@ final class ClusterExecution implements Execution {
         this.deadlines = deadlines;
         this.mode = mode;
         this.warnings = warnings;
+        cancellation = new ClusterCancellation(client, runId);
     }
 
     /** Returns when a cluster that is called now, and has not responded, counts as unreachable. */
@@ -110,16 +115,21 @@ final class ClusterExecution implements Execution {
     }
 
     private Stop followRun(RunFollower follower) throws IOException {
+        List<Long> resumeIds = null;
         while (true) {
             try {
                 submitOnce();
-                if (cancelRequested) {
-                    client.cancelRun(runId);
-                }
                 RunStatus status = follower.copyNewCommits();
                 if (status.hasStop()) {
                     Stop stop = Stop.fromStatus(status);
                     return cancelRequested && stop.isRemoteCancellation() ? new Stop(StopReason.CANCELLED) : stop;
+                }
+                if (!status.getResumeIdsList().equals(resumeIds)) {
+                    resumeIds = status.getResumeIdsList();
+                    extended = !resumeIds.isEmpty()
+                            && !submission.isOwnResume(resumeIds.get(resumeIds.size() - 1))
+                            && status.getRemainingMillis()
+                                    > Math.max(0, deadlines.result().timeRemaining(MILLISECONDS));
                 }
                 responseDeadline = Deadline.after(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
                 warnings.reportStatus(status);
@@ -167,28 +177,19 @@ final class ClusterExecution implements Execution {
                             ? createProbeDeadline()
                             : createProbeDeadline().minimum(deadlines.search()));
         }
-        try {
-            submission.submitRun(deadlines.search());
-            if (mode != StartMode.CREATE) {
-                client.resumeRun(
-                        runId,
-                        mode == StartMode.RESUME_WITH_NEW_DEADLINE ? deadlines.search() : null,
-                        RunFiles.getLimits(submission.freezeRunFile()));
-            }
-        } catch (IOException e) {
-            if (!RunDeletedException.isRunMissing(e)) {
-                throw e;
-            }
-            // The cluster's tombstone expires.
-            submission.recordSubmission();
-            throw new RunDeletedException(runId, e);
-        }
+        submission.submitRun(deadlines.search());
         submitted = true;
+        if (cancelRequested) {
+            cancellation.startCancellation();
+        }
     }
 
     @Override
     public void cancelSearch() {
         cancelRequested = true;
+        if (submitted) {
+            cancellation.startCancellation();
+        }
     }
 
     @Override
@@ -198,8 +199,15 @@ final class ClusterExecution implements Execution {
 
     @Override
     public Stop explainTimeout(StopReason expectedReason) {
-        if (expectedReason == StopReason.DETACHED ? !submitted : responseDeadline.isExpired()) {
+        boolean responded = switch (expectedReason) {
+            case DETACHED -> submitted;
+            case CANCELLED -> cancellation.isAcknowledged();
+            default -> !responseDeadline.isExpired();
+        };
+        if (!responded) {
             return new Stop(StopReason.CLUSTER_UNREACHABLE, warnings.describeOutage());
+        } else if (expectedReason == StopReason.DEADLINE && extended) {
+            return new Stop(StopReason.DETACHED);
         }
         String diskProblem = warnings.getDiskProblem();
         return expectedReason == StopReason.DEADLINE && !diskProblem.isEmpty()

@@ -6,6 +6,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
+import io.roundpack.service.proto.RunMetadata;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ final class ClusterSubmission {
     private final Backend.Cluster cluster;
     private final ClusterClient client;
     private final OutputDirectory directory;
-    private final boolean isResumed;
+    /** Present if the run was opened. */
+    private final @Nullable ClusterResumption resumption;
 
     /** Present while run.pb is provisional. Guarded by this, which is never held across a call to the cluster. */
     private @Nullable NewRun unconfiguredRun;
@@ -29,7 +31,7 @@ final class ClusterSubmission {
         this.cluster = (Backend.Cluster) setup.backend();
         this.client = client;
         this.directory = setup.directory();
-        this.isResumed = setup.mode() != StartMode.CREATE;
+        this.resumption = setup.mode() == StartMode.CREATE ? null : new ClusterResumption(client, directory);
         this.unconfiguredRun = setup.unconfiguredRun();
     }
 
@@ -45,25 +47,41 @@ final class ClusterSubmission {
     }
 
     /**
-     * Submits the run unless an earlier command has.
+     * Submits the run unless an earlier command has, and resumes it if it was opened.
      *
      * @throws ClusterUnreachableException if the call must be repeated
+     * @throws RunDeletedException if the cluster once had the run
      */
     void submitRun(Deadline searchDeadline) throws IOException {
         configureRun(searchDeadline);
-        // A client computes no round after round 0, and releases before 0.3.0 wrote no marker.
-        if (isResumed
-                && (OutputDirectory.wasSubmitted(directory.getPath())
-                        || directory.getStore().countCommits() > 1)) {
-            return;
-        }
         RunFile runFile = freezeRunFile();
-        client.submitRun(runFile.getDefinition(), searchDeadline, RunFiles.getLimits(runFile));
-        recordSubmission();
+        try {
+            // A client computes no round after round 0, and releases before 0.3.0 wrote no marker.
+            if (resumption == null
+                    || !(OutputDirectory.wasSubmitted(directory.getPath())
+                            || directory.getStore().countCommits() > 1)) {
+                RunMetadata.Builder limits = RunFiles.getLimits(runFile).toBuilder();
+                if (resumption != null) {
+                    limits.addResumeIds(resumption.getResumeId());
+                }
+                client.submitRun(runFile.getDefinition(), searchDeadline, limits.build());
+                OutputDirectory.recordSubmission(directory.getPath());
+            }
+            if (resumption != null) {
+                resumption.resumeRun(searchDeadline);
+            }
+        } catch (IOException e) {
+            if (!RunDeletedException.isRunMissing(e)) {
+                throw e;
+            }
+            // The cluster's tombstone expires.
+            OutputDirectory.recordSubmission(directory.getPath());
+            throw new RunDeletedException(runFile.getDefinition().getRunId(), e);
+        }
     }
 
-    void recordSubmission() throws IOException {
-        OutputDirectory.recordSubmission(directory.getPath());
+    boolean isOwnResume(long resumeId) {
+        return resumption != null && resumption.getResumeId() == resumeId;
     }
 
     private void configureRun(Deadline searchDeadline) throws IOException {

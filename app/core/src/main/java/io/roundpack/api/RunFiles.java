@@ -4,16 +4,16 @@ import com.google.protobuf.ByteString;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.MigrationRecords;
-import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
+import io.roundpack.output.ClaimLimits;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.records.packing.SolverParameters;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
-import io.roundpack.verifier.output.ArithmeticBound;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -44,14 +44,13 @@ final class RunFiles {
 
     static RunDefinition createDefinition(
             String runId, Workload workload, SolveOptions options, int workerCount, Duration launchCost) {
-        ByteString problem =
+        ProblemRecord problem =
                 MigrationRecords.createProblemRecord(
                                 workload, options.moveLimits, options.maxHosts, options.sharesLimits)
                         .toBuilder()
                         .setHeuristicsDisabled(options.heuristicsDisabled)
                         .setParameters(createParameters(options))
-                        .build()
-                        .toByteString();
+                        .build();
         PlanningOptions planning = options.planningOverride.apply(PlanningOptions.forLaunchCost(launchCost));
         if (options.maxHosts.isPresent() && !options.sharesLimits) {
             planning = planning.withObjectiveTarget(
@@ -59,14 +58,10 @@ final class RunFiles {
         }
         RunDefinition.Builder definition = RunDefinition.newBuilder();
         options.maxGap.ifPresent(definition::setMaxGap);
-        definition.setMovesLimited(
-                workload.hasCurrentHosts() && options.moveLimits.maxMoves().isPresent());
-        if (ExactDemands.isRounded(workload)) {
-            definition.setBoundLimit(ArithmeticBound.computeBound(workload));
-        }
-        return definition
+        return ClaimLimits.setFields(definition, problem, workload)
                 .setRunId(runId)
-                .setSpec(new RunOptions(problem, options.seed, workerCount, planning).toSpec(TaskCode.getVersion()))
+                .setSpec(new RunOptions(problem.toByteString(), options.seed, workerCount, planning)
+                        .toSpec(TaskCode.getVersion()))
                 .setAttachment(ByteString.copyFrom(InstanceJson.formatWorkload(workload)))
                 .build();
     }

@@ -1,5 +1,7 @@
 package io.roundpack.api;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
@@ -11,15 +13,20 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.output.proto.SettingsChange;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
 import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A created or opened run before its search. Whoever receives it closes {@code client} and {@code directory}.
@@ -37,6 +44,7 @@ record RunSetup(
         @Nullable ClusterClient client,
         OutputDirectory directory,
         @Nullable NewRun unconfiguredRun) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RunSetup.class);
 
     /** Implements {@link Run#create}. */
     static RunSetup createRun(Workload workload, Path outputDirectory, SolveOptions options) throws IOException {
@@ -90,29 +98,66 @@ record RunSetup(
                     + " resumed on one.");
         }
         RunFile.Builder builder = backend.writeSettings(status.runFile().toBuilder());
-        deadlineMillis.ifPresent(builder::setDeadlineUnixMillis);
-        if (status.stop().map(Stop::reason).equals(Optional.of(StopReason.MAX_ROUNDS))) {
-            builder.setMaxRound(Integer.MAX_VALUE);
-        }
-        if (status.stop().map(Stop::reason).equals(Optional.of(StopReason.MAX_WORKER_SECONDS))) {
-            builder.clearMaxWorkerSeconds();
-        }
-        options.maxRounds.ifPresent(builder::setMaxRound);
-        options.maxWorkerSeconds.ifPresent(builder::setMaxWorkerSeconds);
         options.maxGap.ifPresent(builder::setMaxGap);
-        RunFile runFile = builder.build();
-        StartMode mode = deadlineMillis.isPresent() ? StartMode.RESUME_WITH_NEW_DEADLINE : StartMode.RESUME;
-        return createWithClient(
-                backend,
-                client -> new RunSetup(
-                        parseWorkload(definition),
-                        runFile,
-                        backend,
-                        mode,
-                        startNanos,
-                        client,
-                        OutputDirectory.openRun(outputDirectory, runFile),
-                        null));
+        SettingsChange change = SettingsChanges.createChange(status, options, deadlineMillis);
+        if (builder.getUnsentChangesCount() > 0 || !change.equals(SettingsChange.getDefaultInstance())) {
+            builder.addUnsentChanges(change.toBuilder().setResumeId(ClusterResumption.createResumeId()));
+        }
+        List<SettingsChange> changes = builder.getUnsentChangesList();
+        SettingsChanges.applyChanges(builder, RunFiles.getLimits(status.runFile()), changes);
+        StartMode mode =
+                SettingsChanges.changesDeadline(changes) ? StartMode.RESUME_WITH_NEW_DEADLINE : StartMode.RESUME;
+        return createWithClient(backend, client -> {
+            Workload workload = parseWorkload(definition);
+            if (client == null) {
+                builder.clearUnsentChanges();
+            } else if (mode == StartMode.RESUME
+                    && status.stop().filter(RunSetup::isFinal).isEmpty()) {
+                adoptLaterDeadline(builder, client, workload, Duration.ofNanos(System.nanoTime() - startNanos));
+            }
+            RunFile runFile = builder.build();
+            return new RunSetup(
+                    workload,
+                    runFile,
+                    backend,
+                    mode,
+                    startNanos,
+                    client,
+                    OutputDirectory.openRun(outputDirectory, runFile),
+                    null);
+        });
+    }
+
+    private static boolean isFinal(Stop stop) {
+        return stop.reason() == StopReason.OPTIMAL
+                || stop.reason() == StopReason.TARGET_DECIDED
+                || stop.reason() == StopReason.MAX_MOVES;
+    }
+
+    /** A resume in another directory of the run may have extended it. Keeps the deadline if the cluster does not respond. */
+    private static void adoptLaterDeadline(
+            RunFile.Builder runFile, ClusterClient client, Workload workload, Duration startUpTime) {
+        Deadline cutoff = RunDeadlines.create(runFile.getDeadlineUnixMillis(), workload, startUpTime)
+                .cutoff();
+        Deadline timeout = ClusterExecution.createProbeDeadline();
+        long nowMillis = System.currentTimeMillis();
+        try {
+            RunStatus status = client.getRunStatus(
+                    runFile.getDefinition().getRunId(),
+                    nowMillis > runFile.getDeadlineUnixMillis()
+                            ? timeout
+                            : timeout.minimum(ClusterExecution.selectFallbackTime(cutoff)));
+            long searchEndMillis = nowMillis + status.getRemainingMillis();
+            if (searchEndMillis > runFile.getDeadlineUnixMillis()) {
+                RunDeadlines deadlines = RunDeadlines.create(searchEndMillis, workload, startUpTime);
+                runFile.setDeadlineUnixMillis(searchEndMillis
+                        + deadlines.result().timeRemaining(MILLISECONDS)
+                        - deadlines.search().timeRemaining(MILLISECONDS));
+            }
+        } catch (IOException e) {
+            // The execution repeats the call, and reports its failure.
+            LOGGER.debug("Cannot read the deadline of the run", e);
+        }
     }
 
     RunDeadlines createDeadlines() {

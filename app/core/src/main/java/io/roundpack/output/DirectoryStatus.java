@@ -6,6 +6,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.verifier.output.ArithmeticBound;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,22 +36,16 @@ public record DirectoryStatus(
         boolean locked = DirectoryLock.isLocked(directory);
         Optional<RoundReport> lastRound = StoredRounds.readLastRound(directory);
         Optional<ResultRecord> stored = locked ? Optional.empty() : StoredResult.readRecord(directory, lastRound);
+        RunDefinition definition = ClaimLimits.completeDefinition(runFile.getDefinition());
         return new DirectoryStatus(
                 runFile,
                 locked,
                 lastRound,
                 stored.map(ResultRecord::getHostCount)
-                        .or(() -> lastRound.flatMap(round ->
-                                findHostCount(round, runFile.getDefinition().getMovesLimited()))),
+                        .or(() -> lastRound.flatMap(round -> ClaimLimits.findHostCount(
+                                round, definition.getMovesLimited(), definition.getSharesLimits()))),
                 stored.flatMap(StoredResult::findBound).or(() -> lastRound.map(round -> limitBound(runFile, round))),
                 stored.map(StoredResult::getStop));
-    }
-
-    /** Returns the hosts of the plan of {@code round}. Under a limit on moves, the incumbent need not be reachable. */
-    public static Optional<Integer> findHostCount(RoundReport round, boolean movesLimited) {
-        return movesLimited && round.refinement().getDeliveredObjective() == 0
-                ? Optional.empty()
-                : Optional.of(round.getDeliveredObjective());
     }
 
     private static CheckedBound limitBound(RunFile runFile, RoundReport round) {

@@ -1,9 +1,13 @@
 package io.roundpack.cli.run;
 
 import io.roundpack.model.files.FleetFiles;
+import io.roundpack.model.files.FleetIndex;
+import io.roundpack.output.ClaimLimits;
 import io.roundpack.output.OutputDirectory;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +22,25 @@ final class FleetStatus {
     private static final List<String> COMMANDS = List.of("status", "fetch", "resume", "verify");
 
     private FleetStatus() {}
+
+    /** Until the totals are written, the runs' results need not be the selection for the limits on them. */
+    static List<RunState> limitClaims(Path directory, FleetIndex index, List<RunState> runs) throws IOException {
+        if (Files.exists(directory.resolve(FleetFiles.RESULT_FILE_NAME))) {
+            return runs;
+        }
+        List<RunState> limited = new ArrayList<>();
+        for (Path runDirectory : index.listRunDirectories(directory)) {
+            RunState run = runs.get(limited.size());
+            boolean sharesLimits = ClaimLimits.completeDefinition(
+                            OutputDirectory.readRunFile(runDirectory).getDefinition())
+                    .getSharesLimits();
+            limited.add(new RunState(
+                    sharesLimits ? run.summary().withoutPlan() : run.summary(),
+                    // The command that solved the clusters may have ended before it wrote the totals.
+                    run.nextCommand().get(0).equals("verify") ? List.of("resume") : run.nextCommand()));
+        }
+        return limited;
+    }
 
     /** Returns the fields of a single run's status, without those that identify a run or a round. */
     static Map<String, Object> combineStates(Path directory, List<RunState> runs) {
@@ -35,6 +58,9 @@ final class FleetStatus {
                     "proof_check",
                     runFields.stream().allMatch(run -> "passed".equals(run.get("proof_check"))) ? "passed" : "owed");
         }
+        if (!fields.containsKey("hosts") && runFields.stream().allMatch(run -> run.containsKey("lower_bound"))) {
+            fields.put("lower_bound", sumField(runFields, "lower_bound"));
+        }
         fields.put(
                 "log_path",
                 OutputDirectory.getLogFile(directory).toAbsolutePath().toString());
@@ -42,10 +68,7 @@ final class FleetStatus {
                 .map(RunState::nextCommand)
                 .min(Comparator.comparingInt(words -> COMMANDS.indexOf(words.get(0))))
                 .orElseThrow();
-        // The command that solved the clusters may have ended before it wrote the totals.
-        boolean lacksTotals =
-                command.get(0).equals("verify") && Files.notExists(directory.resolve(FleetFiles.RESULT_FILE_NAME));
-        fields.put("next_command", StopText.formatCommand(lacksTotals ? List.of("resume") : command, directory));
+        fields.put("next_command", StopText.formatCommand(command, directory));
         return fields;
     }
 

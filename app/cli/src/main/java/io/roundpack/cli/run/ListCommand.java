@@ -1,6 +1,5 @@
 package io.roundpack.cli.run;
 
-import com.google.common.collect.Lists;
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
 import io.roundpack.output.Json;
@@ -33,8 +32,10 @@ public final class ListCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (ClusterClient client = clusterOptions.getCluster().openClient()) {
             List<RunStatus> statuses = client.listRuns();
-            List<Map<String, Object>> runs = Lists.transform(
-                    statuses, status -> RunSummary.fromCluster(status).toFields());
+            ClusterSummaries summaries = new ClusterSummaries(client);
+            List<Map<String, Object>> runs = statuses.stream()
+                    .map(status -> summaries.summarizeRun(status).toFields())
+                    .toList();
             if (json) {
                 Console.printText(Json.formatDocument(runs));
             } else {

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
+import io.roundpack.output.ClaimLimits;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Stop;
 import io.roundpack.output.StoredProof;
@@ -61,14 +62,14 @@ record RunSummary(
         Optional<RoundReport> lastRound = status.hasLastManifest()
                 ? Optional.of(RoundReport.fromManifest(status.getLastManifest()))
                 : Optional.empty();
-        Optional<Integer> hostCount =
-                lastRound.flatMap(round -> DirectoryStatus.findHostCount(round, status.getMovesLimited()));
+        Optional<Integer> hostCount = lastRound.flatMap(
+                round -> ClaimLimits.findHostCount(round, status.getMovesLimited(), status.getSharesLimits()));
         Optional<CheckedBound> bound = lastRound.map(round -> CheckedBound.createUnchecked(
                 status.hasBoundLimit() ? Math.min(round.lowerBound(), status.getBoundLimit()) : round.lowerBound()));
         if (lastRound.isPresent()) {
             stop = stop.map(value -> value.limitClaim(
                     lastRound.get(),
-                    hostCount.orElse(Integer.MAX_VALUE),
+                    hostCount.orElse(lastRound.get().incumbentObjective()),
                     bound.orElseThrow().hostCount()));
         }
         return new RunSummary(
@@ -88,9 +89,40 @@ record RunSummary(
 
     /** Takes the hosts and the bound from {@code local} if that has a result of the same round. */
     RunSummary withResult(RunSummary local) {
-        return local.stop.isPresent() && local.lastRound.equals(lastRound)
-                ? new RunSummary(runId, active, stop, cause, lastRound, local.hostCount, local.bound, remainingMillis)
+        if (local.stop.isEmpty() || local.lastRound.isEmpty() || !local.lastRound.equals(lastRound)) {
+            return this;
+        }
+        Optional<Stop> limited = stop.map(value -> value.limitClaim(
+                lastRound.orElseThrow(),
+                local.hostCount.orElseThrow(),
+                local.bound.orElseThrow().hostCount()));
+        return new RunSummary(
+                runId,
+                active,
+                limited,
+                limited.equals(stop) ? cause : StopText.explainStop(limited.orElseThrow()),
+                lastRound,
+                local.hostCount,
+                local.bound,
+                remainingMillis);
+    }
+
+    /** Takes round 0 from {@code local}, if a client has computed it for a run that has no round on its cluster. */
+    RunSummary withInitialRound(RunSummary local) {
+        return local.lastRound.filter(round -> round.round() == 0).isPresent()
+                ? new RunSummary(
+                        runId, active, stop, cause, local.lastRound, local.hostCount, local.bound, remainingMillis)
                 : this;
+    }
+
+    RunSummary withoutPlan() {
+        return new RunSummary(runId, active, stop, cause, lastRound, Optional.empty(), bound, remainingMillis);
+    }
+
+    private static boolean describesPlan(Stop stop) {
+        return stop.reason() == StopReason.OPTIMAL
+                || stop.reason() == StopReason.TARGET_DECIDED
+                || stop.reason() == StopReason.MAX_MOVES;
     }
 
     String getState() {
@@ -111,8 +143,12 @@ record RunSummary(
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("run_id", runId);
         fields.put("state", getState());
-        stop.ifPresent(value -> fields.put("stop_reason", value.formatReason()));
-        fields.put("cause", cause);
+        if (hostCount.isEmpty() && stop.filter(RunSummary::describesPlan).isPresent()) {
+            fields.put("cause", "The search has ended. The plan is selected when the result is written.");
+        } else {
+            stop.ifPresent(value -> fields.put("stop_reason", value.formatReason()));
+            fields.put("cause", cause);
+        }
         lastRound.ifPresent(round -> {
             int lowerBound = bound.orElseThrow().hostCount();
             hostCount.ifPresent(count -> {

@@ -14,6 +14,7 @@ import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -66,7 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     private void printFleet(Path directory) throws IOException {
         FleetIndex index = FleetIndex.readIndex(directory);
-        List<RunState> states = readStates(run.listRuns());
+        List<RunState> states = FleetStatus.limitClaims(directory, index, readStates(run.listRuns()));
         List<Map<String, Object>> clusters = new ArrayList<>();
         for (RunState state : states) {
             Map<String, Object> cluster = new LinkedHashMap<>();
@@ -125,8 +127,8 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     private Map<String, Object> describeClusterRun() throws IOException {
-        Map<String, Object> fields =
-                readClusterSummary(run, ClusterClient.DEFAULT_TIMEOUT).toFields();
+        Map<String, Object> fields = readClusterSummary(run, ClusterClient.DEFAULT_TIMEOUT, Optional.empty())
+                .toFields();
         String runId = run.getRunId();
         fields.put(
                 "next_command",
@@ -161,11 +163,7 @@ public final class StatusCommand implements Callable<Integer> {
                 local.stop().filter(stop -> StopText.isFinal(stop.reason())).isPresent();
         if (status.runFile().hasCluster() && !isFinal && !isRejected) {
             try {
-                RunSummary remote = readClusterSummary(run, Timeouts.addStartUpTime(CLUSTER_TIMEOUT));
-                // An attached client mirrors the rounds, but only the cluster knows why the run waits.
-                summary = !status.locked()
-                        ? remote.withResult(local)
-                        : remote.active() ? local.withCause(remote.cause()) : local;
+                summary = readClusterSummary(run, Timeouts.addStartUpTime(CLUSTER_TIMEOUT), Optional.of(local));
             } catch (IOException e) {
                 if (RunDeletedException.isRunMissing(e)
                         && !status.locked()
@@ -179,23 +177,31 @@ public final class StatusCommand implements Callable<Integer> {
                         "This is the state of the output directory, not of the cluster. " + e.getMessage());
             }
         }
-        boolean needsFetch = !summary.active()
-                && !(summary.stop().map(Stop::reason).equals(local.stop().map(Stop::reason))
-                        && summary.lastRound().equals(local.lastRound()));
+        Optional<StopReason> stopReason = summary.stop().map(Stop::reason);
+        // A failure replaces no result of the same round.
+        boolean hasResult = summary.lastRound().equals(local.lastRound())
+                && (stopReason.equals(local.stop().map(Stop::reason))
+                        || (local.stop().isPresent() && stopReason.equals(Optional.of(StopReason.FAILED))));
+        boolean needsFetch = !summary.active() && !hasResult;
         if (status.locked() || needsFetch) {
-            return new RunState(summary, List.of(needsFetch ? "fetch" : "status"));
+            return new RunState(summary, List.of(status.locked() ? "status" : "fetch"));
         }
         if (summary.lastRound().isEmpty() && status.lastRound().isPresent()) {
             // The audit rejected the ledger, so the run cannot be resumed.
             return new RunState(summary, List.of("verify"));
         }
-        StopReason reason = summary.stop().map(Stop::reason).orElse(StopReason.DETACHED);
+        StopReason reason = stopReason.orElse(StopReason.DETACHED);
         return new RunState(summary, StopText.selectCommand(reason, summary.remainingMillis() <= 0));
     }
 
-    private static RunSummary readClusterSummary(RunArgument run, Duration timeout) throws IOException {
+    /** The cluster decides the state. {@code local} adds what only a client knows of the same round. */
+    private static RunSummary readClusterSummary(RunArgument run, Duration timeout, Optional<RunSummary> local)
+            throws IOException {
         try (ClusterClient client = run.getCluster().openClient(timeout)) {
-            return RunSummary.fromCluster(client.getRunStatus(run.getRunId()));
+            RunStatus status = client.getRunStatus(run.getRunId());
+            RunSummary remote = new ClusterSummaries(client).summarizeRun(status);
+            return local.map(status.getCommitCount() == 0 ? remote::withInitialRound : remote::withResult)
+                    .orElse(remote);
         }
     }
 }

@@ -30,9 +30,13 @@ class RunSummaryTest {
     @Test
     void underAMoveLimitTheHostsAreUnknownUntilAPlanIsSelected() {
         assertThat(RunSummary.fromCluster(status.setMovesLimited(true).build()).toFields())
-                .containsAllEntriesOf(Map.of("lower_bound", 8, "stop_reason", "max_moves"))
-                .doesNotContainKeys("status", "hosts", "gap");
+                .containsAllEntriesOf(Map.of("lower_bound", 8, "state", "finished"))
+                .doesNotContainKeys("status", "hosts", "gap", "stop_reason");
         status.getLastManifestBuilder().getRefinementBuilder().setDeliveredObjective(8);
+        assertThat(RunSummary.fromCluster(status.build()).toFields())
+                .as("while the client's own search may find another plan")
+                .doesNotContainKeys("status", "hosts", "gap", "stop_reason");
+        status.getLastManifestBuilder().getRefinementBuilder().setCompletedRoundCount(1);
         assertThat(RunSummary.fromCluster(status.build()).toFields())
                 .containsAllEntriesOf(Map.of("status", "optimal", "hosts", 8, "stop_reason", "optimal"));
     }

@@ -184,7 +184,11 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     public RunStatus getRunStatus(String runId) throws IOException {
-        return callLeader(stub -> stub.getRunStatus(createRequest(runId)));
+        return getRunStatus(runId, createDeadline());
+    }
+
+    public RunStatus getRunStatus(String runId, Deadline deadline) throws IOException {
+        return callLeader(deadline, stub -> stub.getRunStatus(createRequest(runId)));
     }
 
     public RunDefinition getRunDefinition(String runId) throws IOException {

@@ -172,6 +172,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                     request.hasRemainingMillis() ? Optional.of(getRemainingTime(deadline)) : Optional.empty(),
                     ResumeRules.applyRequest(request, run, metadata).toByteString());
             getDrivers().addRun(reopened, /* suspected= */ false);
+            watches.signalStatusChange(run.runId());
         }
     }
 

@@ -1,0 +1,65 @@
+package io.roundpack.api;
+
+import io.roundpack.engine.StopReason;
+import io.roundpack.output.DirectoryStatus;
+import io.roundpack.output.Stop;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.output.proto.SettingsChange;
+import io.roundpack.service.proto.RunMetadata;
+import java.util.List;
+import java.util.Optional;
+
+/** Derives and applies what a resume changes of a run's deadline and limits. */
+final class SettingsChanges {
+    private SettingsChanges() {}
+
+    /** Returns a change without a resume id. It is the default instance if the resume changes nothing. */
+    static SettingsChange createChange(
+            DirectoryStatus status, SolveOptions options, Optional<Long> deadlineUnixMillis) {
+        SettingsChange.Builder change = SettingsChange.newBuilder();
+        RunFile stored = status.runFile();
+        StopReason reason = status.stop().map(Stop::reason).orElse(null);
+        // A resume that was killed before it wrote a result may have raised the limit.
+        if (reason == StopReason.MAX_ROUNDS && status.lastRound().orElseThrow().round() >= stored.getMaxRound()) {
+            change.setReachedMaxRound(stored.getMaxRound());
+        }
+        if (reason == StopReason.MAX_WORKER_SECONDS) {
+            change.setReachedMaxWorkerSeconds(stored.getMaxWorkerSeconds());
+        }
+        deadlineUnixMillis.ifPresent(change::setDeadlineUnixMillis);
+        options.maxRounds.ifPresent(change::setMaxRound);
+        options.maxWorkerSeconds.ifPresent(change::setMaxWorkerSeconds);
+        return change.build();
+    }
+
+    static RunMetadata applyChanges(RunMetadata limits, List<SettingsChange> changes) {
+        RunMetadata.Builder changed = limits.toBuilder();
+        for (SettingsChange change : changes) {
+            if (change.hasMaxRound()) {
+                changed.setMaxRound(change.getMaxRound());
+            } else if (change.hasReachedMaxRound() && change.getReachedMaxRound() == changed.getMaxRound()) {
+                changed.setMaxRound(Integer.MAX_VALUE);
+            }
+            if (change.hasMaxWorkerSeconds()) {
+                changed.setMaxWorkerSeconds(change.getMaxWorkerSeconds());
+            } else if (change.hasReachedMaxWorkerSeconds()
+                    && change.getReachedMaxWorkerSeconds() == changed.getMaxWorkerSeconds()) {
+                changed.clearMaxWorkerSeconds();
+            }
+        }
+        return changed.build();
+    }
+
+    /** Sets the limits of {@code runFile} to {@code limits} after {@code changes}, and its deadline to their last one. */
+    static RunFile.Builder applyChanges(RunFile.Builder runFile, RunMetadata limits, List<SettingsChange> changes) {
+        RunMetadata changed = applyChanges(limits, changes);
+        changes.stream()
+                .filter(SettingsChange::hasDeadlineUnixMillis)
+                .forEachOrdered(change -> runFile.setDeadlineUnixMillis(change.getDeadlineUnixMillis()));
+        return runFile.setMaxRound(changed.getMaxRound()).setMaxWorkerSeconds(changed.getMaxWorkerSeconds());
+    }
+
+    static boolean changesDeadline(List<SettingsChange> changes) {
+        return changes.stream().anyMatch(SettingsChange::hasDeadlineUnixMillis);
+    }
+}

@@ -1,0 +1,218 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Deadline;
+import io.roundpack.api.Run;
+import io.roundpack.api.RunDeletedException;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.RunDefinition;
+import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.system.harness.RunServiceProxy;
+import io.roundpack.system.harness.TestInstance;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the requests of an output directory change of a run that other clients change too. */
+class ClusterResumeTest extends InProcessMasterTestBase {
+    private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+    @AutoClose
+    private RunServiceProxy proxy;
+
+    @BeforeEach
+    void startProxy() throws IOException {
+        proxy = new RunServiceProxy(cluster.getBackend());
+    }
+
+    @Test
+    void aResumeWhoseResponseIsLostUndoesNoLaterCancellation() throws Exception {
+        String runId = submitRun(new SolveOptions());
+        client.cancelRun(runId);
+        proxy.loseNextResponse("ResumeRun", () -> client.cancelRun(runId));
+
+        resumeAndDetach(new SolveOptions());
+
+        assertThat(client.getRunStatus(runId).hasStop()).isTrue();
+    }
+
+    @Test
+    void aResumeThatSubmitsTheRunUndoesNoLaterCancellation() throws Exception {
+        String runId;
+        try (Run run = createRun(new SolveOptions())) {
+            runId = run.getId();
+        }
+        proxy.loseNextResponse("SubmitRun", () -> client.cancelRun(runId));
+
+        resumeAndDetach(new SolveOptions());
+
+        assertThat(client.getRunStatus(runId).hasStop()).isTrue();
+    }
+
+    @Test
+    void aResumeKeepsTheLimitsAndTheDeadlineThatAnotherClientHasSet() throws Exception {
+        String runId = submitRun(new SolveOptions().setMaxRounds(0));
+        waitForStop(runId);
+        var unused = Run.fetch(proxy.getBackend(), runId, output.directory());
+        client.resumeRun(runId, Deadline.after(3, TimeUnit.HOURS), createLimits(7, 90_000));
+
+        resumeAndDetach(new SolveOptions());
+
+        assertThat(client.getRunStatus(runId).getMaxRound()).isEqualTo(7);
+        assertThat(client.getRunStatus(runId).getMaxWorkerSeconds()).isEqualTo(90_000);
+        assertThat(OutputDirectory.readRunFile(output.directory()).getDeadlineUnixMillis())
+                .isGreaterThan(System.currentTimeMillis() + 2 * HOUR_MILLIS);
+    }
+
+    @Test
+    void aResumeRemovesTheLimitAtWhichItsResultHasStopped() throws Exception {
+        String runId = submitRun(new SolveOptions().setMaxRounds(0));
+        waitForStop(runId);
+        var unused = Run.fetch(proxy.getBackend(), runId, output.directory());
+
+        resumeAndDetach(new SolveOptions());
+
+        assertThat(client.getRunStatus(runId).getMaxRound()).isEqualTo(Integer.MAX_VALUE);
+    }
+
+    @Test
+    void theNextResumeSendsTheChangesOfOneThatEndedWithoutACall() throws Exception {
+        String runId = submitRun(new SolveOptions().setMaxRounds(0));
+        waitForStop(runId);
+        var unused = Run.fetch(proxy.getBackend(), runId, output.directory());
+        Run.open(
+                        output.directory(),
+                        new SolveOptions().setDeadline(Duration.ofHours(3)).setMaxRounds(7))
+                .close();
+
+        resumeAndDetach(new SolveOptions());
+
+        assertThat(client.getRunStatus(runId).getRemainingMillis()).isGreaterThan(2 * HOUR_MILLIS);
+        assertThat(client.getRunStatus(runId).getMaxRound()).isEqualTo(7);
+    }
+
+    @Test
+    void theNextResumeRepeatsNoChangeThatTheClusterHasApplied() throws Exception {
+        String runId = submitRun(new SolveOptions());
+        Path runFile = output.directory().resolve("run.pb");
+        byte[] unacknowledged;
+        try (Run run = Run.open(output.directory(), new SolveOptions().setMaxRounds(7))) {
+            unacknowledged = Files.readAllBytes(runFile);
+            run.submit();
+        }
+        assertThat(client.getRunStatus(runId).getMaxRound()).isEqualTo(7);
+        Files.write(runFile, unacknowledged);
+        client.resumeRun(runId, null, createLimits(9, 0));
+
+        resumeAndDetach(new SolveOptions());
+
+        assertThat(client.getRunStatus(runId).getMaxRound()).isEqualTo(9);
+    }
+
+    @Test
+    void submitResumesAnOpenedRunAndRefusesADeletedOne() throws Exception {
+        String runId = submitRun(new SolveOptions());
+        client.cancelRun(runId);
+
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            run.submit();
+        }
+
+        assertThat(client.getRunStatus(runId).hasStop()).isFalse();
+        client.cancelRun(runId);
+        client.deleteRun(runId);
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            assertThatThrownBy(run::submit).isInstanceOf(RunDeletedException.class);
+        }
+    }
+
+    @Test
+    void aResumeDoesNotRestartAnOptimalRun() throws Exception {
+        Path input = Files.writeString(harness.resolvePath("two.vbp"), "1\n10\n1\n6 2\n");
+        try (Run run = createRun(input, new SolveOptions())) {
+            run.submit();
+            waitForStop(run.getId());
+        }
+
+        try (Run run = Run.open(output.directory(), new SolveOptions().setDeadline(Duration.ofHours(2)))) {
+            assertThat(run.solve(round -> {}).isOptimal()).isTrue();
+        }
+
+        assertThat(registry.get("roundpack.driver.starts").counter().count()).isOne();
+    }
+
+    @Test
+    void aDelayedRequestDoesNotMoveItsDeadline() throws Exception {
+        createRun(new SolveOptions()).close();
+        RunDefinition definition =
+                OutputDirectory.readRunFile(output.directory()).getDefinition();
+        proxy.setRequestHook("SubmitRun", () -> Thread.sleep(2000));
+        proxy.setRequestHook("ResumeRun", () -> Thread.sleep(2000));
+
+        try (ClusterClient delayed = proxy.getBackend().openClient()) {
+            delayed.submitRun(definition, Deadline.after(1, TimeUnit.HOURS), createLimits(1, 0));
+            assertThat(client.getRunStatus(definition.getRunId()).getRemainingMillis())
+                    .isBetween(HOUR_MILLIS / 2, HOUR_MILLIS - 1000);
+
+            delayed.resumeRun(definition.getRunId(), Deadline.after(2, TimeUnit.HOURS), createLimits(1, 0));
+            assertThat(client.getRunStatus(definition.getRunId()).getRemainingMillis())
+                    .isBetween(HOUR_MILLIS, 2 * HOUR_MILLIS - 1000);
+        }
+    }
+
+    @Test
+    void aCancellationThatTheClusterHasNotReceivedIsNotReportedAsOne() throws Exception {
+        proxy.setRequestHook("CancelRun", () -> {
+            throw new IOException("The request was lost.");
+        });
+
+        try (Run run = createRun(new SolveOptions())) {
+            assertThat(run.solve(round -> run.cancel()).stop().reason()).isEqualTo(StopReason.CLUSTER_UNREACHABLE);
+        }
+    }
+
+    private Run createRun(SolveOptions options) throws IOException {
+        return createRun(TestInstance.createEasyInstance().writeVbp(harness.resolvePath("easy.vbp")), options);
+    }
+
+    private Run createRun(Path input, SolveOptions options) throws IOException {
+        return Run.create(
+                WorkloadReader.readWorkload(input, InputOptions.NONE),
+                output.directory(),
+                options.setBackend(proxy.getBackend()).setWorkerCount(2).setDeadline(Duration.ofHours(1)));
+    }
+
+    private String submitRun(SolveOptions options) throws IOException {
+        try (Run run = createRun(options)) {
+            run.submit();
+            return run.getId();
+        }
+    }
+
+    /** A client watches its run only after the cluster has responded to its resume. */
+    private void resumeAndDetach(SolveOptions options) throws IOException, InterruptedException {
+        try (Run run = Run.open(output.directory(), options)) {
+            proxy.setRequestHook("WatchRun", run::detach);
+            var unused = run.solve(round -> {});
+        }
+    }
+
+    private static RunMetadata createLimits(int maxRound, int maxWorkerSeconds) {
+        return RunMetadata.newBuilder()
+                .setMaxRound(maxRound)
+                .setMaxWorkerSeconds(maxWorkerSeconds)
+                .build();
+    }
+}
