@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
     private static final String TOKEN_FILE_NAME = "token";
     private static final int TOKEN_BYTES = 32;
+    private static final int GROUP_WRITE_BIT = 0020;
+    private static final int OTHERS_WRITE_BIT = 0002;
+    private static final int STICKY_BIT = 01000;
 
     private final String token;
     private final @Nullable TlsIdentity tlsIdentity;
@@ -34,18 +37,21 @@ public final class Credentials {
             throw new IOException("The directory " + directory + " already holds credentials.");
         }
         AtomicFiles.createDirectories(directory);
+        checkDirectory(directory);
         CertificateGenerator.writeIdentity(resolveIdentity(directory));
         // The token is written last: it marks the directory as complete.
         AtomicFiles.writeFile(tokenFile, ByteString.copyFromUtf8(generateToken() + "\n"));
         return readFiles(directory);
     }
 
-    /** Reads what {@link #generateFiles} wrote. Refuses secrets that other users can access. */
+    /** Reads what {@link #generateFiles} wrote. Refuses secrets that other users can access, and a certificate that they can replace. */
     public static Credentials readFiles(Path directory) throws IOException {
         Path tokenFile = directory.resolve(TOKEN_FILE_NAME);
         TlsIdentity identity = resolveIdentity(directory);
         checkOwnerOnly(tokenFile);
         checkOwnerOnly(identity.privateKeyFile());
+        checkDirectory(directory);
+        checkCertificate(identity.certificateFile(), tokenFile);
         String token = Files.readString(tokenFile).strip();
         if (token.length() != 2 * TOKEN_BYTES) {
             throw new IOException("The token in " + tokenFile + " has " + token.length() + " characters, expected "
@@ -87,10 +93,40 @@ public final class Credentials {
         return HexFormat.of().formatHex(bytes);
     }
 
-    private static void checkOwnerOnly(Path file) throws IOException {
+    /** The group may write, as under a umask of 002: a certificate that a member has replaced has another owner. */
+    private static void checkDirectory(Path directory) throws IOException {
+        if ((readUnixAttribute(directory, "mode") & (OTHERS_WRITE_BIT | STICKY_BIT)) == OTHERS_WRITE_BIT) {
+            throw new IOException("Every user can replace the files in the credentials directory " + directory
+                    + ". Run chmod go-w on it.");
+        }
+    }
+
+    /** The certificate is no secret, but it decides which server receives the token. */
+    private static void checkCertificate(Path file, Path tokenFile) throws IOException {
+        checkExists(file);
+        if ((readUnixAttribute(file, "mode") & (GROUP_WRITE_BIT | OTHERS_WRITE_BIT)) != 0) {
+            throw new IOException("Other users can write the credentials file " + file + ". Run chmod go-w on it.");
+        }
+        int ownerId = readUnixAttribute(file, "uid");
+        if (ownerId != 0 && ownerId != readUnixAttribute(tokenFile, "uid")) {
+            throw new IOException("The credentials file " + file + " belongs to "
+                    + Files.getOwner(file).getName()
+                    + ", expected root or the owner of the token. Copy it again from a master.");
+        }
+    }
+
+    private static int readUnixAttribute(Path path, String name) throws IOException {
+        return (Integer) Files.getAttribute(path, "unix:" + name);
+    }
+
+    private static void checkExists(Path file) throws IOException {
         if (!Files.exists(file)) {
             throw new IOException("The credentials file " + file + " does not exist.");
         }
+    }
+
+    private static void checkOwnerOnly(Path file) throws IOException {
+        checkExists(file);
         String permissions = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
         if (!permissions.endsWith("------")) {
             throw new IOException("The credentials file " + file + " has permissions " + permissions

@@ -2,6 +2,7 @@ package io.roundpack.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
@@ -126,6 +127,46 @@ class RpcTest {
 
         Files.setPosixFilePermissions(tokenFile, PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("chmod 600");
+    }
+
+    @Test
+    void aCertificateThatOthersCanReplaceIsRefused() throws IOException {
+        Credentials.generateFiles(directory);
+        Path certificateFile = directory.resolve("certificate.pem");
+        for (String permissions : List.of("rw-rw-r--", "rw-r--rw-")) {
+            Files.setPosixFilePermissions(certificateFile, PosixFilePermissions.fromString(permissions));
+            assertThatThrownBy(() -> Credentials.readFiles(directory))
+                    .hasMessageContainingAll("certificate.pem", "chmod go-w");
+        }
+
+        Files.setPosixFilePermissions(certificateFile, PosixFilePermissions.fromString("rw-r--r--"));
+        Files.setAttribute(directory, "unix:mode", 0777);
+        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContainingAll("directory", "chmod go-w");
+
+        // A container's volume of secrets has the sticky bit.
+        for (int mode : List.of(01777, 0755)) {
+            Files.setAttribute(directory, "unix:mode", mode);
+            assertThat(Credentials.readFiles(directory).getTlsIdentity()).isPresent();
+        }
+    }
+
+    @Test
+    void aCertificateOfAnotherUserIsRefused() throws IOException {
+        assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "Only root can change a file's owner.");
+        Credentials.generateFiles(directory);
+        Files.setAttribute(directory.resolve("certificate.pem"), "unix:uid", 12_345);
+        assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("the owner of the token");
+
+        Files.setAttribute(directory.resolve("token"), "unix:uid", 12_345);
+        assertThat(Credentials.readFiles(directory).getTlsIdentity()).isPresent();
+    }
+
+    @Test
+    void noCredentialsAreCreatedInADirectoryThatOthersCanWrite() throws IOException {
+        Files.setAttribute(directory, "unix:mode", 0777);
+
+        assertThatThrownBy(() -> Credentials.generateFiles(directory)).hasMessageContaining("chmod go-w");
+        assertThat(directory).isEmptyDirectory();
     }
 
     private HostAndPort startEchoServer(Credentials credentials) throws IOException {
