@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -44,6 +45,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     private static final int MAX_SLOTS_PER_PROCESS = 8;
 
     private static final int MAX_PORT = 65_535;
+    private static final String MASTER_PREFIX = "master-";
 
     @Option(names = "--masters", paramLabel = "1|3", description = "Fixed when the cluster is created. Default: 1.")
     private @Nullable Integer masterCount;
@@ -72,20 +74,33 @@ final class ClusterStartCommand implements Callable<Integer> {
             boolean wasRunning = !nodes.isEmpty();
             Backend.Cluster cluster = new Backend.Cluster(
                     wasRunning ? StateHome.readLocalMasters() : assignAddresses(), StateHome.getCredentialsDirectory());
+            ClusterSnapshot snapshot;
             try (ClusterClient client = cluster.openClient()) {
                 startMissingNodes(processes, cluster, nodes);
-                int slotCount = awaitCluster(processes, nodes, client);
-                Console.printLine(
-                        "The cluster is running at " + cluster.formatMasters() + " with " + slotCount + " workers.");
+                snapshot = awaitCluster(processes, nodes, client);
             } catch (IOException e) {
                 if (!wasRunning) {
                     nodes.values().forEach(ProcessHandle::destroyForcibly);
                 }
                 throw e;
             }
+            int slotCount = snapshot.getWorkerGroups().stream()
+                    .mapToInt(WorkerGroup::getSlotCount)
+                    .sum();
+            Console.printLine(
+                    "The cluster is running at " + cluster.formatMasters() + " with " + slotCount + " workers.");
             Console.printLine("Data and logs: " + StateHome.getClusterDirectory());
             Console.printLine("To use it:     "
                     + Console.formatCommand("solve", "FILE", "--output", "DIR", "--cluster", cluster.formatMasters()));
+            listProblems(snapshot).forEach(Console::printWarning);
+            List<String> exitedNames = listExitedNodes(nodes);
+            if (!exitedNames.isEmpty()) {
+                throw new IOException(describeExits(processes, exitedNames) + " The other nodes keep running.");
+            }
+            if (countJoinedNodes(snapshot) < nodes.size()) {
+                throw new IOException("Some nodes have not joined the cluster after " + START_TIMEOUT.toSeconds()
+                        + " s. All keep running. See the logs in " + StateHome.getClusterDirectory() + ".");
+            }
         }
         return ExitCode.OK;
     }
@@ -117,13 +132,14 @@ final class ClusterStartCommand implements Callable<Integer> {
         for (int port = firstPort == null ? previous.get(0).getPort() : firstPort;
                 masters.size() < (masterCount == null ? previous.size() : masterCount);
                 port++) {
+            if (port > MAX_PORT) {
+                throw new BadInputException("Too few ports are free up to " + MAX_PORT + ". Give a lower --port.");
+            }
             HostAndPort address = HostAndPort.fromParts(StateHome.DEFAULT_ADDRESS.getHost(), port);
             try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getByName(address.getHost()))) {
                 masters.add(address);
             } catch (BindException e) {
-                if (port == MAX_PORT) {
-                    throw e;
-                }
+                // The port is in use, so the next one is tried.
             }
         }
         AtomicFiles.writeFile(
@@ -137,7 +153,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         List<String> clusterArguments =
                 List.of("--cluster=" + cluster.formatMasters(), "--credentials=" + cluster.credentialsDirectory());
         for (int index = 0; index < cluster.masters().size(); index++) {
-            String name = "master-" + index;
+            String name = MASTER_PREFIX + index;
             List<String> arguments = new ArrayList<>(List.of(
                     "master",
                     "--create-cluster",
@@ -170,27 +186,66 @@ final class ClusterStartCommand implements Callable<Integer> {
                 .toList();
     }
 
-    /** Waits until every master has caught up and every worker is connected to the leader. Returns the slots. */
-    private static int awaitCluster(NodeProcesses processes, Map<String, ProcessHandle> nodes, ClusterClient client)
+    /**
+     * Returns the cluster's state once every running node has joined it, or else at the timeout.
+     *
+     * @throws IOException if the cluster has no leader by then, or has lost the majority of its masters
+     */
+    private static ClusterSnapshot awaitCluster(
+            NodeProcesses processes, Map<String, ProcessHandle> nodes, ClusterClient client)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        while (System.nanoTime() - startNanos < START_TIMEOUT.toNanos()) {
-            for (Map.Entry<String, ProcessHandle> node : nodes.entrySet()) {
-                if (!node.getValue().isAlive()) {
-                    throw new IOException(
-                            node.getKey() + " has exited. See " + processes.getLogFile(node.getKey()) + ".");
-                }
-            }
+        while (true) {
             ClusterSnapshot snapshot = client.getSnapshot();
-            List<WorkerGroup> workers = snapshot.getWorkerGroups();
-            int processCount = snapshot.masters().size()
-                    + workers.stream().mapToInt(WorkerGroup::getProcessCount).sum();
-            if (snapshot.getHealth() == ClusterSnapshot.Health.HEALTHY && processCount >= nodes.size()) {
-                return workers.stream().mapToInt(WorkerGroup::getSlotCount).sum();
+            List<String> exitedNames = listExitedNodes(nodes);
+            if (2
+                            * exitedNames.stream()
+                                    .filter(name -> name.startsWith(MASTER_PREFIX))
+                                    .count()
+                    >= snapshot.masters().size()) {
+                throw new IOException(describeExits(processes, exitedNames));
+            }
+            boolean timedOut = System.nanoTime() - startNanos >= START_TIMEOUT.toNanos();
+            if (snapshot.findLeader().isPresent()) {
+                if (timedOut || countJoinedNodes(snapshot) >= nodes.size() - exitedNames.size()) {
+                    return snapshot;
+                }
+            } else if (timedOut) {
+                throw new IOException(String.join(" ", listProblems(snapshot)) + " The cluster has no leader after "
+                        + START_TIMEOUT.toSeconds() + " s. See the logs in " + StateHome.getClusterDirectory() + ".");
             }
             Thread.sleep(NodeProcesses.POLL_INTERVAL.toMillis());
         }
-        throw new IOException("The cluster is not ready after " + START_TIMEOUT.toSeconds() + " s. See the logs in "
-                + StateHome.getClusterDirectory() + ".");
+    }
+
+    /** A master with a full disk has joined: only a deletion, which needs the running cluster, ends that problem. */
+    private static long countJoinedNodes(ClusterSnapshot snapshot) {
+        return snapshot.masters().values().stream()
+                        .filter(master -> ClusterSnapshot.hasCaughtUp(master) || master.getDiskFull())
+                        .count()
+                + snapshot.getWorkerGroups().stream()
+                        .mapToInt(WorkerGroup::getProcessCount)
+                        .sum();
+    }
+
+    private static List<String> listExitedNodes(Map<String, ProcessHandle> nodes) {
+        return nodes.entrySet().stream()
+                .filter(node -> !node.getValue().isAlive())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static String describeExits(NodeProcesses processes, List<String> names) {
+        return names.stream()
+                .map(name -> name + " has exited. See " + processes.getLogFile(name) + ".")
+                .collect(Collectors.joining(" "));
+    }
+
+    private static List<String> listProblems(ClusterSnapshot snapshot) {
+        return snapshot.masters().entrySet().stream()
+                .filter(master -> !master.getValue().getProblem().isEmpty())
+                .map(master ->
+                        "Master " + master.getKey() + ": " + master.getValue().getProblem())
+                .toList();
     }
 }

@@ -1,12 +1,22 @@
 package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.HostAndPort;
+import io.roundpack.cli.Main;
+import io.roundpack.runtime.JavaCommand;
+import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,5 +50,42 @@ class LocalClusterCommandTest extends CommandTestBase {
         assertThat(harness.runCommand("cluster", "stop").readStdout()).contains("Stopped 2 processes");
         assertThat(harness.startCommand("cluster", "status").expectExit(1).readStdout())
                 .contains("unavailable");
+    }
+
+    @Test
+    void aClusterWithAFullDiskStartsSoThatRunsCanBeDeleted() throws IOException, InterruptedException {
+        Path clusterDirectory = Files.createDirectories(harness.resolvePath("home/cluster"));
+        List<String> launcher = new ArrayList<>(List.of(
+                "unshare",
+                "--map-root-user",
+                "--mount",
+                "sh",
+                "-c",
+                "mount -t tmpfs -o size=100m tmpfs \"$0\" && exec \"$@\"",
+                clusterDirectory.toString()));
+        assumeTrue(
+                new ProcessBuilder(Stream.concat(launcher.stream(), Stream.of("true"))
+                                        .toList())
+                                .start()
+                                .waitFor()
+                        == 0,
+                "This user cannot mount a tmpfs.");
+        launcher.addAll(JavaCommand.createCommand(Main.class, List.of()));
+        HostAndPort address = TestCluster.reserveAddress();
+
+        RoundpackProcess start = harness.startProcess(
+                        launcher, "cluster", "start", "--workers=1", "--port", address.getPort())
+                .expectExit(0);
+
+        assertThat(start.readStderr()).contains(address.toString(), "free");
+        harness.runCommand("delete", "--older-than=0s", "--cluster", address);
+    }
+
+    @Test
+    void tooFewPortsAboveTheFirstAreBadInput() throws IOException {
+        assertThat(harness.startCommand("cluster", "start", "--masters=3", "--port=65535")
+                        .expectExit(2)
+                        .readStderr())
+                .contains("--port", "65535");
     }
 }
