@@ -16,7 +16,12 @@ import org.slf4j.LoggerFactory;
 
 /** Serves drivers from the leader's own catalog and scheduler. */
 record LeaderHost(
-        RunCatalog catalog, BatchMaster batchMaster, MasterMetrics metrics, RunWatches watches, CrashPoints crashPoints)
+        RunCatalog catalog,
+        BatchMaster batchMaster,
+        String codeVersion,
+        MasterMetrics metrics,
+        RunWatches watches,
+        CrashPoints crashPoints)
         implements DriverHost {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderHost.class);
 
@@ -38,7 +43,7 @@ record LeaderHost(
 
     @Override
     public int getWorkerCount() {
-        return batchMaster.getWorkerCount();
+        return batchMaster.getWorkerCount(codeVersion);
     }
 
     @Override

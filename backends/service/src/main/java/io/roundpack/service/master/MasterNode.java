@@ -67,7 +67,7 @@ public final class MasterNode implements Closeable {
             ScheduledExecutorService driverThreads = DaemonThreads.createPool("driver", DRIVER_THREAD_COUNT);
             resources.register(driverThreads::shutdown);
             DriverContext context = new DriverContext(
-                    new LeaderHost(catalog, batchMaster, metrics, watches, crashPoints),
+                    new LeaderHost(catalog, batchMaster, function.getCodeVersion(), metrics, watches, crashPoints),
                     function,
                     new TrialProcess(
                             options.runs().trialCommand(), options.runs().getRunHeapBytes()),

@@ -56,7 +56,7 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
     private final MessageSender sender = new MessageSender();
     private final Scheduler scheduler;
     private final Future<?> ticks;
-    private volatile int availableSlotCount;
+    private volatile Map<String, Integer> availableSlotCounts = Map.of();
     private boolean closed;
 
     public BatchMaster(SchedulerOptions options) {
@@ -114,7 +114,12 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
 
     @Override
     public int getWorkerCount() {
-        return availableSlotCount;
+        return availableSlotCounts.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    /** Returns the available slots that a job of {@code codeVersion} can use. */
+    public int getWorkerCount(String codeVersion) {
+        return availableSlotCounts.getOrDefault(codeVersion, 0);
     }
 
     /** Returns a snapshot, which is empty once the master is closed. */
@@ -181,7 +186,7 @@ public final class BatchMaster implements BatchBackend, AutoCloseable {
         }
         handleEvent(Scheduler::advanceJobs);
         sender.flush();
-        availableSlotCount = scheduler.countAvailableSlots();
+        availableSlotCounts = scheduler.countAvailableSlots();
         counters.schedulerNanos.add(System.nanoTime() - startNanos);
     }
 

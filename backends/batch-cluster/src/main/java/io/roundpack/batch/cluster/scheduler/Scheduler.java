@@ -117,8 +117,8 @@ public final class Scheduler {
         }
     }
 
-    /** Returns the slots of the available workers, as of the last check of their leases or a later registration. */
-    public int countAvailableSlots() {
+    /** Returns the available slots of each code version, as of the last check of their leases or a later registration. */
+    public Map<String, Integer> countAvailableSlots() {
         return workers.countAvailableSlots();
     }
 

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The connected workers with their leases and health. */
@@ -33,10 +34,10 @@ final class WorkerRegistry {
         return groups.computeIfAbsent(codeVersion, unused -> new WorkerGroup(speedAware));
     }
 
-    int countAvailableSlots() {
-        return groups.values().stream()
-                .mapToInt(WorkerGroup::getAvailableSlotCount)
-                .sum();
+    Map<String, Integer> countAvailableSlots() {
+        return groups.entrySet().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Map.Entry::getKey, group -> group.getValue().getAvailableSlotCount()));
     }
 
     Collection<WorkerState> getWorkers() {
