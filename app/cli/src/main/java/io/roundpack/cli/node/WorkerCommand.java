@@ -13,6 +13,7 @@ import io.roundpack.runtime.WarmUp;
 import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.runtime.WorkerTaskFunction;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.MasterDiscovery;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -92,8 +93,9 @@ public final class WorkerCommand implements Callable<Integer> {
         NodeLifecycle lifecycle = new NodeLifecycle();
         WarmUp.startSolver();
         metrics.startEndpoint();
-        try (Worker unused = Worker.start(
-                options, Credentials.readFiles(cluster.credentialsDirectory()), function, Worker::haltProcess)) {
+        Credentials credentials = Credentials.readFiles(cluster.credentialsDirectory());
+        try (Worker worker = Worker.start(options, credentials, function, Worker::haltProcess);
+                MasterDiscovery unused = new MasterDiscovery(worker, options.masters(), credentials)) {
             lifecycle.awaitStopRequest();
         }
         return ExitCode.OK;

@@ -75,18 +75,40 @@ public final class ClusterClient implements AutoCloseable {
         return getSnapshot(SNAPSHOT_TIMEOUT);
     }
 
-    /** Asks every master once, concurrently. */
+    /** Asks every master, concurrently. Adopts the addresses that a master reports if more of those respond. */
     public ClusterSnapshot getSnapshot(Duration responseTimeout) {
+        Map<HostAndPort, MasterStatus> masters = requestStatuses(getMasters(), responseTimeout);
+        if (!masters.keySet().containsAll(getMasters())) {
+            return getSnapshot(responseTimeout);
+        }
+        for (List<HostAndPort> reported : connection.monitor.listOtherMasterLists()) {
+            if (countResponses(masters) < reported.size()) {
+                Map<HostAndPort, MasterStatus> others = requestStatuses(reported, responseTimeout);
+                if (countResponses(others) > countResponses(masters)) {
+                    masters = others;
+                    connection.monitor.setMasters(reported);
+                }
+            }
+        }
+        return new ClusterSnapshot(masters);
+    }
+
+    private Map<HostAndPort, MasterStatus> requestStatuses(List<HostAndPort> masters, Duration responseTimeout) {
         Map<HostAndPort, ListenableFuture<MasterStatus>> responses = Maps.toMap(
-                getMasters(),
+                masters,
                 master -> Futures.catching(
                         connection.monitor.requestStatus(master, responseTimeout.toMillis()),
                         Throwable.class,
                         ClusterClient::describeFailure,
                         Runnable::run));
-        Map<HostAndPort, MasterStatus> masters = ImmutableMap.copyOf(
+        return ImmutableMap.copyOf(
                 Maps.transformValues(responses, response -> requireNonNull(Futures.getUnchecked(response))));
-        return masters.keySet().containsAll(getMasters()) ? new ClusterSnapshot(masters) : getSnapshot(responseTimeout);
+    }
+
+    private static long countResponses(Map<HostAndPort, MasterStatus> masters) {
+        return masters.values().stream()
+                .filter(status -> !status.getRole().equals(ClusterSnapshot.UNREACHABLE_ROLE))
+                .count();
     }
 
     /** Gives up at {@code deadline} if that is before the usual timeout. */

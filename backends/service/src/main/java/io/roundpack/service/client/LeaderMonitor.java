@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +61,9 @@ final class LeaderMonitor {
     private final Set<HostAndPort> probedMasters = new HashSet<>();
     /** Why each master was not the leader at its last probe. */
     private final Map<HostAndPort, Throwable> failures = new HashMap<>();
+
+    /** The addresses that each master last reported for the cluster. They may be aliases of {@link #masters}. */
+    private final Map<HostAndPort, List<HostAndPort>> reportedLists = new HashMap<>();
 
     private int userCount;
     private List<HostAndPort> masters;
@@ -110,6 +114,18 @@ final class LeaderMonitor {
         return masters;
     }
 
+    /** Returns the lists of masters that differ from {@link #getMasters}, as after a master has moved. */
+    synchronized List<List<HostAndPort>> listOtherMasterLists() {
+        return reportedLists.values().stream()
+                .filter(list -> !masters.containsAll(list))
+                .distinct()
+                .toList();
+    }
+
+    synchronized void setMasters(List<HostAndPort> newMasters) {
+        masters = newMasters;
+    }
+
     /** Completes once a leader is known. Fails if no master leads and one refuses this client. */
     synchronized ListenableFuture<Leader> findLeader() {
         return leader == null ? Futures.nonCancellationPropagating(nextLeader) : Futures.immediateFuture(leader);
@@ -135,7 +151,7 @@ final class LeaderMonitor {
                 RunServiceGrpc.newFutureStub(channel)
                         .withDeadlineAfter(timeoutMillis, MILLISECONDS)
                         .getMasterStatus(Empty.getDefaultInstance()),
-                this::recordMasters,
+                status -> recordMasters(master, status),
                 timer);
     }
 
@@ -143,18 +159,29 @@ final class LeaderMonitor {
         return Throwables.getCausalChain(failure).stream().anyMatch(CertificateException.class::isInstance);
     }
 
-    private synchronized MasterStatus recordMasters(MasterStatus status) {
-        if (status.getMasterAddressesCount() > masters.size()) {
-            masters = status.getMasterAddressesList().stream()
-                    .map(HostAndPort::fromString)
-                    .toList();
+    private synchronized MasterStatus recordMasters(HostAndPort master, MasterStatus status) {
+        List<HostAndPort> reported = status.getMasterAddressesList().stream()
+                .map(HostAndPort::fromString)
+                .toList();
+        if (reported.size() > masters.size()) {
+            masters = reported;
+        }
+        // A single master has just responded, and its own address may be a loopback address of another machine.
+        if (reported.size() > 1) {
+            reportedLists.put(master, reported);
         }
         return status;
     }
 
+    private Set<HostAndPort> listCandidates() {
+        Set<HostAndPort> candidates = new LinkedHashSet<>(masters);
+        reportedLists.values().forEach(candidates::addAll);
+        return candidates;
+    }
+
     private synchronized void probeMasters() {
         if (leader == null || silenceStart.isExpired()) {
-            masters.forEach(this::probeMaster);
+            listCandidates().forEach(this::probeMaster);
         } else if (nextProbeTime.isExpired()) {
             probeMaster(leader.address());
         }
@@ -209,14 +236,17 @@ final class LeaderMonitor {
     private synchronized void recordFailure(HostAndPort master, Throwable failure) {
         probedMasters.remove(master);
         failures.put(master, failure);
-        lastFailure = failure;
+        if (masters.contains(master)) {
+            lastFailure = failure;
+        }
         if (leader != null
                 && leader.address().equals(master)
                 && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED) {
             forgetLeader(String.valueOf(failure.getMessage()));
         }
-        if (failures.keySet().containsAll(masters)) {
-            failures.values().stream()
+        if (failures.keySet().containsAll(listCandidates())) {
+            masters.stream()
+                    .map(address -> requireNonNull(failures.get(address)))
                     .filter(cause -> isCertificateFailure(cause) || LeaderConnection.isFinal(cause))
                     .findAny()
                     .ifPresent(cause -> takeNextLeader().setException(cause));

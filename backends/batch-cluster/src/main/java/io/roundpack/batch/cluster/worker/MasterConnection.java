@@ -33,6 +33,10 @@ final class MasterConnection implements AutoCloseable {
         }
     }
 
+    synchronized boolean isConnected() {
+        return session.wasAccepted();
+    }
+
     private void replaceSession(Status endStatus) {
         // A master that stays down is logged once, not twice a second.
         if (session.wasAccepted() || endStatus.getCode() != lastLoggedCode) {

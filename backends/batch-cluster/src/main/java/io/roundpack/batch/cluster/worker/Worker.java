@@ -9,7 +9,10 @@ import io.roundpack.batch.cluster.protocol.Registration;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -31,19 +34,17 @@ public final class Worker implements AutoCloseable {
 
     private final WorkerContext context;
     private final @Nullable Server peerServer;
-    private final List<MasterConnection> connections;
+    private final Map<HostAndPort, MasterConnection> connections = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(THREAD_FACTORY);
     private final Future<?> heartbeats;
 
     private Worker(WorkerContext context, List<HostAndPort> masters, @Nullable Server peerServer) {
         this.context = context;
         this.peerServer = peerServer;
-        connections = masters.stream()
-                .map(address -> new MasterConnection(context, address))
-                .toList();
+        masters.forEach(address -> connections.put(address, new MasterConnection(context, address)));
         long intervalNanos = Protocol.HEARTBEAT_INTERVAL.toNanos();
         heartbeats = timer.scheduleWithFixedDelay(
-                () -> connections.forEach(MasterConnection::maintainConnection),
+                () -> connections.values().forEach(MasterConnection::maintainConnection),
                 intervalNanos,
                 intervalNanos,
                 TimeUnit.NANOSECONDS);
@@ -83,6 +84,24 @@ public final class Worker implements AutoCloseable {
         return new Worker(context, options.masters(), peerServer);
     }
 
+    public boolean isConnectedToAllMasters() {
+        return connections.values().stream().allMatch(MasterConnection::isConnected);
+    }
+
+    /** Replaces the addresses of the masters, and keeps the sessions with those that remain. */
+    public synchronized void setMasters(Collection<HostAndPort> masters) {
+        if (timer.isShutdown()) {
+            return;
+        }
+        connections.forEach((address, connection) -> {
+            if (!masters.contains(address)) {
+                connections.remove(address);
+                connection.close();
+            }
+        });
+        masters.forEach(address -> connections.computeIfAbsent(address, key -> new MasterConnection(context, key)));
+    }
+
     /** Exits as SIGKILL would, for a supervisor to restart the process. */
     public static void haltProcess() {
         Runtime.getRuntime().halt(KILLED_EXIT_STATUS);
@@ -90,10 +109,10 @@ public final class Worker implements AutoCloseable {
 
     /** Ends the sessions and interrupts the attempts, which the masters repeat elsewhere. */
     @Override
-    public void close() {
+    public synchronized void close() {
         heartbeats.cancel(false);
         timer.shutdown();
-        connections.forEach(MasterConnection::close);
+        connections.values().forEach(MasterConnection::close);
         if (peerServer != null) {
             peerServer.shutdownNow();
         }

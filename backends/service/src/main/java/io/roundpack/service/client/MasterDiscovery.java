@@ -1,0 +1,55 @@
+package io.roundpack.service.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.net.HostAndPort;
+import io.roundpack.batch.cluster.worker.Worker;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.DaemonThreads;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a worker the new address of a master. It asks the masters only while the worker lacks a session with one. */
+public final class MasterDiscovery implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MasterDiscovery.class);
+    private static final long INITIAL_DELAY_SECONDS = 2;
+    private static final long INTERVAL_SECONDS = 5;
+
+    private final Worker worker;
+    private final Credentials credentials;
+    private final ScheduledExecutorService timer = DaemonThreads.createPool("master-discovery", 1);
+    /** Only the timer's thread uses it. */
+    private List<HostAndPort> masters;
+
+    public MasterDiscovery(Worker worker, List<HostAndPort> masters, Credentials credentials) {
+        this.worker = worker;
+        this.masters = masters;
+        this.credentials = credentials;
+        var unused =
+                timer.scheduleWithFixedDelay(this::updateMasters, INITIAL_DELAY_SECONDS, INTERVAL_SECONDS, SECONDS);
+    }
+
+    private void updateMasters() {
+        if (worker.isConnectedToAllMasters()) {
+            return;
+        }
+        try (ClusterClient client = new ClusterClient(masters, credentials, ClusterClient.DEFAULT_TIMEOUT)) {
+            List<HostAndPort> found = List.copyOf(client.getSnapshot().masters().keySet());
+            if (!found.equals(masters)) {
+                LOGGER.info("The masters are at {}", found);
+                worker.setMasters(found);
+                masters = found;
+            }
+        } catch (RuntimeException e) {
+            // An exception would cancel the periodic task.
+            LOGGER.warn("Cannot ask the masters for their addresses", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdown();
+    }
+}
