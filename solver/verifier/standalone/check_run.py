@@ -206,29 +206,61 @@ def check_host_actions(instance, result, host_rows, used_hosts, target_hosts):
     return actions
 
 
-def check_storage(instance, host_by_name, peak_loads, stopped_rows):
-    """Checks the rows of stopped VMs, each with its demands and whether its host is emptied, against the plan."""
+def list_groups(vm):
+    """Returns the groups of a VM, each with whether its members must share a host."""
+    groups = [(False, group) for group in vm.get("anti_affinity_groups", [])]
+    return groups + ([(True, vm["affinity_group"])] if vm.get("affinity_group") is not None else [])
+
+
+def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
+    """Checks the rows of stopped VMs, each with its VM and whether its host is emptied, against the plan."""
+    hosts_by_group, violations = defaultdict(set), set()
+    for vm in instance["vms"]:
+        old_host, host = vm.get("current_host"), host_by_name[vm["name"]]
+        for group in list_groups(vm):
+            hosts_by_group[group].add(host)
+            if host != old_host:
+                violations.add((group, old_host if group[0] else host))
     real_resources, used_hosts = list_real_resources(instance), set(host_by_name.values())
     residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in used_hosts}
-    initial_residuals = {host: list(map(compute_limit_quantity, real_resources[host])) for host in used_hosts}
+    # Up to release 0.3.0, no spare was a target.
+    spare_actions = ("spare", "power_on", "add") if instance["source"].get("relocates_to_spares") else ()
+    spares = {host for host, action in actions.items() if action in spare_actions} - used_hosts
+    spare_residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in spares}
+    targets = used_hosts | spares
+    initial_residuals = {host: list(map(compute_limit_quantity, real_resources[host])) for host in targets}
 
     def subtract_demands(table, host, demands):
         if host in table:
             table[host] = [left - demand for demand, left in zip(demands, table[host])]
 
     def list_tables(entry, host):
-        """A VM that leaves for lack of storage does so before the first move."""
-        return [residuals] if entry[2] or host == entry[0][2] else [residuals, initial_residuals]
+        """A VM that leaves a host which stays on does so before the first move."""
+        if host == entry[0][2]:
+            return [residuals]
+        return [residuals, spare_residuals] + ([] if entry[2] else [initial_residuals])
 
     def has_storage(entry, host):
-        tables = list_tables(entry, host)
-        return all(demand <= max(0, left) for table in tables for demand, left in zip(entry[1], table[host]))
+        tables, demands = list_tables(entry, host), entry[1]["demands"]
+        return all(demand <= max(0, left) for table in tables for demand, left in zip(demands, table.get(host, [])))
+
+    def allows_host(vm, host):
+        groups = [group for group in list_groups(vm) if hosts_by_group[group]]
+        return not vm.get("pinned") and all((host in hosts_by_group[group]) == group[0] for group in groups)
+
+    def is_displaced(vm):
+        """The moves take a VM of its affinity group away, or bring one of an anti-affinity group."""
+        return any((group, vm["host"]) in violations for group in list_groups(vm))
 
     def add_vm(entry, host):
         message = f"unplanned.csv: host {host!r} has no storage left for {entry[0][0]!r}"
-        check_condition((host == entry[0][2] or host in used_hosts) and has_storage(entry, host), message)
+        check_condition((host == entry[0][2] or host in targets) and has_storage(entry, host), message)
         for table in list_tables(entry, host):
-            subtract_demands(table, host, entry[1])
+            subtract_demands(table, host, entry[1]["demands"])
+        message = f"unplanned.csv: host {host!r} violates the pin or a group of {entry[0][0]!r}"
+        check_condition(entry[0][3] == "stay" or allows_host(entry[1], host), message)
+        for group in list_groups(entry[1]) if host in targets else []:
+            hosts_by_group[group].add(host)
 
     for vm in instance["vms"]:
         demands = [
@@ -236,26 +268,30 @@ def check_storage(instance, host_by_name, peak_loads, stopped_rows):
         ]
         subtract_demands(residuals, host_by_name[vm["name"]], demands)
         subtract_demands(initial_residuals, vm.get("current_host"), demands)
-    for row, demands, _ in stopped_rows:
-        subtract_demands(initial_residuals, row[2], demands)
+    for row, vm, is_emptied in stopped_rows:
+        subtract_demands(initial_residuals, row[2], vm["demands"])
+        is_violated = row[3] == "stay" and not is_emptied and is_displaced(vm)
+        check_condition(not is_violated, f"unplanned.csv: the moves violate a group of {row[0]!r} if it stays")
     for host, loads in peak_loads.items():
         pairs = zip(real_resources[host], loads)
         peak_residual = [compute_limit_quantity(entry) - Fraction(load, entry["scale"]) for entry, load in pairs]
         residuals[host] = list(map(min, peak_residual, residuals.get(host, peak_residual)))
     for entry in stopped_rows:
-        if entry[0][3] == "stay" and entry[0][2] in residuals:
+        if entry[0][3] == "stay":
             add_vm(entry, entry[0][2])
+            subtract_demands(spare_residuals, entry[0][2], entry[1]["demands"])
     relocations = [entry for entry in stopped_rows if entry[0][3] == "relocate"]
     for entry in relocations:
-        (name, _, host, _, _), _, is_emptied = entry
-        must_leave = is_emptied or (host in residuals and not has_storage(entry, host))
+        (name, _, host, _, _), vm, is_emptied = entry
+        must_leave = is_emptied or is_displaced(vm) or (host in residuals and not has_storage(entry, host))
         check_condition(must_leave, f"unplanned.csv relocates {name!r}, but its host has storage for it")
     for entry in sorted(relocations, key=lambda entry: not entry[0][4]):
         name, _, _, _, target = entry[0]
         if target:
             add_vm(entry, target)
         else:
-            is_full = not any(has_storage(entry, host) for host in used_hosts)
+            others = targets - {entry[0][2]}
+            is_full = not any(has_storage(entry, host) and allows_host(entry[1], host) for host in others)
             check_condition(is_full, f"unplanned.csv: {name!r} has no to_host, but a host has storage for it")
 
 
@@ -267,15 +303,16 @@ def check_unplanned_vms(directory, instance, result, actions, host_by_name, peak
     for vm, row in zip(vms, rows):
         name, kind, host, action, target = row
         is_emptied = actions[host] in ("power_off", "power_off_after_relocation", "maintenance")
-        expected = "stay" if not is_emptied else "stop" if kind in ("agent", "finished") else "relocate"
+        must_leave = is_emptied and not vm.get("pinned")
+        expected = "stay" if not must_leave else "stop" if kind in ("agent", "finished") else "relocate"
         may_have_target = (kind, action) == ("stopped", "relocate")
         check_condition(
             action == expected or may_have_target, f"unplanned.csv: the action of {name!r} must be {expected}"
         )
         check_condition(may_have_target or not target, f"unplanned.csv: to_host of {name!r} must be empty")
         if kind == "stopped":
-            stopped_rows.append((row, vm["demands"], is_emptied))
-    check_storage(instance, host_by_name, peak_loads, stopped_rows)
+            stopped_rows.append((row, vm, is_emptied))
+    check_storage(instance, actions, host_by_name, peak_loads, stopped_rows)
     relocation_count = sum(row[3] == "relocate" for row in rows)
     check_fields(result, {"vms_to_relocate": relocation_count})
     print(f"Of the {len(rows)} unplanned VMs, {relocation_count} must be relocated.")

@@ -94,8 +94,18 @@ public final class InputSummary {
         }
     }
 
-    /** Returns the warning, for the whole input, about clusters that have hosts but no VM to plan. */
-    public static Optional<String> describeEmptyClusters(InputSource source) {
+    /** Returns the warnings that hold for the whole input, and not for one of its clusters. */
+    public static List<String> listInputWarnings(InputSource source) {
+        List<String> warnings = new ArrayList<>();
+        describeEmptyClusters(source).ifPresent(warnings::add);
+        if (!source.unmatchedFilters().isEmpty()) {
+            warnings.add("Filters that match no row of the VM file: " + joinEntries(source.unmatchedFilters())
+                    + ". Check their spelling.");
+        }
+        return warnings;
+    }
+
+    private static Optional<String> describeEmptyClusters(InputSource source) {
         List<String> names = source.skippedClusters().stream()
                 .filter(cluster -> !cluster.isRefused())
                 .map(cluster -> quoteText(cluster.name()))
@@ -112,7 +122,7 @@ public final class InputSummary {
         List<String> warnings = new ArrayList<>();
         workload.describeHostSizes().ifPresent(warnings::add);
         if (workload.getSource().clusterCount() == 1) {
-            describeEmptyClusters(workload.getSource()).ifPresent(warnings::add);
+            warnings.addAll(listInputWarnings(workload.getSource()));
         }
         List<String> unavailableHosts = workload.getHosts().stream()
                 .filter(host -> host.state() == Host.State.UNAVAILABLE)
@@ -128,8 +138,9 @@ public final class InputSummary {
                 .toList();
         if (!vms.isEmpty()) {
             warnings.add(
-                    "Stopped VMs, templates and other unplanned VMs that must leave a host which is emptied or has no"
-                            + " storage for them: " + vms.size() + " (" + joinEntries(vms) + "). "
+                    "Stopped VMs, templates and other unplanned VMs that must leave a host which is emptied, or where the plan"
+                            + " takes their storage or violates their groups: " + vms.size() + " (" + joinEntries(vms)
+                            + "). "
                             + PlanCsv.UNPLANNED_FILE_NAME
                             + " lists them with the action relocate and, where one has room, a target host.");
         }

@@ -74,8 +74,8 @@ public final class SiteReport {
         List<Plan> plans = results.stream().map(RunResult::plan).toList();
         boolean hasMoves = plans.get(0).getWorkload().hasCurrentHosts();
         List<String> siteRisks = new ArrayList<>(risks);
-        InputSummary.describeEmptyClusters(plans.get(0).getWorkload().getSource())
-                .ifPresent(siteRisks::add);
+        siteRisks.addAll(
+                InputSummary.listInputWarnings(plans.get(0).getWorkload().getSource()));
         return Templates.renderPage(
                 "site",
                 new Page(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ final class FreeStorage {
         Map<String, List<Vm>> vmsByHost = new HashMap<>(workload.getVms().stream()
                 .filter(vm -> vm.currentHost() != null)
                 .collect(groupingBy(Vm::currentHost)));
-        for (String host : plan.getHostNames()) {
+        for (String host : Iterables.concat(plan.getHostNames(), plan.listSpareTargets())) {
             initialResiduals.put(host, computeResidual(host, vmsByHost.getOrDefault(host, List.of()), false));
         }
         workload.getUnplannedVms().stream()
@@ -52,7 +53,8 @@ final class FreeStorage {
      * @param movesFirst whether the VM arrives before the plan's first move
      */
     boolean reserveStorage(UnplannedVm vm, String host, boolean movesFirst) {
-        if (!fitsResidual(vm, residuals.get(host)) || (movesFirst && !fitsResidual(vm, initialResiduals.get(host)))) {
+        if (!fitsResidual(List.of(vm), residuals.get(host))
+                || (movesFirst && !fitsResidual(List.of(vm), initialResiduals.get(host)))) {
             return false;
         }
         subtractDemands(vm, residuals.get(host));
@@ -60,6 +62,24 @@ final class FreeStorage {
             subtractDemands(vm, initialResiduals.get(host));
         }
         return true;
+    }
+
+    /** Makes a spare host a target. The stopped VMs that stay there need not fit, because the plan adds nothing to them. */
+    void addSpare(String host, List<UnplannedVm> stoppedVms) {
+        BigDecimal[] residual = computeResidual(host, List.of(), true);
+        stoppedVms.forEach(vm -> subtractDemands(vm, residual));
+        residuals.merge(host, residual, FreeStorage::selectLeast);
+    }
+
+    /** Returns whether the VMs of {@code relocations} fit {@code host} together. */
+    boolean hasStorage(List<UnplannedAction> relocations, String host) {
+        return fitsResidual(relocations.stream().map(UnplannedAction::vm).toList(), residuals.get(host))
+                && fitsResidual(
+                        relocations.stream()
+                                .filter(UnplannedAction::precedesMoves)
+                                .map(UnplannedAction::vm)
+                                .toList(),
+                        initialResiduals.get(host));
     }
 
     /** A VM occupies both its hosts until its step ends. */
@@ -80,10 +100,12 @@ final class FreeStorage {
     }
 
     private void lowerResidual(String host, List<Vm> vms, boolean isFinal) {
-        residuals.merge(host, computeResidual(host, vms, isFinal), (least, residual) -> {
-            Arrays.setAll(least, dimension -> least[dimension].min(residual[dimension]));
-            return least;
-        });
+        residuals.merge(host, computeResidual(host, vms, isFinal), FreeStorage::selectLeast);
+    }
+
+    private static BigDecimal[] selectLeast(BigDecimal[] least, BigDecimal[] residual) {
+        Arrays.setAll(least, dimension -> least[dimension].min(residual[dimension]));
+        return least;
     }
 
     /** Headroom may be used until the placement is final. */
@@ -99,11 +121,14 @@ final class FreeStorage {
     }
 
     /** A demand of 0 also fits a resource that is overloaded. */
-    private static boolean fitsResidual(UnplannedVm vm, BigDecimal @Nullable [] residual) {
+    private static boolean fitsResidual(List<UnplannedVm> vms, BigDecimal @Nullable [] residual) {
         return residual == null
                 || IntStream.range(0, residual.length)
-                        .allMatch(dimension ->
-                                vm.demands().get(dimension).compareTo(residual[dimension].max(BigDecimal.ZERO)) <= 0);
+                        .allMatch(dimension -> vms.stream()
+                                        .map(vm -> vm.demands().get(dimension))
+                                        .reduce(BigDecimal.ZERO, BigDecimal::add)
+                                        .compareTo(residual[dimension].max(BigDecimal.ZERO))
+                                <= 0);
     }
 
     private static void subtractDemands(UnplannedVm vm, BigDecimal @Nullable [] residual) {

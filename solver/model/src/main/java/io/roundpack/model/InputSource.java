@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the cluster whose VMs the workload holds; null if the file names none
  * @param clusterCount the number of clusters that have VMs to plan, refused ones included
  * @param skippedClusters the clusters of the input that yield no workload
+ * @param reservedHostNames the names, in lower case, of the input's hosts that an added host could otherwise get
+ * @param unmatchedFilters the filter values that match no row, each with its option
+ * @param relocatesToSpares whether there are spare hosts that may be targets of stopped VMs. Up to 0.3.0, none was.
  */
 public record InputSource(
         String sha256,
@@ -27,16 +30,34 @@ public record InputSource(
         List<String> roundedResources,
         @Nullable String cluster,
         int clusterCount,
-        List<SkippedCluster> skippedClusters) {
+        List<SkippedCluster> skippedClusters,
+        List<String> reservedHostNames,
+        List<String> unmatchedFilters,
+        boolean relocatesToSpares) {
     public InputSource {
         unusedColumns = List.copyOf(unusedColumns);
         unusedHostColumns = List.copyOf(unusedHostColumns);
         skippedClusters = List.copyOf(skippedClusters);
         roundedResources = List.copyOf(roundedResources);
+        reservedHostNames = List.copyOf(reservedHostNames);
+        unmatchedFilters = List.copyOf(unmatchedFilters);
     }
 
     public InputSource(String sha256, InputOptions options, List<String> unusedColumns) {
-        this(sha256, options, unusedColumns, List.of(), 0, 0, List.of(), null, 1, List.of());
+        this(
+                sha256,
+                options,
+                unusedColumns,
+                List.of(),
+                0,
+                0,
+                List.of(),
+                null,
+                1,
+                List.of(),
+                List.of(),
+                List.of(),
+                options.spareHosts() > 0);
     }
 
     /** Returns which demands were rounded, if any. */
@@ -48,7 +69,8 @@ public record InputSource(
                         + " the exact demands.");
     }
 
-    public InputSource withCluster(@Nullable String newCluster, int newClusterCount) {
+    public InputSource withCluster(
+            @Nullable String newCluster, int newClusterCount, List<String> newReservedHostNames) {
         return new InputSource(
                 sha256,
                 options,
@@ -59,7 +81,10 @@ public record InputSource(
                 roundedResources,
                 newCluster,
                 newClusterCount,
-                skippedClusters);
+                skippedClusters,
+                newReservedHostNames,
+                unmatchedFilters,
+                relocatesToSpares);
     }
 
     public List<SkippedCluster> listRefusedClusters() {

@@ -227,6 +227,17 @@ public final class Plan {
         return listHosts(HostAction.Kind.SPARE);
     }
 
+    /** Returns the hosts that are on after the plan and run no VM, if stopped VMs may be relocated to them. */
+    public List<String> listSpareTargets() {
+        Set<String> usedHosts = Set.copyOf(hostNames);
+        Set<HostAction.Kind> kinds = Set.of(HostAction.Kind.SPARE, HostAction.Kind.POWER_ON, HostAction.Kind.ADD);
+        return listHostActions().stream()
+                .filter(action -> workload.getSource().relocatesToSpares() && kinds.contains(action.kind()))
+                .map(HostAction::hostName)
+                .filter(name -> !usedHosts.contains(name))
+                .toList();
+    }
+
     /** Returns the emptied current hosts that are not spares. */
     public List<String> listHostsToPowerOff() {
         return listHostActions().stream()

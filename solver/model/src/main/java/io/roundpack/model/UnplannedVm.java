@@ -4,13 +4,23 @@ import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row that names a host of the workload, but is not part of the placement.
  *
  * @param demands what it takes from its host, in each resource's unit
+ * @param pinned whether it is a stopped VM that may get no other host
  */
-public record UnplannedVm(String name, int row, Kind kind, String host, List<BigDecimal> demands) {
+public record UnplannedVm(
+        String name,
+        int row,
+        Kind kind,
+        String host,
+        List<BigDecimal> demands,
+        @Nullable String affinityGroup,
+        List<String> antiAffinityGroups,
+        boolean pinned) {
     public enum Kind {
         /** A VM that is not running, or a template. Its only demand is storage. */
         STOPPED,
@@ -24,6 +34,12 @@ public record UnplannedVm(String name, int row, Kind kind, String host, List<Big
 
     public UnplannedVm {
         demands = demands.stream().map(Resource::normalizeQuantity).toList();
+        antiAffinityGroups = List.copyOf(antiAffinityGroups);
+    }
+
+    /** Creates a VM without rules. */
+    public UnplannedVm(String name, int row, Kind kind, String host, List<BigDecimal> demands) {
+        this(name, row, kind, host, demands, null, List.of(), false);
     }
 
     /** Returns the total demand of each host's agents for one resource. */

@@ -83,8 +83,8 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
                 .orElse(StopReason.OPTIMAL);
         presenter.printLine((StopText.isFinal(reason) ? "To verify:    " : "To resume:    ")
                 + StopText.suggestCommand(reason, /* deadlinePassed= */ false, directory));
-        InputSummary.describeEmptyClusters(results.get(0).plan().getWorkload().getSource())
-                .ifPresent(Console::printWarning);
+        InputSummary.listInputWarnings(results.get(0).plan().getWorkload().getSource())
+                .forEach(Console::printWarning);
         for (RunResult result : results) {
             presenter.reportProblems(result, directory, "Cluster " + quoteCluster(result.plan()) + ": ");
         }

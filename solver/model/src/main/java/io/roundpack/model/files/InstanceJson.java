@@ -180,12 +180,16 @@ public final class InstanceJson {
     }
 
     private static Map<String, Object> formatUnplannedVm(UnplannedVm vm) {
-        return ImmutableMap.of(
-                "name", vm.name(),
-                "row", vm.row(),
-                "kind", Ascii.toLowerCase(vm.kind().name()),
-                "host", vm.host(),
-                "demands", vm.demands());
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("name", vm.name());
+        fields.put("row", vm.row());
+        fields.put("kind", Ascii.toLowerCase(vm.kind().name()));
+        fields.put("host", vm.host());
+        fields.put("demands", vm.demands());
+        putUnlessDefault(fields, "affinity_group", vm.affinityGroup());
+        putUnlessDefault(fields, "anti_affinity_groups", vm.antiAffinityGroups());
+        putUnlessDefault(fields, "pinned", vm.pinned());
+        return fields;
     }
 
     private static UnplannedVm parseUnplannedVm(JsonFields fields) {
@@ -194,6 +198,9 @@ public final class InstanceJson {
                 fields.getNumber("row").intValueExact(),
                 UnplannedVm.Kind.valueOf(Ascii.toUpperCase(fields.getText("kind"))),
                 fields.getText("host"),
-                fields.findNumbers("demands"));
+                fields.findNumbers("demands"),
+                fields.findText("affinity_group"),
+                fields.findTexts("anti_affinity_groups"),
+                fields.isTrue("pinned"));
     }
 }

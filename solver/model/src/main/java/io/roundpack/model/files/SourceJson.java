@@ -28,6 +28,9 @@ final class SourceJson {
             fields.put("cluster_count", source.clusterCount());
         }
         putSkippedClusters(fields, source.skippedClusters());
+        putUnlessDefault(fields, "reserved_host_names", source.reservedHostNames());
+        putUnlessDefault(fields, "unmatched_filters", source.unmatchedFilters());
+        putUnlessDefault(fields, "relocates_to_spares", source.relocatesToSpares());
         return fields;
     }
 
@@ -110,7 +113,10 @@ final class SourceJson {
                 fields.findTexts("rounded_resources"),
                 fields.findText("cluster"),
                 Math.max(1, fields.findCount("cluster_count")),
-                parseSkippedClusters(fields));
+                parseSkippedClusters(fields),
+                fields.findTexts("reserved_host_names"),
+                fields.findTexts("unmatched_filters"),
+                fields.isTrue("relocates_to_spares"));
     }
 
     private static InputOptions parseOptions(JsonFields fields) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the host size that one cluster is planned for, and builds its workload. */
 final class ClusterBuilder {
@@ -45,6 +46,7 @@ final class ClusterBuilder {
     Workload buildWorkload(InputSource source, RowRoles roles) {
         Set<String> filledHosts = removeFilledHosts(roles);
         vms.replaceAll(vm -> vm.currentHost() != null && roles.isPinned(vm.row()) ? vm.withPin() : vm);
+        checkUnplannedGroups();
         List<Resource> resources = selectResources();
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
@@ -110,6 +112,37 @@ final class ClusterBuilder {
             }
         }
         BadInputException.checkNoProblems(problems);
+    }
+
+    /** The plan neither moves an agent or an immovable row nor sees its groups, so no VM that may move can depend on it. */
+    private void checkUnplannedGroups() {
+        Map<String, UnplannedVm> vmByAffinityGroup = new HashMap<>();
+        Map<String, UnplannedVm> agentByAntiAffinityGroup = new HashMap<>();
+        for (UnplannedVm vm : unplannedVms) {
+            if (vm.kind() != UnplannedVm.Kind.STOPPED && vm.affinityGroup() != null) {
+                vmByAffinityGroup.putIfAbsent(vm.affinityGroup(), vm);
+            }
+            if (vm.kind() == UnplannedVm.Kind.AGENT) {
+                vm.antiAffinityGroups().forEach(group -> agentByAntiAffinityGroup.putIfAbsent(group, vm));
+            }
+        }
+        List<String> problems = new ArrayList<>();
+        for (Vm vm : Iterables.filter(vms, vm -> !vm.pinned())) {
+            reportGroup(vm, vm.affinityGroup(), vmByAffinityGroup, problems);
+            vm.antiAffinityGroups().forEach(group -> reportGroup(vm, group, agentByAntiAffinityGroup, problems));
+        }
+        BadInputException.checkNoProblems(problems);
+    }
+
+    private static void reportGroup(
+            Vm vm, @Nullable String group, Map<String, UnplannedVm> vmByGroup, List<String> problems) {
+        UnplannedVm other = vmByGroup.remove(group);
+        if (other != null) {
+            problems.add("VM " + vm.formatReference() + " shares the group " + quoteText(String.valueOf(group))
+                    + " with "
+                    + quoteText(other.name()) + " (row " + other.row() + "), which the plan cannot move from host "
+                    + quoteText(other.host()) + ". Pass --exclude for all VMs of the group, so that none moves.");
+        }
     }
 
     /** Returns for each resource the smallest capacity of a usable host, and the largest demand of one host's agents. */

@@ -26,6 +26,9 @@ final class Clusters {
 
     /** A row's cluster, and its text for each of {@link #QUALIFIER_HEADERS}, which is empty if it is unknown. */
     record Location(Optional<String> cluster, List<String> qualifiers) {
+        static final Location UNKNOWN =
+                new Location(Optional.empty(), Collections.nCopies(QUALIFIER_HEADERS.size(), ""));
+
         Optional<String> formatKey() {
             return cluster.map(name -> qualifiers + name);
         }
@@ -34,20 +37,27 @@ final class Clusters {
     /** The cluster of a host, and the row of the VM file or hosts file that says so. */
     private record Membership(String cluster, String origin) {}
 
+    /** A row that is not placed. It still shows the cluster of its host or, without one, that its cluster exists. */
+    record UnplannedRow(int row, Optional<String> host, Location location) {}
+
     private final List<HostsFile.Entry> inventory;
     private final Map<String, Membership> membershipByHost = new HashMap<>();
     private final List<Optional<String>> clusterByRow = new ArrayList<>();
+    private final Optional<String> onlyCluster;
 
-    /** Creates the assignment from the name, cluster and current host of each row. */
+    /** Creates the assignment from the name, cluster and current host of each row that is placed. */
     Clusters(
             List<Cell> names,
             List<Location> locations,
             List<Optional<String>> hosts,
+            List<UnplannedRow> unplannedRows,
             List<HostsFile.Entry> inventory,
             InputErrors errors) {
         this.inventory = inventory;
+        List<Location> allLocations = new ArrayList<>(locations);
+        unplannedRows.forEach(row -> allLocations.add(row.location));
         List<List<Optional<String>>> qualifiedNames = qualifyNames(List.of(
-                locations, inventory.stream().map(HostsFile.Entry::location).toList()));
+                allLocations, inventory.stream().map(HostsFile.Entry::location).toList()));
         List<Optional<String>> clusters = qualifiedNames.get(0);
         for (int index = 0; index < inventory.size(); index++) {
             HostsFile.Entry entry = inventory.get(index);
@@ -58,21 +68,20 @@ final class Clusters {
                             membershipByHost.put(entry.host().name(), new Membership(cluster, entry.origin())));
         }
         for (int index = 0; index < names.size(); index++) {
-            if (clusters.get(index).isPresent() && hosts.get(index).isPresent()) {
-                addMembership(
-                        names.get(index).row(),
-                        hosts.get(index).get(),
-                        clusters.get(index).get(),
-                        errors);
+            addMembership(names.get(index).row(), hosts.get(index), clusters.get(index), errors);
+        }
+        Set<String> namedHosts = new HashSet<>();
+        for (int index = 0; index < unplannedRows.size(); index++) {
+            UnplannedRow row = unplannedRows.get(index);
+            row.host.ifPresent(namedHosts::add);
+            // An empty cell of RVTools means a standalone host only if no other row gives that host a cluster.
+            if (!row.location.cluster.equals(row.host.filter(membershipByHost::containsKey))) {
+                addMembership(row.row, row.host, clusters.get(names.size() + index), errors);
             }
         }
         List<String> knownClusters = listKnownClusters(clusters);
-        if (knownClusters.isEmpty()) {
-            clusterByRow.addAll(clusters);
-            return;
-        }
         // An inventory of one cluster needs no column in the other file.
-        Optional<String> onlyCluster = knownClusters.size() == 1 ? Optional.of(knownClusters.get(0)) : Optional.empty();
+        onlyCluster = knownClusters.size() == 1 ? Optional.of(knownClusters.get(0)) : Optional.empty();
         boolean hasClusterValues = clusters.stream().anyMatch(Optional::isPresent);
         for (int index = 0; index < names.size(); index++) {
             Optional<String> hostCluster =
@@ -80,18 +89,23 @@ final class Clusters {
             Optional<String> cluster = clusters.get(index)
                     .or(() -> hostCluster)
                     .or(() -> hasClusterValues ? Optional.empty() : onlyCluster);
-            if (cluster.isEmpty()) {
+            if (cluster.isEmpty() && !knownClusters.isEmpty()) {
                 errors.addError(names.get(index)
                         .createError("has no cluster, and no current host whose cluster is known."
                                 + " Fill in its cluster, or pass --ignore-column cluster to solve all VMs together."));
             }
             clusterByRow.add(cluster);
         }
+        boolean listsClusters =
+                inventory.stream().anyMatch(entry -> entry.location().cluster.isPresent());
         for (HostsFile.Entry entry : inventory) {
-            if (knownClusters.size() > 1
-                    && !membershipByHost.containsKey(entry.host().name())) {
-                errors.addColumnError(entry.origin() + ": host "
-                        + quoteText(entry.host().name()) + " has no cluster, and runs no VM whose cluster is known.");
+            String host = entry.host().name();
+            // An empty cell beside filled ones may be a standalone host.
+            boolean hasEmptyCell = listsClusters || (hasClusterValues && namedHosts.contains(host));
+            if ((knownClusters.size() > 1 || hasEmptyCell) && !membershipByHost.containsKey(host)) {
+                errors.addColumnError(entry.origin() + ": host " + quoteText(host)
+                        + " has no cluster, and no row gives it one. Write its cluster in a column cluster of --hosts,"
+                        + " or its own name if it is a standalone host.");
             }
         }
     }
@@ -104,8 +118,7 @@ final class Clusters {
             ReadOptions options,
             InputErrors errors) {
         if (clusterCells.isEmpty()) {
-            return Collections.nCopies(
-                    hosts.size(), new Location(Optional.empty(), Collections.nCopies(QUALIFIER_HEADERS.size(), "")));
+            return Collections.nCopies(hosts.size(), Location.UNKNOWN);
         }
         List<Optional<List<Cell>>> qualifierColumns = QUALIFIER_HEADERS.stream()
                 .map(headers -> headers.stream()
@@ -166,7 +179,12 @@ final class Clusters {
         return names;
     }
 
-    private void addMembership(int row, String host, String cluster, InputErrors errors) {
+    private void addMembership(int row, Optional<String> rowHost, Optional<String> rowCluster, InputErrors errors) {
+        if (rowHost.isEmpty() || rowCluster.isEmpty()) {
+            return;
+        }
+        String host = rowHost.get();
+        String cluster = rowCluster.get();
         Membership membership = membershipByHost.computeIfAbsent(host, key -> new Membership(cluster, "row " + row));
         if (!membership.cluster.equals(cluster)) {
             errors.addError(new RowException(
@@ -194,6 +212,12 @@ final class Clusters {
     /** Returns the cluster of each row. All are empty if the input names no cluster. */
     List<Optional<String>> getRowClusters() {
         return clusterByRow;
+    }
+
+    Optional<String> getHostCluster(String host) {
+        return Optional.ofNullable(membershipByHost.get(host))
+                .map(Membership::cluster)
+                .or(() -> onlyCluster);
     }
 
     /** Returns the clusters that have a host among the entries, in their order. */

@@ -70,6 +70,10 @@ final class ColumnHeaders {
                 .toList();
     }
 
+    List<String> listResources() {
+        return columns.stream().filter(column -> host.findValue(column) != null).toList();
+    }
+
     /** Returns whether a table may lack names, which no option asks for. */
     boolean allowsMissingNames() {
         return !reading.rvtools() && !isMapped(NAME);

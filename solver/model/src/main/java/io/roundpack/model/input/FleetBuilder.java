@@ -2,8 +2,10 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.SetMultimap;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
+import io.roundpack.model.HostLabels;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.UnplannedVm;
@@ -13,10 +15,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Builds the workload of each cluster of a table. An error that is confined to one cluster skips only that one. */
 record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles roles, List<UnplannedVm> unplannedVms) {
@@ -25,9 +29,11 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
      * Returns the valid workloads in file order.
      *
      * @param source describes the file. Its clusters and the counts of excluded rows are completed here.
+     * @param allHostNames every host that either file names, which no added host may be called
      * @throws BadInputException if there is none
      */
-    List<Workload> buildWorkloads(InputSource source, Map<Optional<String>, List<Vm>> vmsByCluster) {
+    List<Workload> buildWorkloads(
+            InputSource source, Map<Optional<String>, List<Vm>> vmsByCluster, Stream<String> allHostNames) {
         boolean hasInventory = source.options().reading().hostsFile() != null;
         boolean hasHosts = hasInventory
                 || vmsByCluster.values().stream().flatMap(List::stream).anyMatch(vm -> vm.currentHost() != null);
@@ -42,7 +48,7 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
             Set<String> hostNames = new LinkedHashSet<>();
             hosts.forEach(host -> hostNames.add(host.name()));
             vms.stream().map(Vm::currentHost).filter(Objects::nonNull).forEach(hostNames::add);
-            if (vms.stream().allMatch(vm -> roles.isExcluded(vm.row()))) {
+            if (vms.stream().allMatch(vm -> roles.isExcluded(vm.row()) || !roles.isRunning(vm.row()))) {
                 skippedClusters.add(new SkippedCluster(cluster.orElse(""), List.copyOf(hostNames), listedHosts, null));
                 continue;
             }
@@ -74,10 +80,15 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
                             : "the file has no VMs. Check that the export is complete.");
         }
         int clusterCount = workloads.size() + fleetSource.listRefusedClusters().size();
-        return workloads.entrySet().stream()
-                .map(entry -> entry.getValue()
-                        .withSource(fleetSource.withCluster(entry.getKey().orElse(null), clusterCount)))
-                .toList();
+        SetMultimap<String, String> reservedNames = HostLabels.indexReservedNames(allHostNames);
+        List<Workload> result = new ArrayList<>();
+        workloads.forEach((name, workload) -> {
+            String cluster = name.orElse(null);
+            String prefix = HostLabels.getPrefix(cluster, clusterCount).toLowerCase(Locale.ROOT);
+            result.add(workload.withSource(
+                    fleetSource.withCluster(cluster, clusterCount, List.copyOf(reservedNames.get(prefix)))));
+        });
+        return List.copyOf(result);
     }
 
     private InputSource completeSource(
@@ -97,7 +108,10 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
                 source.roundedResources(),
                 null,
                 1,
-                skippedClusters);
+                skippedClusters,
+                source.reservedHostNames(),
+                source.unmatchedFilters(),
+                source.relocatesToSpares());
     }
 
     private int countExcludedRows(List<List<Vm>> vms) {

@@ -120,6 +120,16 @@ final class HostDividers {
         return Optional.empty();
     }
 
+    /** As {@link #findDivision}, but only by a header that names a boundary. Any other column may just tell stopped VMs apart. */
+    static Optional<Division> findBoundary(
+            List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, ReadOptions options) {
+        return BOUNDARY_HEADER
+                        .matcher(RuleColumns.normalizeText(cells.get(0).column()))
+                        .matches()
+                ? findDivision(cells, hosts, clusters, List::of, options)
+                : Optional.empty();
+    }
+
     /** Returns the value of each host, by cluster; nothing if a host has two values. */
     private static Collection<List<HostValue>> groupByCluster(
             List<Cell> cells, List<Optional<String>> hosts, List<Optional<String>> clusters, boolean skipsEmptyCells) {

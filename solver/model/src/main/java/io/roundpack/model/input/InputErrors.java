@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the errors of one file, so that one message reports them all: each kind once, with all its rows. */
@@ -28,11 +30,35 @@ final class InputErrors {
     private final Map<Integer, String> namesByRow = new HashMap<>();
     private List<Cell> rowNames = List.of();
 
+    /** Passes on the errors of some rows, in a view that {@link #selectRows} returned. */
+    private final Consumer<RowException> sink;
+
+    InputErrors() {
+        sink = this::recordError;
+    }
+
+    private InputErrors(Consumer<RowException> sink) {
+        this.sink = sink;
+    }
+
+    /** Returns a view that adds the errors of the rows whose number passes {@code condition}, and drops all others. */
+    InputErrors selectRows(IntPredicate condition) {
+        return new InputErrors(error -> {
+            if (condition.test(error.row)) {
+                addError(error);
+            }
+        });
+    }
+
     void addColumnError(String message) {
         columnErrors.add(message);
     }
 
     void addError(RowException error) {
+        sink.accept(error);
+    }
+
+    private void recordError(RowException error) {
         if (kinds.size() < MAX_KIND_COUNT || kinds.containsKey(error.kind)) {
             kinds.computeIfAbsent(error.kind, key -> new Kind(error, new BitSet()))
                     .rows

@@ -1,16 +1,22 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.input.RowRoles.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
-/** Gives a row a role if a header and a value together state one. {@link StateColumns} refuses the doubtful rest. */
+/**
+ * Gives a row a role if a header and a value together state one, and no other column contradicts it. {@link
+ * StateColumns} refuses the doubtful rest.
+ */
 final class RoleColumns {
     private static final Pattern TEMPLATE_HEADER = Pattern.compile("(isa?)?template|srmplaceholder");
     private static final Pattern AGENT_HEADER = Pattern.compile("(is)?(agentvm|controldomain)");
@@ -18,16 +24,25 @@ final class RoleColumns {
     private static final Pattern RUNNING_HEADER = Pattern.compile("(is)?(running|poweredon)");
     private static final Pattern CONNECTION_HEADER =
             Pattern.compile("(runtime)?connectionstate|(vm|parent)?host(connection)?(state|status)");
-    private static final Pattern DISCONNECTED = Pattern.compile("(?i)disconnected|not ?responding");
     private static final Pattern OWNER_HEADER =
             Pattern.compile(".*(owner|kind|controll|createdby).*|(workload|job|scheduler)?type|workload");
+    private static final Pattern OWNER_KIND_HEADER =
+            Pattern.compile(".*(owner|createdby|controller).*kind|controlledby");
+    private static final Pattern DAEMON_SET = Pattern.compile("(?is)daemon.?sets?([/:.\\s].*)?");
+    private static final Pattern OTHER_CONTROLLER =
+            Pattern.compile("(?s)((Replica|Stateful|Daemon)Set|Deployment)(/.*)?");
 
     /** The job types of Nomad. Its system jobs run on every node. */
-    private static final Set<String> JOB_TYPES = Set.of("system", "sysbatch", "service", "batch");
+    private static final Pattern SYSTEM_JOB = Pattern.compile("(?i)system|sysbatch");
+
+    private static final Pattern JOB_TYPE = Pattern.compile("system|sysbatch|service|batch");
 
     private final Table table;
     private final RowRoles roles;
     private final ReadOptions options;
+
+    /** For each row that only a column shows as not running, the first such cell. */
+    private final Map<Integer, Cell> stopCells = new HashMap<>();
 
     RoleColumns(Table table, RowRoles roles, ReadOptions options) {
         this.table = table;
@@ -37,69 +52,198 @@ final class RoleColumns {
 
     /** Marks the rows, given the current host of each. */
     void markRows(List<Optional<String>> hosts) {
-        listColumns(TEMPLATE_HEADER).forEach(cells -> markCells(cells, Flags::isTrue, Role.STOPPED));
-        listColumns(AGENT_HEADER).forEach(cells -> markCells(cells, Flags::isTrue, Role.AGENT));
-        listColumns(CONTROLLER_HEADER).forEach(cells -> markCells(cells, Flags::isTrue, Role.PINNED));
-        listColumns(RUNNING_HEADER).forEach(cells -> markCells(cells, Flags::isFalse, Role.STOPPED));
-        listColumns(CONNECTION_HEADER)
-                .forEach(cells -> markCells(cells, DISCONNECTED.asMatchPredicate(), Role.DISCONNECTED));
-        listColumns(OWNER_HEADER).forEach(this::markAgents);
-        // Beside a power state, a status may be that of a ticket or a migration.
-        List<List<Cell>> powerColumns = listColumns(StateColumns.POWER_HEADER);
-        for (List<Cell> cells : powerColumns.isEmpty() ? listColumns(StateColumns.STATE_HEADER) : powerColumns) {
-            markStates(cells, hosts, /* holdsPowerStates= */ !powerColumns.isEmpty());
+        if (options.rvtools()) {
+            RvTools.markRows(table, roles, options);
+        } else {
+            markStates(hosts);
+            listColumns(AGENT_HEADER).forEach(cells -> markFlags(cells, Flags::isTrue, Role.AGENT));
+            listColumns(CONTROLLER_HEADER).forEach(cells -> markFlags(cells, Flags::isTrue, Role.PINNED));
+            listColumns(RUNNING_HEADER).forEach(cells -> markFlags(cells, Flags::isFalse, Role.STOPPED));
+            listColumns(OWNER_HEADER).forEach(this::markAgents);
         }
+        listColumns(TEMPLATE_HEADER).forEach(cells -> markFlags(cells, Flags::isTrue, Role.STOPPED));
+        listColumns(CONNECTION_HEADER).forEach(cells -> markConnections(cells, hosts));
+        listColumns(RUNNING_HEADER)
+                .forEach(cells -> checkContradictions(cells, (stopCell, cell) -> Flags.isTrue(cell.text())));
+        listStateColumns(StateColumns.STATE_HEADER)
+                .forEach(cells -> checkContradictions(cells, RoleColumns::contradictsState));
     }
 
     private List<List<Cell>> listColumns(Pattern header) {
         return RuleColumns.listCheckedColumns(table, header, options);
     }
 
-    private void markCells(List<Cell> cells, Predicate<String> condition, Role role) {
+    private List<List<Cell>> listStateColumns(Pattern header) {
+        return listColumns(header).stream()
+                .filter(cells -> !StateColumns.describesOtherObject(getKey(cells.get(0))))
+                .toList();
+    }
+
+    private static String getKey(Cell cell) {
+        return RuleColumns.normalizeText(cell.column());
+    }
+
+    private static List<Cell> selectCells(List<Cell> cells, Predicate<String> condition) {
         Map<String, Boolean> results = new HashMap<>();
-        for (Cell cell : cells) {
-            if (results.computeIfAbsent(cell.text(), condition::test)) {
-                markCell(cell, role);
-            }
-        }
+        return cells.stream()
+                .filter(cell -> results.computeIfAbsent(cell.text(), condition::test))
+                .toList();
     }
 
     private void markCell(Cell cell, Role role) {
+        if ((role == Role.STOPPED || role == Role.FINISHED) && roles.isRunning(cell.row())) {
+            stopCells.put(cell.row(), cell);
+        }
         roles.markRow(cell.row(), role);
         table.markFiltered(cell.column());
     }
 
-    /** The owner of a static pod is its Node. */
-    private void markAgents(List<Cell> cells) {
-        String header = RuleColumns.normalizeText(cells.get(0).column());
-        boolean holdsJobTypes = header.equals("jobtype")
-                || (cells.stream().allMatch(cell -> JOB_TYPES.contains(cell.text()))
-                        && cells.stream().anyMatch(cell -> !cell.text().startsWith("sys")));
-        boolean holdsOwnerKinds = header.contains("kind") || header.contains("controll");
-        markCells(
-                cells,
-                text -> RuleColumns.normalizeText(text).startsWith("daemonset")
-                        || (holdsJobTypes && (text.equalsIgnoreCase("system") || text.equalsIgnoreCase("sysbatch")))
-                        || (holdsOwnerKinds && (text.equals("Node") || text.startsWith("Node/"))),
-                Role.AGENT);
+    /** A column of names or ids under such a header has no effect, unless one of them can be read as a flag. */
+    private void markFlags(List<Cell> cells, Predicate<String> condition, Role role) {
+        List<Cell> markedCells = selectCells(cells, condition);
+        markedCells.forEach(cell -> markCell(cell, role));
+        Predicate<String> isFlag = text -> Flags.isTrue(text) || Flags.isFalse(text);
+        boolean holdsFlags = !markedCells.isEmpty()
+                || getKey(cells.get(0)).startsWith("is")
+                || !selectCells(cells, isFlag.and(text -> !QuantityText.isQuantity(text)))
+                        .isEmpty();
+        for (Cell cell : selectCells(cells, text -> holdsFlags && !isFlag.test(text) && !isEmpty(text))) {
+            roles.addError(cell.createError(
+                    "must be true, yes or 1, or else false, no, 0 or empty. If the column holds no flags, pass"
+                            + " --ignore-column " + quoteText(cell.column()) + "."));
+        }
     }
 
-    private void markStates(List<Cell> cells, List<Optional<String>> hosts, boolean holdsPowerStates) {
+    private boolean isEmpty(String text) {
+        return LabelChecker.isEmpty(text, options);
+    }
+
+    /** Beside connected hosts, any state that is not known to leave a host usable is doubtful. */
+    private void markConnections(List<Cell> cells, List<Optional<String>> hosts) {
+        selectCells(cells, text -> HostStates.findState(text) == Host.State.UNAVAILABLE)
+                .forEach(cell -> markCell(cell, Role.DISCONNECTED));
+        if (selectCells(cells, text -> HostStates.findState(text) == Host.State.ON)
+                .isEmpty()) {
+            return;
+        }
+        Map<String, Boolean> doubts = new HashMap<>();
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            if (hosts.get(index).isPresent()
+                    && roles.isRunning(cell.row())
+                    && !roles.hasRole(cell.row(), Role.PINNED)
+                    && doubts.computeIfAbsent(cell.text(), this::isDoubtfulHostState)) {
+                roles.addError(
+                        cell.createError("must be connected, maintenance or disconnected for the host of a running VM."
+                                + " Write one of these, or pass --ignore-column " + quoteText(cell.column())
+                                + " if all hosts are usable."));
+            }
+        }
+    }
+
+    private boolean isDoubtfulHostState(String text) {
+        Host.State state = HostStates.findState(text);
+        return state == Host.State.OFF || (state == null && !isEmpty(text));
+    }
+
+    /** The owner of a static pod is its Node. A column such as Type or Kind may have the same words for ordinary VMs. */
+    private void markAgents(List<Cell> cells) {
+        String key = getKey(cells.get(0));
+        boolean holdsJobTypes = key.equals("jobtype");
+        boolean mayHoldJobTypes = cells.stream().map(Cell::text).allMatch(JOB_TYPE.asMatchPredicate())
+                && !cells.stream().map(Cell::text).allMatch(SYSTEM_JOB.asMatchPredicate());
+        boolean mayHoldOwnerKinds = key.contains("kind") || key.contains("controll");
+        boolean holdsOwnerKinds = mayHoldOwnerKinds
+                && (OWNER_KIND_HEADER.matcher(key).matches()
+                        || cells.stream().map(Cell::text).anyMatch(OTHER_CONTROLLER.asMatchPredicate()));
+        Predicate<String> isSystemJob = SYSTEM_JOB.asMatchPredicate();
+        Predicate<String> isNode = text -> text.equals("Node") || text.startsWith("Node/");
+        selectCells(
+                        cells,
+                        text -> DAEMON_SET.matcher(text).matches()
+                                || (holdsJobTypes && isSystemJob.test(text))
+                                || (holdsOwnerKinds && isNode.test(text)))
+                .forEach(cell -> markCell(cell, Role.AGENT));
+        for (Cell cell : selectCells(
+                cells,
+                text -> RuleColumns.normalizeText(text).startsWith("daemonset")
+                        || (mayHoldJobTypes && isSystemJob.test(text))
+                        || (mayHoldOwnerKinds && isNode.test(text)))) {
+            if (!roles.hasRole(cell.row(), Role.AGENT) && !roles.isPinned(cell.row()) && roles.isRunning(cell.row())) {
+                roles.addError(cell.createError(
+                        "may mark a per-host agent",
+                        ". Pass --ignore-column " + quoteText(cell.column()) + " if such rows are ordinary VMs, or"
+                                + " --agent " + quoteText(cell.column() + "=" + cell.text())
+                                + " if they stop with their hosts."));
+            }
+        }
+    }
+
+    /** Beside a power state, a phase or a status may be that of a project, a ticket or a backup client. */
+    private void markStates(List<Optional<String>> hosts) {
+        for (Pattern header :
+                List.of(StateColumns.POWER_HEADER, StateColumns.PHASE_HEADER, StateColumns.STATE_HEADER)) {
+            List<List<Cell>> columns = listStateColumns(header);
+            columns.forEach(cells -> markStates(cells, hosts));
+            if (!columns.isEmpty()) {
+                break;
+            }
+        }
+        // SCVMM shows this in place of the state of a VM, which may still run.
+        listColumns(StateColumns.STATE_HEADER)
+                .forEach(cells -> selectCells(cells, text -> text.equalsIgnoreCase("Host Not Responding"))
+                        .forEach(cell -> markCell(cell, Role.DISCONNECTED)));
+    }
+
+    private void markStates(List<Cell> cells, List<Optional<String>> hosts) {
         Map<String, VmState> states = new HashMap<>();
         cells.forEach(cell -> states.computeIfAbsent(cell.text(), VmState::parseState));
+        boolean holdsPowerStates = isPowerState(cells.get(0));
         boolean holdsVmStates = holdsPowerStates || states.values().stream().anyMatch(VmState::isRunning);
         for (int index = 0; index < cells.size(); index++) {
             Cell cell = cells.get(index);
             VmState state = states.getOrDefault(cell.text(), VmState.UNKNOWN);
             boolean isStopped = switch (state) {
                 case STOPPED -> true;
-                case OFF, FINISHED -> holdsVmStates;
+                case OFF -> holdsVmStates;
+                // A project is also active or completed.
+                case FINISHED -> holdsPowerStates || states.containsValue(VmState.RUNNING);
                 case UNREACHABLE ->
                     holdsPowerStates || (holdsVmStates && hosts.get(index).isEmpty());
                 case RUNNING, ACTIVE, OCCUPYING, RETIRED, UNKNOWN -> false;
             };
             if (isStopped || (state.isInactive() && roles.isExcluded(cell.row()))) {
                 markCell(cell, state == VmState.FINISHED ? Role.FINISHED : Role.STOPPED);
+            }
+        }
+    }
+
+    private static boolean isPowerState(Cell cell) {
+        return StateColumns.POWER_HEADER.matcher(getKey(cell)).matches();
+    }
+
+    /** An inventory calls a VM or a template active while it is powered off. */
+    private static boolean contradictsState(Cell stopCell, Cell cell) {
+        VmState state = VmState.parseState(cell.text());
+        return state == VmState.RUNNING
+                || (state == VmState.ACTIVE
+                        && (isPowerState(cell)
+                                || !(isPowerState(stopCell)
+                                        || TEMPLATE_HEADER
+                                                .matcher(getKey(stopCell))
+                                                .matches())));
+    }
+
+    /** {@code isContradiction} tests the cell that stops a row, and that row's cell of {@code cells}. */
+    private void checkContradictions(List<Cell> cells, BiPredicate<Cell, Cell> isContradiction) {
+        for (Cell cell : cells) {
+            Cell stopCell = stopCells.get(cell.row());
+            if (stopCell != null && isContradiction.test(stopCell, cell)) {
+                roles.addError(stopCell.createError(
+                        "contradicts the column " + quoteText(cell.column()),
+                        ", whose " + quoteText(cell.text()) + " says that the VM runs. Pass --ignore-column "
+                                + quoteText(stopCell.column()) + " if it does, or --stopped "
+                                + quoteText(stopCell.column() + "=" + stopCell.text()) + " if it does not."));
             }
         }
     }

@@ -1,8 +1,12 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.BadInputException.quoteText;
+
 import io.roundpack.model.ReadOptions;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -48,13 +52,13 @@ final class RowRoles {
 
     private final Table table;
     private final Map<Role, BitSet> rowsByRole = new EnumMap<>(Role.class);
+    private final List<RowException> errors = new ArrayList<>();
+    private final List<String> unmatchedFilters = new ArrayList<>();
 
     /** Marks the rows of {@code table} that the options or their names give a role. */
     RowRoles(Table table, ColumnHeaders headers, ReadOptions options) {
         this.table = table;
-        for (RowFilter filter : RowFilter.parseFilters(options)) {
-            markRows(filter.header(), filter::marksRow, filter.getRole());
-        }
+        applyFilters(options);
         if (table.hasColumn(headers.getHeader(ColumnHeaders.CURRENT_HOST))) {
             Matcher agent = AGENT_NAME.matcher("");
             Matcher controller = CONTROLLER_NAME.matcher("");
@@ -70,6 +74,42 @@ final class RowRoles {
                 }
             }
         }
+    }
+
+    /** A failed formula neither matches a filter nor fails it, so it is refused unless another cell excludes its row. */
+    private void applyFilters(ReadOptions options) {
+        List<Cell> errorCells = new ArrayList<>();
+        for (RowFilter filter : RowFilter.parseFilters(options)) {
+            List<Cell> cells = table.readFilterColumn(filter.header());
+            unmatchedFilters.addAll(filter.listUnmatchedValues(cells));
+            for (Cell cell : cells) {
+                if (filter.isUndecided(cell.text(), options)) {
+                    errorCells.add(cell);
+                } else if (filter.marksRow(cell.text())) {
+                    markRow(cell.row(), filter.getRole());
+                }
+            }
+        }
+        errorCells.stream()
+                .filter(cell -> !isExcluded(cell.row()))
+                .forEach(cell -> addError(cell.createError(
+                        "is the error of a formula, so the filter on this column cannot be applied",
+                        ". Correct the cell, or pass --literal-value=" + quoteText(cell.text())
+                                + " to compare its text.")));
+    }
+
+    /** Returns the filter values that match no row, each with its option. */
+    List<String> listUnmatchedFilters() {
+        return unmatchedFilters;
+    }
+
+    /** Records that a row's role is in doubt, which matters unless the row is excluded and on no planned host. */
+    void addError(RowException error) {
+        errors.add(error);
+    }
+
+    List<RowException> listErrors() {
+        return errors;
     }
 
     /** Gives {@code role} to the rows whose text under {@code header} passes {@code condition}. */

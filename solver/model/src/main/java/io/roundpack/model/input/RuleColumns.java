@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import io.roundpack.model.ReadOptions;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
 /** Refuses an unused column whose header or values suggest a rule, a state or a count that would change the result. */
@@ -79,12 +81,7 @@ final class RuleColumns {
         boolean lacksStateColumn = !StateColumns.hasStateColumn(table);
         for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options))) {
             checkHeader(cells, clusters, options)
-                    .or(() -> HostHints.findClosedHost(cells, hosts, closedHosts)
-                            .map(cell -> describeColumn(
-                                    "may mark a host in maintenance",
-                                    "--hosts FILE gives the state of each host",
-                                    cell,
-                                    cell)))
+                    .or(() -> checkHostStates(cells, hosts, closedHosts))
                     .or(() -> StateColumns.findDoubtfulCell(cells, hosts, lacksStateColumn, options)
                             .map(cell -> describeColumn(
                                     "may mark a VM that is not running",
@@ -93,14 +90,51 @@ final class RuleColumns {
                                     cell)))
                     .or(() -> HostDividers.findDivision(
                                     cells, hosts, clusters, () -> HostDividers.listDeployments(table, names), options)
-                            .map(division -> describeColumn(
-                                    "differs from row ROW and no host has two values, so VMs may be unable to move between them",
-                                    Kind.CLUSTER.remedy,
-                                    division.cell(),
-                                    division.firstCell())))
+                            .map(RuleColumns::describeDivision))
                     .or(() -> checkText(cells, options))
                     .ifPresent(errors::addColumnError);
         }
+    }
+
+    /**
+     * Checks the unused columns of all rows on the planned hosts. Each row describes its host, also if it is not placed.
+     *
+     * @param isMovable whether a plan may move or relocate the row with this number, so that its own rules matter
+     */
+    static void checkUnplannedRows(
+            Table table,
+            List<Optional<String>> hosts,
+            List<Optional<String>> clusters,
+            IntPredicate isMovable,
+            Set<String> closedHosts,
+            ReadOptions options,
+            InputErrors errors) {
+        for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options))) {
+            Kind kind = findKind(cells.get(0).column()).orElse(null);
+            List<Cell> ruleCells = Lists.transform(
+                    cells, cell -> kind == Kind.CLUSTER || isMovable.test(cell.row()) ? cell : cell.withText(""));
+            checkHeader(ruleCells, clusters, options)
+                    .or(() -> checkHostStates(cells, hosts, closedHosts))
+                    .or(() -> HostDividers.findBoundary(cells, hosts, clusters, options)
+                            .map(RuleColumns::describeDivision))
+                    .or(() -> checkText(ruleCells, options))
+                    .ifPresent(errors::addColumnError);
+        }
+    }
+
+    private static Optional<String> checkHostStates(
+            List<Cell> cells, List<Optional<String>> hosts, Set<String> closedHosts) {
+        return HostHints.findClosedHost(cells, hosts, closedHosts)
+                .map(cell -> describeColumn(
+                        "may mark a host in maintenance", "--hosts FILE gives the state of each host", cell, cell));
+    }
+
+    private static String describeDivision(HostDividers.Division division) {
+        return describeColumn(
+                "differs from row ROW and no host has two values, so VMs may be unable to move between them",
+                Kind.CLUSTER.remedy,
+                division.cell(),
+                division.firstCell());
     }
 
     /** Checks the unused columns of a table of hosts, given the cluster of each row. */

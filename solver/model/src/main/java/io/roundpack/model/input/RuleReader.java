@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what restricts the host of each row: its groups, its pin and its cluster. */
+/** Reads what restricts the host of each row: its groups and its pin. */
 final class RuleReader {
     record RowRules(
             @Nullable String affinityGroup,
@@ -30,13 +30,13 @@ final class RuleReader {
     private final List<List<String>> affinityGroups;
     private final List<List<String>> antiAffinityGroups;
     private final List<Optional<String>> hosts;
-    private final Clusters clusters;
 
+    /** {@code hosts} has the current host of each row. */
     RuleReader(
             Table table,
             ColumnHeaders headers,
             List<Cell> names,
-            List<HostsFile.Entry> inventory,
+            List<Optional<String>> hosts,
             ReadOptions options,
             InputErrors errors) {
         this.table = table;
@@ -44,27 +44,15 @@ final class RuleReader {
         this.options = options;
         this.errors = errors;
         this.names = names;
+        this.hosts = hosts;
         affinityGroups = readGroups(ColumnHeaders.AFFINITY_GROUP);
         antiAffinityGroups = readGroups(ColumnHeaders.ANTI_AFFINITY_GROUP);
-        List<Optional<String>> noNames = Collections.nCopies(names.size(), Optional.empty());
-        hosts = readNames(ColumnHeaders.CURRENT_HOST).orElse(noNames);
-        List<Clusters.Location> locations = Clusters.readLocations(
-                table, headers.readOptionalColumn(table, ColumnHeaders.CLUSTER), hosts, options, errors);
-        clusters = new Clusters(names, locations, hosts, inventory, errors);
     }
 
-    List<Optional<String>> getHosts() {
-        return hosts;
-    }
-
-    Clusters getClusters() {
-        return clusters;
-    }
-
-    List<RowRules> readRules() {
-        checkAffinityWithinClusters();
+    /** Returns the rules of each row, given its cluster. */
+    List<RowRules> readRules(List<Optional<String>> clusters) {
         List<RvTools.Rules> clusterRules = (options.rvtools()
-                        ? RvTools.readRules(table, clusters.getRowClusters(), options, errors)
+                        ? RvTools.readRules(table, clusters, options, errors)
                         : Optional.<List<RvTools.Rules>>empty())
                 .orElse(Collections.nCopies(names.size(), RvTools.Rules.NONE));
         List<Boolean> flagPins = readPins(ColumnHeaders.PINNED);
@@ -109,12 +97,7 @@ final class RuleReader {
                 .orElse(Collections.nCopies(names.size(), List.of()));
     }
 
-    private Optional<List<Optional<String>>> readNames(String column) {
-        return headers.readOptionalColumn(table, column).map(new LabelReader(options, errors)::parseNames);
-    }
-
-    private void checkAffinityWithinClusters() {
-        List<Optional<String>> rowClusters = clusters.getRowClusters();
+    void checkAffinityWithinClusters(List<Optional<String>> rowClusters) {
         Map<String, Integer> firstIndexes = new HashMap<>();
         for (int index = 0; index < names.size(); index++) {
             for (String group : affinityGroups.get(index)) {

@@ -47,8 +47,6 @@ final class RvTools {
 
     private static final List<Marker> MARKERS = List.of(
             new Marker("Powerstate", text -> normalizeName(text).matches("poweredoff|suspended"), Role.STOPPED),
-            new Marker("Template", Flags::isTrue, Role.STOPPED),
-            new Marker("SRM Placeholder", Flags::isTrue, Role.STOPPED),
             new Marker("Resource pool", text -> text.endsWith("ESX Agents"), Role.AGENT));
 
     /** Some exports have field names for headers: the sheet's name, and then the header or one of these keys. */

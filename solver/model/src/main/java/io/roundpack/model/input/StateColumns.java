@@ -12,9 +12,13 @@ import java.util.stream.IntStream;
 
 /** Recognizes the columns that say whether a VM runs, by their headers or by their values. */
 final class StateColumns {
-    static final Pattern POWER_HEADER = Pattern.compile(".*power(state|status)|power|(pod|status)?phase|clientstatus");
+    static final Pattern POWER_HEADER = Pattern.compile(".*power(state|status)|power");
+
+    /** The state of a pod or a Nomad allocation, but also that of a project or a backup client. */
+    static final Pattern PHASE_HEADER = Pattern.compile("(pod|status)?phase|clientstatus");
+
     static final Pattern STATE_HEADER = Pattern.compile(
-            POWER_HEADER
+            POWER_HEADER + "|" + PHASE_HEADER
                     + "|(osextsts)?(vm|instance|server|connection|pod|run|runtime|current)?(state|status)|zustand|estado|\u00E9tat|statut|stato");
 
     /** In German, Spanish, French, Italian, Polish, Turkish and Finnish. */
@@ -36,6 +40,11 @@ final class StateColumns {
     private static final int MAX_STATE_COUNT = 30;
 
     private StateColumns() {}
+
+    /** Returns whether a normalized header, such as that of a desired or a host's power state, is not about the VM as it is. */
+    static boolean describesOtherObject(String key) {
+        return COMPONENT_HEADER.matcher(key).matches() || key.contains("host");
+    }
 
     static boolean hasStateColumn(Table table) {
         return !table.listUnusedColumns(header ->
@@ -67,7 +76,9 @@ final class StateColumns {
         firstCells.keySet().forEach(text -> states.put(text, VmState.parseState(text)));
         boolean holdsStates = hasStateHeader
                 ? hasRunningState(states.values())
-                        || (states.size() > 1 && POWER_HEADER.matcher(key).matches())
+                        || (states.size() > 1
+                                && (POWER_HEADER.matcher(key).matches()
+                                        || PHASE_HEADER.matcher(key).matches()))
                 : states.containsValue(VmState.RUNNING);
         // No list has every language's words, so different ones under such a header are doubtful too.
         boolean isForeign = states.size() > 1

@@ -49,6 +49,17 @@ final class Table {
         return selected;
     }
 
+    /** Records that the columns which were read in {@code other}, a table with this header, are used. */
+    void copyUsedColumns(Table other) {
+        usedColumns.or(other.usedColumns);
+    }
+
+    /** Replaces the text of one column in the rows whose cell passes {@code condition}. */
+    void replaceCells(String name, Predicate<Cell> condition, String text) {
+        int index = getColumnIndex(name);
+        rows.replaceAll(row -> condition.test(row.getCell(index, name)) ? row.withField(index, text) : row);
+    }
+
     /** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
     private boolean checkFieldCount(Row row, InputErrors errors) {
         List<String> headers = header.fields();

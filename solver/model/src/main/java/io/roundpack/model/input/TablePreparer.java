@@ -30,13 +30,10 @@ record TablePreparer(Table table, ColumnHeaders headers, InputOptions options, I
                 .filter(roles::isExcluded)
                 .collect(toSet()));
         doubts.stream().filter(doubt -> !roles.isExcluded(doubt.row)).forEach(errors::addError);
-        if (reading.rvtools()) {
-            RvTools.markRows(table, roles, reading);
-            return roles;
-        }
         new RoleColumns(table, roles, reading).markRows(listHosts(row -> true));
         // The names of a hosts file's clusters may differ, so they take precedence.
-        if (!table.hasColumn(headers.getHeader(ColumnHeaders.CLUSTER))
+        if (!reading.rvtools()
+                && !table.hasColumn(headers.getHeader(ColumnHeaders.CLUSTER))
                 && !RuleColumns.isIgnored(ColumnHeaders.CLUSTER, reading)
                 && inventory.stream()
                         .allMatch(entry -> entry.location().cluster().isEmpty())) {

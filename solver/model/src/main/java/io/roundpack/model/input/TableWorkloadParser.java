@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,10 +68,21 @@ final class TableWorkloadParser {
         SizeLimits.checkWorkloadSize(
                 /* row= */ 1, /* vmCount= */ 0, options.host().size());
         List<ResourceColumn> columns = resourceReader.readColumns(table);
-        RuleReader ruleReader =
-                new RuleReader(table, headers, nameCells, unplannedRows.listHostEntries(), reading, errors);
-        List<RuleReader.RowRules> rules = ruleReader.readRules();
-        List<Optional<String>> clusters = ruleReader.getClusters().getRowClusters();
+        List<Optional<String>> currentHosts = headers.readOptionalColumn(table, ColumnHeaders.CURRENT_HOST)
+                .map(new LabelReader(reading, errors)::parseNames)
+                .orElse(Collections.nCopies(nameCells.size(), Optional.empty()));
+        RuleReader ruleReader = new RuleReader(table, headers, nameCells, currentHosts, reading, errors);
+        Clusters fleet = new Clusters(
+                nameCells,
+                Clusters.readLocations(
+                        table, headers.readOptionalColumn(table, ColumnHeaders.CLUSTER), currentHosts, reading, errors),
+                currentHosts,
+                unplannedRows.listClusterRows(),
+                unplannedRows.listHostEntries(),
+                errors);
+        List<Optional<String>> clusters = fleet.getRowClusters();
+        ruleReader.checkAffinityWithinClusters(clusters);
+        List<RuleReader.RowRules> rules = ruleReader.readRules(clusters);
         Optional<List<Cell>> countCells = headers.readOptionalColumn(table, ColumnHeaders.COUNT);
         List<Long> counts = parseCounts(nameCells, countCells);
         checkNames(nameCells);
@@ -89,8 +101,19 @@ final class TableWorkloadParser {
                 .filter(host -> !host.acceptsVms())
                 .map(Host::name)
                 .collect(toSet());
-        RuleColumns.checkVmColumns(table, nameCells, ruleReader.getHosts(), clusters, closedHosts, reading, errors);
-        List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns);
+        Table runningRows = table.selectRows(roles::isRunning);
+        runningRows.copyUsedColumns(table);
+        RuleColumns.checkVmColumns(
+                runningRows,
+                selectRunning(nameCells, nameCells, roles),
+                selectRunning(currentHosts, nameCells, roles),
+                selectRunning(clusters, nameCells, roles),
+                closedHosts,
+                reading,
+                errors);
+        unplannedRows.checkUnusedColumns(table, fleet, closedHosts);
+        unplannedRows.checkHostColumns(table);
+        List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns, nameCells, rules);
         if (!errors.isEmpty()) {
             // Alone, such a row refuses only its cluster.
             columns.forEach(column -> column.reportOversizeDemands(errors));
@@ -108,7 +131,7 @@ final class TableWorkloadParser {
                 vmsByCluster
                         .computeIfAbsent(clusters.get(index), key -> new ArrayList<>())
                         .add(new Vm(
-                                counts.get(index) == 1 ? names.get(index) : names.get(index) + "#" + copy,
+                                nameCopy(names.get(index), copy, counts.get(index)),
                                 nameCells.get(index).row(),
                                 demands,
                                 rule.affinityGroup(),
@@ -131,9 +154,30 @@ final class TableWorkloadParser {
                         .toList(),
                 null,
                 1,
-                List.of());
-        return new FleetBuilder(columns, ruleReader.getClusters(), roles, unplannedVms)
-                .buildWorkloads(source, vmsByCluster);
+                List.of(),
+                List.of(),
+                roles.listUnmatchedFilters(),
+                options.spareHosts() > 0);
+        return new FleetBuilder(columns, fleet, roles, unplannedVms)
+                .buildWorkloads(
+                        source,
+                        vmsByCluster,
+                        Stream.concat(
+                                unplannedRows.listNamedHosts().stream(),
+                                hosts.entries().stream()
+                                        .map(entry -> entry.host().name())));
+    }
+
+    /** Returns those of {@code values}, one for each of {@code names}, whose row is running. */
+    private static <T> List<T> selectRunning(List<T> values, List<Cell> names, RowRoles roles) {
+        return IntStream.range(0, names.size())
+                .filter(index -> roles.isRunning(names.get(index).row()))
+                .mapToObj(values::get)
+                .toList();
+    }
+
+    static String nameCopy(String name, long copy, long count) {
+        return count == 1 ? name : name + "#" + copy;
     }
 
     private HeaderMatch findHeader(InputFile file) {
@@ -177,7 +221,7 @@ final class TableWorkloadParser {
         return counts;
     }
 
-    private static long parseCount(Cell cell) {
+    static long parseCount(Cell cell) {
         if (!COUNT.matcher(cell.text()).matches()) {
             throw cell.createError("must be a whole number without separators. If the column is not a number of copies,"
                     + " pass --ignore-column with its header.");

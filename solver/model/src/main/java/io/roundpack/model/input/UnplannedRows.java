@@ -1,5 +1,10 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.primitives.Ints;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.UnplannedVm;
@@ -17,12 +22,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the rows that are not placed out of a VM table, and keeps those that name a planned host. A host is planned if
  * --hosts lists it, or a VM to place runs on it: one with only agents may be drained. An excluded row that runs on a
- * planned host stays in the table.
+ * planned host stays in the table, and so does a pinned one that is stopped on a host that is on.
  */
 final class UnplannedRows {
     private static final Pattern STORAGE_NAME = Pattern.compile(
@@ -43,8 +49,15 @@ final class UnplannedRows {
     private final List<String> hostKeys = new ArrayList<>();
 
     private final Map<String, Host> plannedHosts = new HashMap<>();
-    /** Without demands, by row. */
+    /** Without demands and rules, by row. */
     private final Map<Integer, UnplannedVm> vms = new LinkedHashMap<>();
+
+    /** The rows that are selected or name a planned host. */
+    private final Table relevantRows;
+
+    private final UnplannedRules rules;
+    private final List<Clusters.UnplannedRow> clusterRows = new ArrayList<>();
+    private final Map<Integer, Optional<String>> hostByRow = new LinkedHashMap<>();
 
     private final List<HostsFile.Entry> entries = new ArrayList<>();
 
@@ -64,11 +77,14 @@ final class UnplannedRows {
         names = allRows.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
         Optional<List<Cell>> hostCells = headers.readOptionalColumn(allRows, ColumnHeaders.CURRENT_HOST);
         findPlannedHosts(hostCells, inventory);
-        Set<Integer> removedRows = findRepeatedRows();
+        Set<Integer> repeatedRows = findRepeatedRows();
+        Set<Integer> removedRows = new HashSet<>(repeatedRows);
+        Set<Integer> relevantNumbers = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {
             Cell name = names.get(index);
             int row = name.row();
             Host host = plannedHosts.get(hostKeys.get(index));
+            hostByRow.put(row, Optional.ofNullable(host).map(Host::name));
             Kind kind = findKind(row, host);
             if (kind == Kind.AGENT && hostCells.isEmpty() && !roles.isExcluded(row)) {
                 errors.addError(
@@ -76,13 +92,30 @@ final class UnplannedRows {
                                 "is a per-host agent, but the file has no current_host to show what one"
                                         + " host needs. Remove such rows with --exclude, and reserve their demand with --headroom."));
             }
-            if (kind != null && host != null && !removedRows.contains(row)) {
+            if (kind != null && host != null && !repeatedRows.contains(row)) {
                 vms.put(row, new UnplannedVm(name.text(), row, kind, host.name(), List.of()));
             }
             if (kind != null || (host == null && roles.isExcluded(row))) {
                 removedRows.add(row);
             }
+            if (!repeatedRows.contains(row) && (host != null || !roles.isExcluded(row))) {
+                relevantNumbers.add(row);
+            }
         }
+        roles.listErrors().stream()
+                .filter(error -> relevantNumbers.contains(error.row))
+                .forEach(errors::addError);
+        // A row on a host that is not planned says nothing about those that are.
+        IntStream.range(0, names.size())
+                .filter(index -> !hostKeys.get(index).isEmpty() && !plannedHosts.containsKey(hostKeys.get(index)))
+                .forEach(index -> relevantNumbers.remove(names.get(index).row()));
+        relevantRows = allRows.selectRows(relevantNumbers::contains);
+        rules = new UnplannedRules(relevantRows, headers, listHosts(relevantRows), this::needsRules, options, errors);
+        keepPinnedRows(table, removedRows);
+        removedRows.stream()
+                .filter(relevantNumbers::contains)
+                .sorted()
+                .forEach(row -> clusterRows.add(new Clusters.UnplannedRow(row, getHost(row), rules.getLocation(row))));
         hostCells.ifPresent(cells -> {
             HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors);
             HostNameChecks.checkOutline(
@@ -94,6 +127,52 @@ final class UnplannedRows {
 
     private static String getKey(String hostName) {
         return hostName.toLowerCase(Locale.ROOT);
+    }
+
+    private Optional<String> getHost(int row) {
+        return hostByRow.getOrDefault(row, Optional.empty());
+    }
+
+    private List<Optional<String>> listHosts(Table rows) {
+        return rows.getRows().stream().map(row -> getHost(row.number())).toList();
+    }
+
+    /** Returns whether a row is unplanned, and may be relocated. */
+    private boolean needsRules(int row) {
+        UnplannedVm vm = vms.get(row);
+        return vm != null && (vm.kind() == Kind.STOPPED || vm.kind() == Kind.IMMOVABLE);
+    }
+
+    private boolean isPinned(int row) {
+        return roles.hasRole(row, Role.PINNED) || rules.getRules(row).pinned();
+    }
+
+    /** A pinned VM can start only on its host, so it is placed there with its storage, and keeps that host on. */
+    private void keepPinnedRows(Table table, Set<Integer> removedRows) {
+        Set<Integer> rows = vms.values().stream()
+                .filter(vm -> vm.kind() == Kind.STOPPED
+                        && isPinned(vm.row())
+                        && requireNonNull(plannedHosts.get(getKey(vm.host()))).state() == Host.State.ON)
+                .map(UnplannedVm::row)
+                .collect(toSet());
+        if (rows.isEmpty()) {
+            return;
+        }
+        vms.keySet().removeAll(rows);
+        removedRows.removeAll(rows);
+        rows.forEach(row -> roles.markRow(row, Role.PINNED));
+        for (String resource : headers.listResources()) {
+            boolean isStorage = STORAGE_NAME.matcher(resource).matches();
+            table.replaceCells(
+                    headers.getHeader(resource),
+                    cell -> rows.contains(cell.row()) && (!isStorage || isMissing(cell.text())),
+                    LabelChecker.KUBERNETES_NONE);
+        }
+    }
+
+    private boolean isMissing(String text) {
+        return LabelChecker.isEmpty(text, options)
+                || (LabelChecker.isPlaceholder(text) && !RowFilter.isFormulaError(text));
     }
 
     private void findPlannedHosts(Optional<List<Cell>> hostCells, List<HostsFile.Entry> inventory) {
@@ -113,6 +192,15 @@ final class UnplannedRows {
         }
         // The VM table is truncated or filtered if it has no row for a host that reports VMs.
         Set<String> namedKeys = Set.copyOf(hostKeys);
+        if (hostCells.isEmpty() && !RuleColumns.isIgnored(headers.getHeader(ColumnHeaders.CURRENT_HOST), options)) {
+            inventory.stream()
+                    .filter(HostsFile.Entry::runsVms)
+                    .findFirst()
+                    .ifPresent(entry -> errors.addColumnError(entry.origin() + ": host "
+                            + quoteText(entry.host().name()) + " reports VMs, but the file has no current_host to show"
+                            + " which. Pass --column current_host=HEADER or, only to plan as if all hosts were empty,"
+                            + " --ignore-column current_host."));
+        }
         inventory.stream()
                 .filter(entry -> entry.runsVms() && hostCells.isPresent())
                 .map(entry -> getKey(entry.host().name()))
@@ -182,24 +270,52 @@ final class UnplannedRows {
                     entry.location(),
                     entry.runsVms()));
         }
-        Map<Integer, UnplannedVm> firstVms = new LinkedHashMap<>();
         for (UnplannedVm vm : vms.values()) {
             if (vm.kind() == Kind.IMMOVABLE && hostNames.add(vm.host())) {
-                firstVms.put(vm.row(), vm);
+                Host host = new Host(vm.host(), Host.State.UNAVAILABLE);
+                entries.add(new HostsFile.Entry("row " + vm.row(), host, Clusters.Location.UNKNOWN, true));
             }
         }
-        Table rows = allRows.selectRows(firstVms::containsKey);
-        List<Clusters.Location> locations = Clusters.readLocations(
-                rows,
-                headers.readOptionalColumn(rows, ColumnHeaders.CLUSTER),
-                firstVms.values().stream().map(vm -> Optional.of(vm.host())).toList(),
-                options,
-                errors);
-        int index = 0;
-        for (UnplannedVm vm : firstVms.values()) {
-            Host host = new Host(vm.host(), Host.State.UNAVAILABLE);
-            entries.add(new HostsFile.Entry("row " + vm.row(), host, locations.get(index++), true));
+    }
+
+    List<Clusters.UnplannedRow> listClusterRows() {
+        return clusterRows;
+    }
+
+    /** Returns the text of every row's host, also of those that are not planned. */
+    List<String> listNamedHosts() {
+        return hostKeys;
+    }
+
+    /** Checks the columns that were not read in {@code table} for what they say about the planned hosts and these rows. */
+    void checkUnusedColumns(Table table, Clusters clusters, Set<String> closedHosts) {
+        if (errors.isEmpty()
+                && (!clusterRows.isEmpty()
+                        || table.getRows().stream().anyMatch(row -> !roles.isRunning(row.number())))) {
+            Table rows = relevantRows.selectRows(row -> getHost(row).isPresent());
+            rows.copyUsedColumns(table);
+            rows.copyUsedColumns(relevantRows);
+            List<Optional<String>> hosts = listHosts(rows);
+            RuleColumns.checkUnplannedRows(
+                    rows,
+                    hosts,
+                    hosts.stream()
+                            .map(host -> host.flatMap(clusters::getHostCluster))
+                            .toList(),
+                    row -> !vms.containsKey(row) || needsRules(row),
+                    closedHosts,
+                    options,
+                    errors);
         }
+    }
+
+    /** Checks that no column which was not read in {@code table} names the planned hosts. */
+    void checkHostColumns(Table table) {
+        boolean hasCurrentHosts = hostByRow.values().stream().anyMatch(Optional::isPresent);
+        // Without current hosts, an excluded row may also run on a listed host.
+        Table rows = hasCurrentHosts ? relevantRows : allRows;
+        rows.copyUsedColumns(table);
+        new HostColumns(plannedHosts.keySet(), options, errors).checkColumns(rows, listHosts(rows), roles);
     }
 
     /** Returns the listed hosts, in the state that the rows show, and then the hosts that the removed rows add. */
@@ -208,7 +324,14 @@ final class UnplannedRows {
     }
 
     /** Returns the VMs in file order. An agent's demands must be valid, and so must a stopped VM's storage if it is given. */
-    List<UnplannedVm> readVms(List<ResourceColumn> columns) {
+    List<UnplannedVm> readVms(
+            List<ResourceColumn> columns, List<Cell> placedNames, List<RuleReader.RowRules> placedRules) {
+        for (int index = 0; index < placedNames.size(); index++) {
+            String group = placedRules.get(index).affinityGroup();
+            if (group != null) {
+                rules.addPlacedGroup(placedNames.get(index).row(), group);
+            }
+        }
         Table rows = allRows.selectRows(vms::containsKey);
         List<UnplannedVm> rowVms = List.copyOf(vms.values());
         List<List<BigDecimal>> demands = new ArrayList<>();
@@ -225,17 +348,33 @@ final class UnplannedRows {
                         demands.get(index).set(dimension, column.parser().parseDemand(cells.get(index)));
                     }
                 } catch (RowException e) {
-                    String text = cells.get(index).text();
-                    if (kind == Kind.AGENT
-                            || !(LabelChecker.isEmpty(text, options) || LabelChecker.isPlaceholder(text))) {
+                    if (kind == Kind.AGENT || !isMissing(cells.get(index).text())) {
                         errors.addError(e);
                     }
                 }
             }
         }
+        List<Long> counts = headers.readOptionalColumn(rows, ColumnHeaders.COUNT)
+                .map(cells -> errors.parseCells(
+                        cells, cell -> cell.text().isEmpty() ? 1L : TableWorkloadParser.parseCount(cell), 0L))
+                .orElse(Collections.nCopies(rowVms.size(), 1L));
         List<UnplannedVm> result = new ArrayList<>();
-        for (UnplannedVm vm : rowVms) {
-            result.add(new UnplannedVm(vm.name(), vm.row(), vm.kind(), vm.host(), demands.get(result.size())));
+        for (int index = 0; index < rowVms.size(); index++) {
+            UnplannedVm vm = rowVms.get(index);
+            long count = counts.get(index);
+            SizeLimits.checkRowCount(vm.row(), Ints.saturatedCast(result.size() + count));
+            boolean hasRules = vm.kind() != Kind.FINISHED;
+            for (long copy = 1; copy <= count; copy++) {
+                result.add(new UnplannedVm(
+                        TableWorkloadParser.nameCopy(vm.name(), copy, count),
+                        vm.row(),
+                        vm.kind(),
+                        vm.host(),
+                        demands.get(index),
+                        hasRules ? rules.getAffinityGroup(vm.row()) : null,
+                        hasRules ? rules.getRules(vm.row()).antiAffinityGroups() : List.of(),
+                        vm.kind() == Kind.STOPPED && isPinned(vm.row())));
+            }
         }
         return result;
     }

@@ -185,7 +185,7 @@ class ExportRuleTest {
             Controlled By | ReplicaSet/a  | DaemonSet/b   | h1
             owner_kind    | Job           | Node          | h1
             JobType       | service       | system        | h1
-            Type          | batch         | system        | h1
+            Job type      | batch         | system        | h1
             """)
     void stoppedVmOrAgentIsNotPlacedUnlessItsColumnIsIgnored(
             String header, String value, String otherValue, String host) {

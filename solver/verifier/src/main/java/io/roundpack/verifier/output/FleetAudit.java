@@ -41,7 +41,13 @@ public final class FleetAudit {
         for (int cluster = 0; cluster < plans.size(); cluster++) {
             String name = index.clusterNames().get(cluster);
             checkCondition(
-                    plans.get(cluster).getWorkload().getSource().equals(firstSource.withCluster(name, clusterCount)),
+                    plans.get(cluster)
+                            .getWorkload()
+                            .getSource()
+                            .equals(firstSource.withCluster(
+                                    name,
+                                    clusterCount,
+                                    plans.get(cluster).getWorkload().getSource().reservedHostNames())),
                     "the run of cluster %s is not one of %d clusters of one input",
                     quoteText(name),
                     clusterCount);

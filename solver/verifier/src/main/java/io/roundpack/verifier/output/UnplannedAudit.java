@@ -6,6 +6,8 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.Plan;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks unplanned.csv by the rules of docs/fleets.md. It shares no code with the choice of the actions. */
@@ -38,10 +41,20 @@ public final class UnplannedAudit {
     private final Set<String> emptiedHosts = new HashSet<>();
     /** The least capacity that is unused when a VM arrives or in the placement, at the host's real size and in the resources' units. */
     private final Map<String, BigDecimal[]> residuals = new HashMap<>();
-    /** What each host of the placement has unused before the first move. */
+    /** The usable capacity that is left on each spare. It limits only the VMs that are relocated there. */
+    private final Map<String, BigDecimal[]> spareResiduals = new HashMap<>();
+    /** What each possible target has unused before the first move. */
     private final Map<String, BigDecimal[]> initialResiduals = new HashMap<>();
 
+    /** The members of each group that end on a possible target, by the group's name. */
+    private final ListMultimap<String, Member> affinityMembers = ArrayListMultimap.create();
+
+    private final ListMultimap<String, Member> antiAffinityMembers = ArrayListMultimap.create();
+
     private record Row(UnplannedVm vm, String action, String target) {}
+
+    /** A placed VM, or a stopped one whose {@code oldHost} is its final {@code host}, because only moves displace others. */
+    private record Member(@Nullable String oldHost, String host) {}
 
     private UnplannedAudit(Plan plan) {
         Workload workload = plan.getWorkload();
@@ -50,6 +63,14 @@ public final class UnplannedAudit {
         for (String host : plan.getHostNames()) {
             List<Resource> resources = workload.getHostResources(host);
             residuals.put(
+                    host,
+                    resources.stream().map(Resource::computeUsableQuantity).toArray(BigDecimal[]::new));
+            initialResiduals.put(
+                    host, resources.stream().map(Resource::computeLimitQuantity).toArray(BigDecimal[]::new));
+        }
+        for (String host : plan.listSpareTargets()) {
+            List<Resource> resources = workload.getHostResources(host);
+            spareResiduals.put(
                     host,
                     resources.stream().map(Resource::computeUsableQuantity).toArray(BigDecimal[]::new));
             initialResiduals.put(
@@ -64,6 +85,10 @@ public final class UnplannedAudit {
                     .toList();
             subtractDemands(demands, residuals.get(plan.getHostOfVm(vmIndex)));
             subtractDemands(demands, initialResiduals.get(vm.currentHost()));
+            addMember(
+                    vm.affinityGroup(),
+                    vm.antiAffinityGroups(),
+                    new Member(vm.currentHost(), plan.getHostOfVm(vmIndex)));
         }
         workload.getUnplannedVms().stream()
                 .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
@@ -135,7 +160,12 @@ public final class UnplannedAudit {
         List<String> actions = switch (row.vm.kind()) {
             case AGENT, FINISHED -> List.of(isEmptied ? "stop" : STAY);
             case IMMOVABLE -> List.of(isEmptied ? RELOCATE : STAY);
-            case STOPPED -> isEmptied ? List.of(RELOCATE) : List.of(STAY, RELOCATE);
+            case STOPPED -> {
+                if (isEmptied) {
+                    yield List.of(row.vm.pinned() ? STAY : RELOCATE);
+                }
+                yield isDisplaced(row.vm) ? List.of(RELOCATE) : List.of(STAY, RELOCATE);
+            }
         };
         String name = quoteText(row.vm.name());
         checkCondition(
@@ -147,16 +177,19 @@ public final class UnplannedAudit {
         checkCondition(
                 row.target.isEmpty()
                         || (row.vm.kind() == UnplannedVm.Kind.STOPPED
+                                && !row.vm.pinned()
                                 && row.action.equals(RELOCATE)
                                 && initialResiduals.containsKey(row.target)),
-                "to_host of %s must be empty or, for a stopped VM to relocate, a host of the placement",
+                "to_host of %s must be empty or, for a stopped VM to relocate that is not pinned, a host of the placement or a spare",
                 name);
     }
 
     private void checkReason(Row row) {
         String host = row.vm.host();
         checkCondition(
-                emptiedHosts.contains(host) || (residuals.containsKey(host) && !hasStorage(row.vm, host)),
+                emptiedHosts.contains(host)
+                        || isDisplaced(row.vm)
+                        || (residuals.containsKey(host) && !hasStorage(row.vm, host)),
                 "%s is relocated, but its host has storage for it",
                 quoteText(row.vm.name()));
     }
@@ -164,37 +197,81 @@ public final class UnplannedAudit {
     private void checkNoTarget(UnplannedVm vm) {
         checkCondition(
                 vm.kind() != UnplannedVm.Kind.STOPPED
-                        || initialResiduals.keySet().stream().noneMatch(host -> hasStorage(vm, host)),
+                        || vm.pinned()
+                        || initialResiduals.keySet().stream()
+                                .noneMatch(host ->
+                                        !host.equals(vm.host()) && hasStorage(vm, host) && allowsHost(vm, host)),
                 "%s has no to_host, but a host has storage for it",
                 quoteText(vm.name()));
     }
 
     /** Agents are reserved for on every host, and the plan adds nothing to a host without a residual. */
     private void addVm(UnplannedVm vm, String host) {
-        if (vm.kind() == UnplannedVm.Kind.STOPPED && residuals.containsKey(host)) {
+        if (vm.kind() == UnplannedVm.Kind.STOPPED && initialResiduals.containsKey(host)) {
+            checkCondition(
+                    host.equals(vm.host()) || allowsHost(vm, host),
+                    "to_host %s violates a group of %s",
+                    quoteText(host),
+                    quoteText(vm.name()));
+            addMember(vm.affinityGroup(), vm.antiAffinityGroups(), new Member(host, host));
+        }
+        if (vm.kind() == UnplannedVm.Kind.STOPPED) {
             checkCondition(
                     hasStorage(vm, host), "host %s has no storage left for %s", quoteText(host), quoteText(vm.name()));
             subtractDemands(vm.demands(), residuals.get(host));
+            subtractDemands(vm.demands(), spareResiduals.get(host));
             if (arrivesFirst(vm, host)) {
                 subtractDemands(vm.demands(), initialResiduals.get(host));
             }
         }
     }
 
-    /** A VM that leaves for lack of storage does so before the first move. */
+    private void addMember(@Nullable String affinityGroup, List<String> antiAffinityGroups, Member member) {
+        if (affinityGroup != null) {
+            affinityMembers.put(affinityGroup, member);
+        }
+        antiAffinityGroups.forEach(group -> antiAffinityMembers.put(group, member));
+    }
+
+    private List<Member> listAffinityMembers(UnplannedVm vm) {
+        return vm.affinityGroup() == null ? List.of() : affinityMembers.get(vm.affinityGroup());
+    }
+
+    private Stream<Member> streamAntiAffinityMembers(UnplannedVm vm) {
+        return vm.antiAffinityGroups().stream().flatMap(group -> antiAffinityMembers.get(group).stream());
+    }
+
+    /** Returns whether a VM of its affinity group leaves its host, or one of an anti-affinity group arrives there. */
+    private boolean isDisplaced(UnplannedVm vm) {
+        String host = vm.host();
+        return listAffinityMembers(vm).stream()
+                        .anyMatch(member -> host.equals(member.oldHost) && !host.equals(member.host))
+                || streamAntiAffinityMembers(vm)
+                        .anyMatch(member -> host.equals(member.host) && !host.equals(member.oldHost));
+    }
+
+    private boolean allowsHost(UnplannedVm vm, String host) {
+        List<Member> partners = listAffinityMembers(vm);
+        return (partners.isEmpty() || partners.stream().anyMatch(member -> member.host.equals(host)))
+                && streamAntiAffinityMembers(vm).noneMatch(member -> member.host.equals(host));
+    }
+
+    /** A VM that leaves a host which stays on does so before the first move. */
     private boolean arrivesFirst(UnplannedVm vm, String host) {
         return !host.equals(vm.host()) && !emptiedHosts.contains(vm.host());
     }
 
     private boolean hasStorage(UnplannedVm vm, String host) {
-        return fitsResidual(vm, requireNonNull(residuals.get(host)))
+        return fitsResidual(vm, residuals.get(host))
+                && (host.equals(vm.host()) || fitsResidual(vm, spareResiduals.get(host)))
                 && (!arrivesFirst(vm, host) || fitsResidual(vm, requireNonNull(initialResiduals.get(host))));
     }
 
-    private static boolean fitsResidual(UnplannedVm vm, BigDecimal[] residual) {
-        return IntStream.range(0, residual.length)
-                .filter(dimension -> vm.demands().get(dimension).signum() > 0)
-                .allMatch(dimension -> vm.demands().get(dimension).compareTo(residual[dimension]) <= 0);
+    private static boolean fitsResidual(UnplannedVm vm, BigDecimal @Nullable [] residual) {
+        return residual == null
+                || IntStream.range(0, residual.length)
+                        .filter(dimension -> vm.demands().get(dimension).signum() > 0)
+                        .allMatch(dimension -> vm.demands().get(dimension).compareTo(residual[dimension]) <= 0);
     }
 
     private static void subtractDemands(List<BigDecimal> demands, BigDecimal @Nullable [] residual) {

@@ -1,0 +1,66 @@
+package io.roundpack.model;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.SetMultimap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The hosts of each group's members after a plan, so that a stopped VM can start where it is left. */
+final class GroupMembers {
+    private final Set<String> targetHosts;
+    private final SetMultimap<String, String> hostsByAffinityGroup = HashMultimap.create();
+    private final SetMultimap<String, String> hostsByAntiAffinityGroup = HashMultimap.create();
+
+    /** The affinity groups whose VMs leave each host. */
+    private final SetMultimap<String, String> departedGroups = HashMultimap.create();
+
+    /** The anti-affinity groups of the VMs that arrive on each host. */
+    private final SetMultimap<String, String> arrivedGroups = HashMultimap.create();
+
+    /** {@code targetHosts} are those to which a stopped VM can be relocated. */
+    GroupMembers(Plan plan, Iterable<String> targetHosts) {
+        this.targetHosts = ImmutableSet.copyOf(targetHosts);
+        List<Vm> vms = plan.getWorkload().getVms();
+        for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
+            Vm vm = vms.get(vmIndex);
+            String host = plan.getHostOfVm(vmIndex);
+            addMember(vm.affinityGroup(), vm.antiAffinityGroups(), host);
+            if (!host.equals(vm.currentHost())) {
+                arrivedGroups.putAll(host, vm.antiAffinityGroups());
+                if (vm.currentHost() != null && vm.affinityGroup() != null) {
+                    departedGroups.put(vm.currentHost(), vm.affinityGroup());
+                }
+            }
+        }
+    }
+
+    /** Returns whether the moves violate a group of {@code vm} if it stays. */
+    boolean isDisplaced(UnplannedVm vm) {
+        return departedGroups.containsEntry(vm.host(), vm.affinityGroup())
+                || vm.antiAffinityGroups().stream().anyMatch(group -> arrivedGroups.containsEntry(vm.host(), group));
+    }
+
+    /** Returns whether the groups of {@code vm} allow it on {@code host}, given the members that were added. */
+    boolean allowsHost(UnplannedVm vm, String host) {
+        Set<String> requiredHosts =
+                vm.affinityGroup() == null ? Set.of() : hostsByAffinityGroup.get(vm.affinityGroup());
+        return (requiredHosts.isEmpty() || requiredHosts.contains(host))
+                && vm.antiAffinityGroups().stream()
+                        .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host));
+    }
+
+    void addVm(UnplannedVm vm, String host) {
+        if (targetHosts.contains(host)) {
+            addMember(vm.affinityGroup(), vm.antiAffinityGroups(), host);
+        }
+    }
+
+    private void addMember(@Nullable String affinityGroup, List<String> antiAffinityGroups, String host) {
+        if (affinityGroup != null) {
+            hostsByAffinityGroup.put(affinityGroup, host);
+        }
+        antiAffinityGroups.forEach(group -> hostsByAntiAffinityGroup.put(group, host));
+    }
+}

@@ -1,0 +1,104 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.listVmNames;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.Host;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A row loses its demand only on evidence that has one reading. */
+class RoleColumnsTest {
+    @TempDir
+    private Path directory;
+
+    /** Both VMs run on one host, and each argument may have several cells. */
+    private static String createRows(String headers, String first, String second) {
+        return "name,cpu,current_host,%s/a,1,h1,%s/b,1,h1,%s".formatted(headers, first, second);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Power State,Client Status | poweredOn,Active  | poweredOn,Inactive  | Client Status
+            Powerstate,Phase          | poweredOn,Planned | poweredOn,Completed | Phase
+            state,Phase               | running,Running   | running,Succeeded   | Phase
+            State,Status              | running,Running   | running,Stopped     | Status
+            State,Status              | Active,Running    | Active,Stopped      | Status
+            state,Desired power state | running,on        | running,off         | Desired power state
+            state,Template            | running,0         | running,1           | Template
+            state,is_running          | running,yes       | running,no          | is_running
+            Client Status             | Active            | Inactive            | Client Status
+            Phase                     | Active            | Completed           | Phase
+            Last power state          | poweredOn         | poweredOff          | Last power state
+            template                  | 7                 | 1                   | template
+            running                   | 12                | 0                   | running
+            is_cvm                    | no                | enabled             | is_cvm
+            Is Agent VM               | ''                | si                  | Is Agent VM
+            type                      | service           | system              | type
+            Type                      | batch             | system              | Type
+            Kind                      | Database          | Node                | Kind
+            Owner                     | web-team          | daemonset-team      | Owner
+            Host State                | Connected         | Isolated            | Host State
+            """)
+    void columnWithTwoReadingsIsRefusedUntilItIsIgnored(String headers, String first, String second, String header) {
+        SiteFixture site = new SiteFixture(directory);
+        String rows = createRows(headers, first, second);
+
+        assertThatThrownBy(() -> site.readRows(rows)).hasMessageContainingAll("--ignore-column", header);
+        assertThat(listVmNames(site.withReading(reading -> reading.setIgnoredColumns(List.of(header)))
+                        .readRows(rows)))
+                .containsExactly("a", "b");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Powerstate,Status           | poweredOn,Active    | poweredOff,Active
+            Powerstate,Host Power State | poweredOn,poweredOn | poweredOff,poweredOn
+            Powerstate,Template         | poweredOn,False     | poweredOff,True
+            Phase,STATUS                | Running,Running     | Succeeded,Completed
+            state,template              | running,7           | stopped,2
+            state,template              | running,debian      | stopped,0
+            """)
+    void columnsThatAgreeStopARow(String headers, String first, String second) {
+        assertThat(listVmNames(new SiteFixture(directory).readRows(createRows(headers, first, second))))
+                .containsExactly("a");
+    }
+
+    @Test
+    void optionSettlesARowWithTwoReadings() {
+        SiteFixture site = new SiteFixture(directory)
+                .withReading(
+                        reading -> reading.setStopped(List.of("Status=Stopped")).setAgents(List.of("type=system")));
+
+        assertThat(listVmNames(site.readRows(
+                        createRows("State,Status,type", "running,Running,service", "running,Stopped,service")
+                                + "/c,1,h1,running,Running,system")))
+                .containsExactly("a");
+    }
+
+    @Test
+    void poweredOnTemplateOfRvToolsIsRefused() {
+        assertThatThrownBy(() -> new SiteFixture(directory)
+                        .withReading(reading -> reading.setRvtools(true))
+                        .readRows("VM,CPUs,Host,Powerstate,Template/a,1,h1,poweredOn,False/b,1,h1,poweredOn,True"))
+                .hasMessageContaining("contradicts the column \"Powerstate\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Connection state, CONNECTED, NOT_RESPONDING",
+        "Host State, Up, Down",
+        "Status, Running, Host Not Responding"
+    })
+    void unreachableHostIsLeftAlone(String header, String first, String second) {
+        assertThat(new SiteFixture(directory)
+                        .readRows("name,cpu,current_host,%s/a,1,h1,%s/b,1,h2,%s".formatted(header, first, second))
+                        .getHosts())
+                .containsExactly(new Host("h1", Host.State.ON), new Host("h2", Host.State.UNAVAILABLE));
+    }
+}
