@@ -68,7 +68,10 @@ final class EmbeddedExecution implements Execution {
                 && InProcessFirstJob.isSuitable(workload);
         if (startsInProcess) {
             // Its compilation of the solver would take the cores from the first job.
-            var unused = StandbyWorker.takeWorker().thenAcceptAsync(worker -> worker.ifPresent(WorkerJvm::killProcess));
+            var unused = StandbyWorker.takeWorker()
+                    .thenAcceptAsync(
+                            worker -> worker.ifPresent(WorkerJvm::killProcess),
+                            DaemonThreads.createExecutor("standby-worker-shutdown"));
         }
         LocalCluster cluster =
                 workers.getCluster(local, runFile.getDefinition().getSpec().getSlotCount());
@@ -124,6 +127,6 @@ final class EmbeddedExecution implements Execution {
     @Override
     public Future<?> shutDown() {
         driver.cancelRun();
-        return CompletableFuture.runAsync(backendCloser);
+        return CompletableFuture.runAsync(backendCloser, DaemonThreads.createExecutor("backend-shutdown"));
     }
 }

@@ -1,5 +1,7 @@
 package io.roundpack.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
@@ -8,29 +10,26 @@ import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.DirectoryLock;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ReportFile;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.planning.PlanRisks;
-import io.roundpack.report.ReportHtml;
 import io.roundpack.report.SiteReport;
 import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.StagedFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
  * before that. So a directory without an index can be set up again, and one with an index can be resumed.
  */
 final class FleetDirectory implements Closeable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FleetDirectory.class);
-
     private final Path path;
     private final FleetIndex index;
     /** Whether the directory did not exist before this command. */
@@ -95,46 +94,40 @@ final class FleetDirectory implements Closeable {
         }
     }
 
+    /** Returns whether every cluster has a result, and the totals are missing or describe other results. */
+    boolean hasStaleTotals() throws IOException {
+        return listRunDirectories().stream().allMatch(run -> Files.exists(run.resolve(ResultFiles.RESULT_FILE_NAME)))
+                && !FleetFiles.matchesClusters(path, index);
+    }
+
     /**
-     * While result.json exists, all files describe the same results. There are none unless every run has one.
+     * Replaces all files of the totals, or none. While result.json exists, they describe the same results.
      *
-     * @param fleet empty if a run has failed in this command, which leaves no report and no next hosts
+     * @param fleet the results that the clusters' files hold
      */
-    void writeTotals(Optional<FleetResult> fleet) throws IOException {
-        boolean isComplete =
-                listRunDirectories().stream().allMatch(run -> Files.exists(run.resolve(ResultFiles.RESULT_FILE_NAME)));
-        Map<String, byte[]> contents = isComplete ? FleetFiles.deriveFiles(path, index) : Map.of();
-        if (Files.deleteIfExists(path.resolve(FleetFiles.RESULT_FILE_NAME))) {
-            AtomicFiles.syncPath(path);
+    void writeTotals(FleetResult fleet) throws IOException {
+        Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(path, index));
+        byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
+        List<Plan> plans = fleet.listPlans();
+        if (plans.get(0).getWorkload().hasCurrentHosts()) {
+            tables.put(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(plans));
         }
-        Files.deleteIfExists(path.resolve(NextHostsCsv.FILE_NAME));
-        Files.deleteIfExists(path.resolve(ReportHtml.FILE_NAME));
-        if (fleet.isPresent()) {
-            List<Plan> plans = fleet.get().listPlans();
-            if (plans.get(0).getWorkload().hasCurrentHosts()) {
-                AtomicFiles.writeFile(path.resolve(NextHostsCsv.FILE_NAME), NextHostsCsv.formatHosts(plans));
+        try (StagedFiles files = new StagedFiles(path, FleetFiles.RESULT_FILE_NAME, json)) {
+            for (Map.Entry<String, byte[]> table : tables.entrySet()) {
+                files.stageFile(table.getKey(), table.getValue());
             }
-            writeReport(fleet.get());
-        }
-        for (Map.Entry<String, byte[]> file : contents.entrySet()) {
-            AtomicFiles.writeFile(path.resolve(file.getKey()), file.getValue());
+            ReportFile.stageReport(files, path, () -> formatReport(fleet));
+            files.publishFiles();
         }
     }
 
-    /** Nothing depends on the report, so its failure leaves a result without one. */
-    private void writeReport(FleetResult fleet) {
-        try {
-            List<String> risks = new ArrayList<>();
-            PlanRisks.describeOutcome(fleet.getOutcome()).ifPresent(risks::add);
-            fleet.explainExceededLimit().ifPresent(risks::add);
-            fleet.listRefusedClusters().forEach(cluster -> risks.add(PlanRisks.describeRefusal(cluster)));
-            AtomicFiles.writeFile(
-                    path.resolve(ReportHtml.FILE_NAME),
-                    SiteReport.formatReport(
-                            index, fleet.clusterResults(), fleet.getOutcome().formatName(), risks));
-        } catch (IOException | RuntimeException | OutOfMemoryError e) {
-            LOGGER.error("The fleet has no {}", ReportHtml.FILE_NAME, e);
-        }
+    private byte[] formatReport(FleetResult fleet) throws IOException {
+        List<String> risks = new ArrayList<>();
+        PlanRisks.describeOutcome(fleet.getOutcome()).ifPresent(risks::add);
+        fleet.explainExceededLimit().ifPresent(risks::add);
+        fleet.listRefusedClusters().forEach(cluster -> risks.add(PlanRisks.describeRefusal(cluster)));
+        return SiteReport.formatReport(
+                index, fleet.clusterResults(), fleet.getOutcome().formatName(), risks);
     }
 
     /** Removes what a failed setup has written. Call it after closing the runs. */

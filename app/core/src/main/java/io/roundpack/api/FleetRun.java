@@ -5,8 +5,10 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.engine.StopReason;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.SiteLimits;
@@ -22,7 +24,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -30,7 +31,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -207,20 +207,58 @@ public final class FleetRun implements Closeable {
         }
     }
 
-    /** Writes the totals after a failure too, because the other runs may have new results. */
+    /** Runs {@code task} for all clusters, and writes the totals. After a failure, they change only if a cluster's result has. */
     private static FleetResult collectResults(
             FleetDirectory directory, ClusterTask<RunResult> task, PlanDelivery delivery) throws IOException {
-        AtomicReference<Optional<FleetResult>> written = new AtomicReference<>(Optional.empty());
-        try (Closeable unused = () -> directory.writeTotals(requireNonNull(written.get()))) {
-            FleetResult fleet = applyLimits(
-                    directory,
-                    new FleetResult(
-                            runForEachCluster(directory, task),
-                            directory.getIndex().limits()),
-                    delivery);
-            written.set(Optional.of(fleet));
-            return fleet;
+        List<RunResult> results;
+        try {
+            results = runForEachCluster(directory, task);
+        } catch (InterruptedIOException e) {
+            // The runs may still be writing.
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            try {
+                if (directory.hasStaleTotals()) {
+                    deliverTotals(directory, readDeliveredResults(directory), delivery);
+                }
+            } catch (IOException | RuntimeException totalsFailure) {
+                e.addSuppressed(totalsFailure);
+            }
+            throw e;
         }
+        if (results.stream().noneMatch(FleetRun::hasFailed)) {
+            return deliverTotals(directory, results, delivery);
+        }
+        // The files of a failed run may have kept an earlier result.
+        FleetResult fleet = deliverTotals(directory, readDeliveredResults(directory), delivery);
+        return new FleetResult(
+                Streams.zip(
+                                fleet.clusterResults().stream(),
+                                results.stream(),
+                                (delivered, result) ->
+                                        hasFailed(result) ? delivered.withStop(result.stop()) : delivered)
+                        .toList(),
+                fleet.limits());
+    }
+
+    private static boolean hasFailed(RunResult result) {
+        return result.stop().reason() == StopReason.FAILED;
+    }
+
+    private static List<RunResult> readDeliveredResults(FleetDirectory directory) throws IOException {
+        return runForEachCluster(
+                directory,
+                cluster -> ResultFiles.readDeliveredResult(
+                        directory.listRunDirectories().get(cluster)));
+    }
+
+    @CanIgnoreReturnValue
+    private static FleetResult deliverTotals(FleetDirectory directory, List<RunResult> results, PlanDelivery delivery)
+            throws IOException {
+        FleetResult fleet = applyLimits(
+                directory, new FleetResult(results, directory.getIndex().limits()), delivery);
+        directory.writeTotals(fleet);
+        return fleet;
     }
 
     /** Each run has delivered the plan that suits it alone. This replaces those that do not suit the limits on the totals. */

@@ -115,7 +115,8 @@ public final class Run implements Closeable {
     /**
      * Searches until the result is optimal, a limit is reached or the run is cancelled, and writes the result files.
      * Call it once. If the search fails, the result is that of the last committed round, with {@link
-     * StopReason#FAILED}. If a cluster delivers no round, it is the initial placement.
+     * StopReason#FAILED}, and files that already hold a result of that round keep it. If a cluster delivers no round, it
+     * is the initial placement.
      *
      * @throws RunDeletedException if the run was opened, and has been deleted from its cluster
      * @throws IOException if no round is committed or the files cannot be written
@@ -149,8 +150,20 @@ public final class Run implements Closeable {
                     execution.findBackend().filter(backend -> hasReturned),
                     () -> executionShutdown = shutdown.get(),
                     monitor::isStopRequested);
+        } catch (InterruptedException e) {
+            // The search thread must commit nothing once another command has the directory.
+            fenceExecution(e);
+            throw e;
         } finally {
             executionShutdown = shutdown.get();
+        }
+    }
+
+    private void fenceExecution(InterruptedException interrupt) {
+        try {
+            directory.getStore().acquireEpoch();
+        } catch (IOException e) {
+            interrupt.addSuppressed(e);
         }
     }
 
@@ -202,7 +215,8 @@ public final class Run implements Closeable {
             RoundLog log = directory.getRoundLog();
             log.appendNewRounds().forEach(listener::onRoundCommitted);
             if (log.getRejection().isPresent()) {
-                monitor.requestCancel();
+                // Only this copy may be at fault, so a cluster's run continues for its other clients.
+                detach();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

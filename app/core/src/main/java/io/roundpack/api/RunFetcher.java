@@ -63,13 +63,12 @@ final class RunFetcher {
                 if (directory.getStore().countCommits() == 0 && stop.reason() != StopReason.FAILED) {
                     ClusterExecution.computeInitialRound(follower, definition.getSpec());
                 }
-                // Another release may balance the same round differently, and the stored plan may be in use.
-                Optional<RunResult> storedResult = new ResultFiles(directory, definition)
-                        .readResult(setup.workload())
-                        .filter(result -> status.hasStop()
-                                && result.stop().reason() == stop.reason()
-                                && result.maxGap().equals(directory.getMaxGap()));
-                return storedResult.isPresent() ? storedResult.get() : writer.writeResult(definition, stop);
+                ResultFiles files = new ResultFiles(directory, definition);
+                Optional<RunResult> storedResult = files.readResult(setup.workload())
+                        .filter(result -> result.maxGap().equals(directory.getMaxGap()));
+                return storedResult.isPresent() && status.hasStop() && files.matchesStop(storedResult.get(), stop)
+                        ? storedResult.get()
+                        : writer.writeResult(definition, stop);
             }
         }
     }

@@ -1,5 +1,7 @@
 package io.roundpack.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
 import java.io.IOException;
@@ -9,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class RunLauncher {
     private final RunSetup setup;
     private final RunDeadlines deadlines;
+    /** Present exactly if a cluster owns the run. It is shared by all calls, because it configures the run once. */
+    private final @Nullable ClusterSubmission submission;
+
     private @Nullable LocalWorkers sharedWorkers;
 
     RunLauncher(RunSetup setup, RunDeadlines deadlines) {
         this.setup = setup;
         this.deadlines = deadlines;
+        ClusterClient client = setup.client();
+        this.submission = client == null ? null : new ClusterSubmission(setup, client);
     }
 
     RunDefinition getDefinition() {
@@ -28,11 +35,10 @@ final class RunLauncher {
 
     /** Implements {@link Run#submit}. */
     void submitRun() throws IOException {
-        ClusterClient client = setup.client();
-        if (client == null) {
+        if (submission == null) {
             throw new IllegalStateException("Only a run with a cluster backend can be submitted.");
         }
-        new ClusterSubmission(setup, client).submitRun(deadlines.search());
+        submission.submitRun(deadlines.search());
     }
 
     /** Makes no call to a cluster, which could delay the result. */
@@ -43,7 +49,7 @@ final class RunLauncher {
                     client,
                     setup.directory().getStore(),
                     getDefinition().getRunId(),
-                    new ClusterSubmission(setup, client),
+                    requireNonNull(submission),
                     deadlines,
                     setup.mode(),
                     new ClusterWarnings(listener));

@@ -17,7 +17,7 @@ final class AuditedRounds {
     private static final Logger LOGGER = LoggerFactory.getLogger(AuditedRounds.class);
 
     private final RunReader store;
-    private final LedgerAudit audit;
+    private LedgerAudit audit;
     private int acceptedCount;
     private @Nullable AuditedRun acceptedRun;
     private Optional<String> rejection = Optional.empty();
@@ -27,19 +27,28 @@ final class AuditedRounds {
         this.audit = new LedgerAudit(store);
     }
 
-    /** Audits the new commits, and returns the number of rounds before the first rejected one. */
+    /**
+     * Audits the new commits, and returns the number of rounds before the first rejected one.
+     *
+     * @throws IOException if a round cannot be read, which is no rejection. The call may be repeated.
+     */
     int countAcceptedRounds() throws IOException {
         int commitCount = store.countCommits();
         if (rejection.isEmpty() && commitCount > acceptedCount) {
             try {
                 acceptedRun = audit.auditRounds(commitCount);
                 acceptedCount = commitCount;
+            } catch (IOException e) {
+                audit = new LedgerAudit(store);
+                throw e;
             } catch (VerificationException e) {
                 LOGGER.error("The ledger audit failed", e);
+                audit = new LedgerAudit(store);
+                int firstRejectedRound = findFirstRejectedRound(commitCount);
+                acceptedRun = firstRejectedRound == 0 ? null : new LedgerAudit(store).auditRounds(firstRejectedRound);
+                acceptedCount = firstRejectedRound;
                 rejection = Optional.of("The verifier rejects the ledger (" + e.getMessage()
                         + "). Only the rounds before that are reported.");
-                acceptedCount = findFirstRejectedRound(commitCount);
-                acceptedRun = acceptedCount == 0 ? null : new LedgerAudit(store).auditRounds(acceptedCount);
             }
         }
         return acceptedCount;

@@ -38,16 +38,18 @@ public final class OutputDirectory implements Closeable {
         try {
             if (isNew) {
                 checkNoRunFiles(path);
+                writeRunFile(runFile);
             } else {
                 var unused = StoredRounds.readLastRound(path);
             }
-            writeRunFile(runFile);
             store = DirectoryRunStore.open(path.resolve(STORE_NAME));
-            AtomicFiles.writeFile(
+            // It audits the store, so a damaged run is refused before its settings change.
+            roundLog = new RoundLog(path, store, StoredRounds.countReportedRounds(path));
+            writeRunFile(runFile);
+            AtomicFiles.updateFile(
                     path.resolve(InstanceJson.FILE_NAME),
-                    runFile.getDefinition().getAttachment());
+                    runFile.getDefinition().getAttachment().toByteArray());
             AtomicFiles.createDirectories(getLogDirectory(path));
-            roundLog = new RoundLog(path, store);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -139,7 +141,9 @@ public final class OutputDirectory implements Closeable {
 
     /** Replaces run.pb. The attachment must not change, nor the spec once a round is committed. */
     public void writeRunFile(RunFile runFile) throws IOException {
-        AtomicFiles.writeFile(path.resolve(RUN_FILE_NAME), ChecksummedFiles.encodeMessage(runFile));
+        AtomicFiles.updateFile(
+                path.resolve(RUN_FILE_NAME),
+                ChecksummedFiles.encodeMessage(runFile).toByteArray());
         this.runFile = runFile;
     }
 
@@ -166,6 +170,7 @@ public final class OutputDirectory implements Closeable {
 
     @Override
     public void close() throws IOException {
+        roundLog.closeLog();
         lock.close();
     }
 

@@ -35,14 +35,17 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
     }
 
     RunResult readResult(Path directory, ResultRecord record) throws IOException {
+        return createResult(readPlan(directory, record), record);
+    }
+
+    DeliveredPlan readPlan(Path directory, ResultRecord record) throws IOException {
         // Version 0.1.0 stored its plan only as placement.csv.
-        DeliveredPlan delivered = record.getPlans().isEmpty()
+        return record.getPlans().isEmpty()
                 ? new DeliveredPlan(
                         PlanCsv.parsePlacement(
                                 Files.readAllBytes(directory.resolve(PlanCsv.PLACEMENT_FILE_NAME)), workload),
                         Optional.empty())
                 : decodePlan(record.getPlans(), OptionalInt.of(record.getHostCount()));
-        return createResult(delivered, record);
     }
 
     /** Returns the plan with the counting bound on moves. */

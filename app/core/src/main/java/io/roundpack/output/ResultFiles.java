@@ -2,6 +2,9 @@ package io.roundpack.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.check.PlanCheck;
@@ -14,6 +17,7 @@ import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.proto.ResultRecord;
@@ -24,8 +28,9 @@ import io.roundpack.records.packing.ProblemRecord;
 import io.roundpack.report.ReportHtml;
 import io.roundpack.report.RunReport;
 import io.roundpack.service.proto.RunDefinition;
-import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.StagedFiles;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.RootPrices;
 import io.roundpack.verifier.output.AuditedOutput;
@@ -34,17 +39,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The files that present a run's result. While result.json exists, all of them describe the same round. */
 public final class ResultFiles {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ResultFiles.class);
-
     /** In an idle client without the optimizing compiler. A busy one takes several times as long, and times out. */
     private static final int FALLBACK_NANOS_PER_WORK_UNIT = 10;
 
@@ -84,12 +86,13 @@ public final class ResultFiles {
     /**
      * A plan that the verifier has accepted.
      *
-     * @param content the stored plans from which {@code delivered} was selected
+     * @param content the stored plans from which {@code delivered} was selected; empty if release 0.1.0 delivered it
      */
     public record CheckedPlan(DeliveredPlan delivered, ByteString content) {}
 
     /**
-     * Returns the plan of the last round. After a full migration round, it depends only on the store.
+     * Returns the plan of the last round. A plan that was delivered for that round may be in use, so it is never derived
+     * again. After a full migration round, it depends only on the store.
      *
      * @param remainingTime the time until the files must be on disk
      * @throws IOException also if the verifier rejects the plan
@@ -97,6 +100,18 @@ public final class ResultFiles {
     public CheckedPlan preparePlan(Workload workload, Duration remainingTime) throws IOException {
         List<RoundReport> rounds = directory.getRoundLog().getReports();
         RoundReport round = rounds.get(rounds.size() - 1);
+        Optional<ResultRecord> stored =
+                StoredResult.readLastRecord(directory.getPath()).filter(record -> record.getRound() == round.round());
+        if (stored.isPresent() && !stored.get().getPlans().isEmpty()) {
+            return checkPlan(
+                    workload,
+                    stored.get().getPlans(),
+                    OptionalInt.of(stored.get().getHostCount()));
+        }
+        if (stored.isPresent() && holdsFile(RESULT_FILE_NAME) && holdsFile(PlanCsv.PLACEMENT_FILE_NAME)) {
+            return new CheckedPlan(
+                    createDecoder(workload, rounds).readPlan(directory.getPath(), stored.get()), ByteString.EMPTY);
+        }
         CommittedRun run = new CommittedRun(directory.getStore());
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         ByteString plans = run.readRefinement(round.round());
@@ -113,6 +128,10 @@ public final class ResultFiles {
                     timeout::isDone);
         }
         return checkPlan(workload, plans, OptionalInt.empty());
+    }
+
+    private boolean holdsFile(String name) {
+        return Files.exists(directory.getPath().resolve(name));
     }
 
     private CheckedPlan checkPlan(Workload workload, ByteString plans, OptionalInt hostCount) throws IOException {
@@ -154,7 +173,10 @@ public final class ResultFiles {
                 result.wallTime());
     }
 
-    /** Writes the result of the last round, and returns it. */
+    /**
+     * Writes the result of the last round, and returns it. A failure that neither has a later round nor refutes the bound
+     * is only returned, and the files keep the earlier result. No file has changed if this method throws for lack of space.
+     */
     public RunResult writeResult(CheckedPlan plan, Stop stop, CheckedBound checkedBound, Duration wallTime)
             throws IOException {
         DeliveredPlan delivered = plan.delivered();
@@ -181,8 +203,30 @@ public final class ResultFiles {
                 ProblemRecord.parseFrom(definition.getSpec().getProblem()));
         record.setStop(RunStop.newBuilder().setReason(resultStop.reason())).setCause(resultStop.cause());
         RunResult result = decoder.createResult(delivered, record.build());
+        if (resultStop.reason() == StopReason.FAILED
+                && bound.status() != CheckedBound.Status.FAILED
+                && holdsResultWithoutFailure(round, workload)) {
+            return result.withStop(new Stop(
+                    StopReason.FAILED,
+                    CharMatcher.is('.').trimTrailingFrom(resultStop.cause())
+                            + ". The files keep the earlier result of round " + round.round() + "."));
+        }
         writeFiles(result, record.build(), new CommittedRun(directory.getStore()).readRootCertificate(round.round()));
         return result;
+    }
+
+    private boolean holdsResultWithoutFailure(RoundReport round, Workload workload) throws IOException {
+        return findRecord(Optional.of(round), workload)
+                .filter(record -> record.getStop().getReason() != StopReason.FAILED)
+                .isPresent();
+    }
+
+    /** Returns whether writing {@code stored} again for the end of the search, {@code stop}, would keep its stop reason. */
+    public boolean matchesStop(RunResult stored, Stop stop) throws IOException {
+        StopReason reason = stored.stop().reason();
+        ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
+        return reason == stop.reason()
+                || reason == selectStop(stored.withStop(stop), problem).reason();
     }
 
     private ResultDecoder createDecoder(Workload workload, List<RoundReport> rounds) throws IOException {
@@ -230,70 +274,86 @@ public final class ResultFiles {
 
     private void writeFiles(RunResult result, ResultRecord record, NodeCertificate rootCertificate) throws IOException {
         Plan plan = result.plan();
-        byte[] placement = PlanCsv.formatPlacement(plan);
-        byte[] json = Json.formatDocument(
-                        ResultJson.describeResult(result, definition, directory.getStore(), placement))
-                .getBytes(UTF_8);
         Path path = directory.getPath();
-        if (Files.deleteIfExists(path.resolve(RESULT_FILE_NAME))) {
-            AtomicFiles.syncPath(path);
+        byte[] placement = PlanCsv.formatPlacement(plan);
+        Map<String, Object> fields = ResultJson.describeResult(result, definition, directory.getStore(), placement);
+        // The tables of release 0.1.0 are the only copy of its plan.
+        boolean keepsTables = record.getPlans().isEmpty();
+        if (keepsTables) {
+            fields.putAll(Maps.filterKeys(
+                    Json.readObject(path.resolve(RESULT_FILE_NAME)), ResultAudit.UNORDERED_PLAN_FIELDS::contains));
         }
-        AtomicFiles.replaceFile(path.resolve(PlanCsv.PLACEMENT_FILE_NAME), placement);
+        try (StagedFiles files = new StagedFiles(
+                path, RESULT_FILE_NAME, Json.formatDocument(fields).getBytes(UTF_8))) {
+            if (!keepsTables) {
+                stageTables(files, plan, placement);
+            }
+            files.stageFile(
+                    RootPrices.FILE_NAME,
+                    RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
+            files.stageFile(
+                    StoredResult.FILE_NAME,
+                    ChecksummedFiles.encodeMessage(record).toByteArray());
+            ReportFile.stageReport(files, path, () -> formatReport(result, rootCertificate));
+            files.publishFiles();
+        }
+    }
+
+    private static void stageTables(StagedFiles files, Plan plan, byte[] placement) throws IOException {
+        files.stageFile(PlanCsv.PLACEMENT_FILE_NAME, placement);
         if (plan.getWorkload().hasCurrentHosts()) {
-            AtomicFiles.replaceFile(path.resolve(PlanCsv.MIGRATIONS_FILE_NAME), PlanCsv.formatMigrations(plan));
-            AtomicFiles.replaceFile(path.resolve(PlanCsv.HOSTS_FILE_NAME), PlanCsv.formatHosts(plan));
+            files.stageFile(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
+            files.stageFile(PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(plan));
             // A fleet has one file for all its clusters.
             if (plan.getWorkload().getSource().clusterCount() == 1) {
-                AtomicFiles.replaceFile(path.resolve(NextHostsCsv.FILE_NAME), NextHostsCsv.formatHosts(List.of(plan)));
+                files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
             }
         }
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
-            AtomicFiles.replaceFile(path.resolve(PlanCsv.UNPLANNED_FILE_NAME), PlanCsv.formatUnplannedVms(plan));
+            files.stageFile(PlanCsv.UNPLANNED_FILE_NAME, PlanCsv.formatUnplannedVms(plan));
         }
-        AtomicFiles.replaceFile(
-                path.resolve(RootPrices.FILE_NAME),
-                RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
-        AtomicFiles.replaceFile(
-                path.resolve(StoredResult.FILE_NAME),
-                ChecksummedFiles.encodeMessage(record).toByteArray());
-        writeReport(result, rootCertificate);
-        // The other files must be durable before result.json exists.
-        AtomicFiles.syncPath(path);
-        AtomicFiles.writeFile(path.resolve(RESULT_FILE_NAME), json);
     }
 
-    /** Nothing depends on the report, so its failure leaves a result without one. */
-    private void writeReport(RunResult result, NodeCertificate rootCertificate) throws IOException {
-        Path file = directory.getPath().resolve(ReportHtml.FILE_NAME);
-        try {
-            AtomicFiles.replaceFile(
-                    file,
-                    reportFormatter.formatReport(RunReports.createReport(
-                            definition.getRunId(),
-                            result.stop().formatReason(),
-                            result.plan(),
-                            result.moves(),
-                            result.bound(),
-                            PlanRisks.listRisks(result),
-                            directory.getRoundLog().getReports(),
-                            rootCertificate)));
-        } catch (IOException | RuntimeException | OutOfMemoryError e) {
-            LOGGER.error("Run {} has no {}", definition.getRunId(), ReportHtml.FILE_NAME, e);
-            Files.deleteIfExists(file);
-        }
+    private byte[] formatReport(RunResult result, NodeCertificate rootCertificate) throws IOException {
+        return reportFormatter.formatReport(RunReports.createReport(
+                definition.getRunId(),
+                result.stop().formatReason(),
+                result.plan(),
+                result.moves(),
+                result.bound(),
+                PlanRisks.listRisks(result),
+                directory.getRoundLog().getReports(),
+                rootCertificate));
     }
 
     /** Returns the stored result if it describes the last committed round. */
     public Optional<RunResult> readResult(Workload workload) throws IOException {
         List<RoundReport> rounds = directory.getRoundLog().getReports();
-        Optional<ResultRecord> stored =
-                StoredResult.readRecord(directory.getPath(), new CommittedRun(directory.getStore()).readLastReport());
-        if (stored.isEmpty()
-                || Files.notExists(directory.getPath().resolve(PlanCsv.PLACEMENT_FILE_NAME))
-                || ResultDecoder.hasRoundedClaims(stored.get(), workload)) {
-            return Optional.empty();
-        }
-        return Optional.of(createDecoder(workload, rounds).readResult(directory.getPath(), stored.get()));
+        Optional<ResultRecord> stored = findRecord(Streams.findLast(rounds.stream()), workload);
+        return stored.isEmpty()
+                ? Optional.empty()
+                : Optional.of(createDecoder(workload, rounds).readResult(directory.getPath(), stored.get()));
+    }
+
+    private Optional<ResultRecord> findRecord(Optional<RoundReport> lastRound, Workload workload) throws IOException {
+        return StoredResult.readRecord(directory.getPath(), lastRound)
+                .filter(record ->
+                        holdsFile(PlanCsv.PLACEMENT_FILE_NAME) && !ResultDecoder.hasRoundedClaims(record, workload));
+    }
+
+    /** Returns the result that the files in {@code directory} hold, whatever its round. It neither locks nor changes them. */
+    public static RunResult readDeliveredResult(Path directory) throws IOException {
+        RunDefinition definition = OutputDirectory.readRunFile(directory).getDefinition();
+        ResultRecord record = StoredResult.readRecord(directory)
+                .orElseThrow(() -> new IOException(directory + " holds no " + RESULT_FILE_NAME + "."));
+        CommittedRun run =
+                new CommittedRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)));
+        return new ResultDecoder(
+                        definition,
+                        InstanceJson.parseWorkload(definition.getAttachment().toByteArray()),
+                        run.readReports(0).subList(0, record.getRound() + 1),
+                        run.readRefinement(record.getRound()))
+                .readResult(directory, record);
     }
 
     /** Returns the verdict of an earlier command if it still applies to the ledger's bound, {@code lowerBound}. */

@@ -12,9 +12,8 @@ import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.ledger.AuditedRun;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,22 +31,61 @@ public final class RoundLog {
     private final CommittedRun run;
     private final AuditedRounds audit;
     private final List<RoundReport> reports = new ArrayList<>();
+    /** The length of the lines of {@link #reports}. */
+    private long byteCount;
+
     private boolean finished;
 
-    RoundLog(Path directory, RunReader store) throws IOException {
+    /** Changes no file if it throws because one of the first {@code reportedCount} rounds is unreadable or rejected. */
+    RoundLog(Path directory, RunReader store, int reportedCount) throws IOException {
         file = directory.resolve(FILE_NAME);
         run = new CommittedRun(store);
         audit = new AuditedRounds(store);
-        reports.addAll(readNewReports());
-        AtomicFiles.writeFile(file, formatLines(reports).getBytes(UTF_8));
+        try {
+            reports.addAll(readNewReports());
+        } catch (IOException e) {
+            throw new IOException(
+                    "Cannot read the rounds in " + directory + ": " + e.getMessage()
+                            + ". Restore that file, or fetch the run into another directory. No data has changed.",
+                    e);
+        }
+        if (reports.size() < reportedCount) {
+            throw new IOException("Rounds " + reports.size() + " to " + (reportedCount - 1) + " in " + directory
+                    + " were reported, but are not accepted. "
+                    + audit.getRejection().orElse("") + " No data has changed.");
+        }
+        byte[] lines = formatLines(reports).getBytes(UTF_8);
+        AtomicFiles.updateFile(file, lines);
+        byteCount = lines.length;
     }
 
     /** Appends the rounds that were committed since the last call, and returns them. */
     public synchronized List<RoundReport> appendNewRounds() throws IOException {
         List<RoundReport> newReports = finished ? List.of() : readNewReports();
-        Files.writeString(file, formatLines(newReports), StandardOpenOption.APPEND);
-        reports.addAll(newReports);
+        if (!newReports.isEmpty()) {
+            appendLines(formatLines(newReports).getBytes(UTF_8));
+            reports.addAll(newReports);
+        }
         return newReports;
+    }
+
+    /** Leaves no partial line, which the next attempt would repeat. */
+    private void appendLines(byte[] lines) throws IOException {
+        try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+            try {
+                output.seek(byteCount);
+                output.write(lines);
+                byteCount += lines.length;
+            } catch (IOException e) {
+                output.setLength(byteCount);
+                throw new IOException("Cannot write " + file + ": " + e.getMessage(), e);
+            }
+        }
+    }
+
+    /** Ends all appends. Call it before the directory's lock is released. */
+    synchronized void closeLog() {
+        finished = true;
     }
 
     /** Appends new rounds for the last time, and returns all rounds. */

@@ -56,6 +56,22 @@ public record RunResult(
         return Optional.of(getLowerBound() > usableCount ? Answer.NO : Answer.UNKNOWN);
     }
 
+    /** Returns this result with another stop. */
+    public RunResult withStop(Stop newStop) {
+        return new RunResult(
+                plan,
+                lastRound,
+                bound,
+                newStop,
+                wallTime,
+                maxHosts,
+                maxGap,
+                searchMissing,
+                moveSearchMissing,
+                moves,
+                migrationPhase);
+    }
+
     /** Returns whether the plan may be executed, and otherwise why not. */
     public Outcome getOutcome() {
         return RunOutcomes.selectOutcome(this);

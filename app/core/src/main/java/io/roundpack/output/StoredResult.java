@@ -63,12 +63,16 @@ final class StoredResult {
                 .build();
     }
 
-    /** Returns the bound of the last result that was written, even if a crash has left its files incomplete. */
-    static Optional<CheckedBound> readLastBound(Path directory) throws IOException {
+    /** Returns the record of the last result that was written, even if a crash has left its files incomplete. */
+    static Optional<ResultRecord> readLastRecord(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         return Files.exists(file)
-                ? findBound(ChecksummedFiles.readMessage(file, ResultRecord.parser()))
-                : Optional.empty();
+                ? Optional.of(ChecksummedFiles.readMessage(file, ResultRecord.parser()))
+                : readRecord(directory);
+    }
+
+    static Optional<CheckedBound> readLastBound(Path directory) throws IOException {
+        return readLastRecord(directory).flatMap(StoredResult::findBound);
     }
 
     static Stop getStop(ResultRecord record) {

@@ -42,7 +42,7 @@ final class StoredRounds {
                 : Optional.of(RoundReport.fromManifest(new CommittedRun(reader).readManifest(acceptedCount - 1)));
     }
 
-    private static int countReportedRounds(Path directory) throws IOException {
+    static int countReportedRounds(Path directory) throws IOException {
         Path roundsFile = directory.resolve(RoundLog.FILE_NAME);
         int lineCount =
                 Files.exists(roundsFile) ? CharMatcher.is('\n').countIn(Files.readString(roundsFile, ISO_8859_1)) : 0;

@@ -2,11 +2,13 @@ package io.roundpack.batch;
 
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
+import io.roundpack.store.ComputePool;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The order in which a job's summaries are reduced. The shape depends only on the task count, so the root's value is
@@ -56,11 +58,10 @@ public record CombineTree(int taskCount) {
         if (knownValue != null) {
             return knownValue;
         }
-        List<Node> children = getChildren(node);
-        List<ByteString> values = (node.level() > 1 ? children.parallelStream() : children.stream())
+        Stream<ByteString> childValues = getChildren(node).stream()
                 .map(child -> evaluateNode(child, knownValues, combiner))
-                .filter(value -> !value.isEmpty())
-                .toList();
+                .filter(value -> !value.isEmpty());
+        List<ByteString> values = node.level() > 1 ? ComputePool.collectInParallel(childValues) : childValues.toList();
         return switch (values.size()) {
             case 0 -> ByteString.EMPTY;
             case 1 -> values.get(0);

@@ -5,7 +5,7 @@ import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -14,8 +14,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Owner-only file writes that a crash or a power loss leaves either complete or absent. */
 public final class AtomicFiles {
@@ -38,9 +40,22 @@ public final class AtomicFiles {
         syncPath(getDirectory(file));
     }
 
-    /** As {@link #writeFile}, but durable only with the next fsync of the directory, which several files can share. */
-    public static void replaceFile(Path file, byte[] content) throws IOException {
-        renameTemporaryFile(file, output -> output.write(content));
+    /** As {@link #writeFile}, but needs no free space if {@code file} already holds {@code content}. */
+    public static void updateFile(Path file, byte[] content) throws IOException {
+        if (!hasContent(file, content)) {
+            writeFile(file, content);
+        }
+    }
+
+    /** Returns whether {@code file} is a readable regular file that holds exactly {@code content}. */
+    static boolean hasContent(Path file, byte[] content) {
+        try {
+            return Files.isRegularFile(file)
+                    && Files.size(file) == content.length
+                    && Arrays.equals(Files.readAllBytes(file), content);
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     /** Opens {@code file} for appending, and creates it owner-only if it is missing. Nothing is synced. */
@@ -84,9 +99,10 @@ public final class AtomicFiles {
         syncPath(parent);
     }
 
-    /** Flushes the content of a file, or the entries of a directory, to the disk. */
+    /** Flushes the content of a file, or the entries of a directory, to the disk. An interrupt does not abort it. */
     public static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+        // A FileChannel would be closed by an interrupt, between the steps of a replacement.
+        try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
     }
@@ -124,7 +140,13 @@ public final class AtomicFiles {
         }
     }
 
-    private static Path writeTemporaryFile(Path file, ContentWriter content) throws IOException {
+    /** Returns whether {@code candidate} has a name that {@link #writeTemporaryFile} gives the content of {@code file}. */
+    static boolean isTemporaryFile(Path candidate, Path file) {
+        return String.valueOf(candidate.getFileName())
+                .matches(Pattern.quote("." + file.getFileName()) + "[0-9]+" + Pattern.quote(TEMPORARY_SUFFIX));
+    }
+
+    static Path writeTemporaryFile(Path file, ContentWriter content) throws IOException {
         // createTempFile sets mode 0600.
         Path temporaryFile = Files.createTempFile(getDirectory(file), "." + file.getFileName(), TEMPORARY_SUFFIX);
         boolean complete = false;

@@ -134,9 +134,10 @@ public final class BlobIndex implements BlobReader {
                     return pack.readRange(entry.offset(), entry.length());
                 });
                 return Blob.verifyContent(id, content, storage).content();
+            } catch (BlobUnavailableException e) {
+                damage = e;
             } catch (IOException e) {
-                damage = BlobUnavailableException.forDamagedBlob(id, storage);
-                damage.addSuppressed(e);
+                damage = BlobUnavailableException.forUnreadableBlob(id, storage, e);
             }
         }
         if (damage != null) {

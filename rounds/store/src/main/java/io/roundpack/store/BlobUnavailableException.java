@@ -2,7 +2,7 @@ package io.roundpack.store;
 
 import java.io.IOException;
 
-/** A blob is missing, or its content does not hash to its id. The message names the blob and its location. */
+/** A blob is missing or unreadable, or its content does not hash to its id. The message names the blob and its location. */
 public final class BlobUnavailableException extends IOException {
     private BlobUnavailableException(BlobId blobId, String problem) {
         super("Blob " + blobId + " " + problem);
@@ -10,6 +10,13 @@ public final class BlobUnavailableException extends IOException {
 
     public static BlobUnavailableException forMissingBlob(BlobId blobId, Object location) {
         return new BlobUnavailableException(blobId, "is missing from " + location);
+    }
+
+    static BlobUnavailableException forUnreadableBlob(BlobId blobId, Object location, IOException cause) {
+        BlobUnavailableException failure = new BlobUnavailableException(
+                blobId, "is damaged or unreadable in " + location + ": " + cause.getMessage());
+        failure.initCause(cause);
+        return failure;
     }
 
     public static BlobUnavailableException forDamagedBlob(BlobId blobId, Object location) {

@@ -35,6 +35,7 @@ import io.roundpack.search.SearchProblem;
 import io.roundpack.search.SearchState;
 import io.roundpack.search.Solution;
 import io.roundpack.store.BlobId;
+import io.roundpack.store.ComputePool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -43,8 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Merges the results of one round, in task order. */
@@ -152,11 +152,9 @@ public final class RoundMerger {
                 "The job returned %s results for %s tasks.",
                 results.size(),
                 schedule.tasks().size());
-        IntStream.range(0, results.size())
-                .parallel()
-                .filter(index -> results.get(index).isPresent())
-                .mapToObj(index -> checkResult(index, results.get(index).orElseThrow()))
-                .toList()
+        ComputePool.collectInParallel(IntStream.range(0, results.size())
+                        .filter(index -> results.get(index).isPresent())
+                        .mapToObj(index -> checkResult(index, results.get(index).orElseThrow())))
                 .forEach(this::recordResult);
         int objective = incumbent.objective();
         if (objective < previous.search().incumbent().objective()) {
@@ -168,8 +166,8 @@ public final class RoundMerger {
                 minClosedBound,
                 objective);
         RoundCovers roundCovers = new RoundCovers(schedule.inputs(), Arrays.asList(covers));
-        CompletableFuture<List<TreeSubtrees>> closedBoundSubtrees = CompletableFuture.supplyAsync(
-                () -> roundCovers.encodeClosedBoundSubtrees(refutedTreeIds), ForkJoinPool.commonPool());
+        Supplier<List<TreeSubtrees>> closedBoundSubtrees =
+                ComputePool.startTask(() -> roundCovers.encodeClosedBoundSubtrees(refutedTreeIds));
         Frontier frontier = roundCovers.updateFrontier(previous.proof().frontier());
         if (hasHeuristicClosedRoot) {
             // Before round 1, the root is the whole frontier.
@@ -179,7 +177,7 @@ public final class RoundMerger {
         RoundState state = concludeRound(frontier, summary);
         return new MergedRound(
                 state,
-                ledger.addAllClosedBoundSubtrees(closedBoundSubtrees.join()).build(),
+                ledger.addAllClosedBoundSubtrees(closedBoundSubtrees.get()).build(),
                 schedule.summarizeTaskKinds(workByKind),
                 estimates);
     }

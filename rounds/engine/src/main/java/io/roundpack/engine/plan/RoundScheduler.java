@@ -18,6 +18,7 @@ import io.roundpack.search.RoundRequest;
 import io.roundpack.search.WorkBudget;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
+import io.roundpack.store.ComputePool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -120,9 +121,7 @@ public final class RoundScheduler {
         return new RoundSchedule(
                 request,
                 inputs,
-                drafts.parallelStream()
-                        .map(draft -> encodeTask(draft, shared.id()))
-                        .toList(),
+                ComputePool.collectInParallel(drafts.stream().map(draft -> encodeTask(draft, shared.id()))),
                 hints.content().isEmpty() ? List.of(spec, shared) : List.of(spec, shared, hints));
     }
 

@@ -10,6 +10,7 @@ import io.roundpack.records.ledger.FrontierSegment;
 import io.roundpack.records.ledger.TreeSubtrees;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobReader;
+import io.roundpack.store.ComputePool;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -157,7 +158,7 @@ public final class Frontier {
         }
         partitionInterval(position, ranges.size(), pending);
         List<Segment> allSegments = new ArrayList<>(segments);
-        allSegments.addAll(pending.parallelStream().map(this::encodeSegment).toList());
+        allSegments.addAll(ComputePool.collectInParallel(pending.stream().map(this::encodeSegment)));
         allSegments.sort(Comparator.comparingInt(segment -> segment.interval().start()));
         return new Frontier(ranges, allSegments);
     }

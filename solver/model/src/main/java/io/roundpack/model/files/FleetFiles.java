@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -79,6 +80,17 @@ public final class FleetFiles {
         }
         contents.put(RESULT_FILE_NAME, (CODEC.asString(total) + "\n").getBytes(UTF_8));
         return contents;
+    }
+
+    /** Returns whether {@code directory} holds the files of {@link #deriveFiles}. Each cluster must have a result. */
+    public static boolean matchesClusters(Path directory, FleetIndex index) throws IOException {
+        for (Map.Entry<String, byte[]> expected : deriveFiles(directory, index).entrySet()) {
+            Path file = directory.resolve(expected.getKey());
+            if (Files.notExists(file) || !Arrays.equals(Files.readAllBytes(file), expected.getValue())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Concatenates the tables with a further column, cluster. Rows with a step are merged in its order. */

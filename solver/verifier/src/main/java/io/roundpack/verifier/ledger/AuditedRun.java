@@ -2,6 +2,7 @@ package io.roundpack.verifier.ledger;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.model.Instance;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
@@ -17,6 +18,7 @@ import io.roundpack.verifier.proto.ClosingTask;
 import io.roundpack.verifier.proto.HostClaims;
 import io.roundpack.verifier.proto.ProofTask;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -153,8 +155,10 @@ public record AuditedRun(
                             .setClosingTask(closingTask.setRecord(task))
                             .build())
                     .iterator();
-        } catch (IOException e) {
+        } catch (InvalidProtocolBufferException e) {
             throw new VerificationException(e, "round " + round);
+        } catch (IOException e) {
+            throw new UncheckedIOException("round " + round + ": " + e.getMessage(), e);
         }
     }
 }

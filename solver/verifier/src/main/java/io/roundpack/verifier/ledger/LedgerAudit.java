@@ -5,8 +5,10 @@ import static io.roundpack.verifier.VerificationException.checkCondition;
 import static io.roundpack.verifier.VerificationException.checkValue;
 import static io.roundpack.verifier.ledger.RoundCoverage.MAIN_TREE_ID;
 
+import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.records.ledger.BlobReference;
 import io.roundpack.records.ledger.BoundTreeRecord;
 import io.roundpack.records.ledger.Manifest;
@@ -16,6 +18,7 @@ import io.roundpack.records.ledger.TaskRecord;
 import io.roundpack.records.ledger.TreeSubtrees;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.Commit;
+import io.roundpack.store.ComputePool;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.Claim;
@@ -29,6 +32,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every condition of docs/records.md that needs no search, for every round. It can follow a growing run. */
@@ -62,7 +66,8 @@ public final class LedgerAudit {
     /**
      * Audits the committed rounds of {@code run}.
      *
-     * @throws VerificationException if a record is missing, damaged or inconsistent
+     * @throws VerificationException if a record is malformed or inconsistent
+     * @throws IOException if a record cannot be read, which is no verdict on the run
      */
     public static AuditedRun auditRun(RunReader run) throws IOException {
         return new LedgerAudit(run).auditRounds(Integer.MAX_VALUE);
@@ -79,7 +84,8 @@ public final class LedgerAudit {
     /**
      * Audits the committed rounds below {@code endRound} that no earlier call has audited.
      *
-     * @throws VerificationException if a record is missing, damaged or inconsistent, after which this audit is unusable
+     * @throws VerificationException if a record is malformed or inconsistent, after which this audit is unusable
+     * @throws IOException if a record cannot be read, after which this audit is unusable too
      */
     @CanIgnoreReturnValue
     public AuditedRun auditRounds(int endRound) throws IOException {
@@ -122,19 +128,26 @@ public final class LedgerAudit {
         return IntStream.range(auditedCount, manifestIds.size());
     }
 
-    private static void checkRounds(IntStream rounds, RoundCheck check) {
+    private static void checkRounds(IntStream rounds, RoundCheck check) throws IOException {
         // A defect often breaks the next round too, so report the earliest round whichever thread fails first.
-        Map<Integer, VerificationException> failures = new ConcurrentHashMap<>();
-        boolean isParallel = rounds.isParallel();
-        rounds.filter(round -> isParallel || failures.isEmpty()).forEach(round -> {
-            try {
-                check.checkRound(round);
-            } catch (IOException | VerificationException e) {
-                failures.put(round, new VerificationException(e, "round " + round));
-            }
-        });
-        if (!failures.isEmpty()) {
-            throw new TreeMap<>(failures).firstEntry().getValue();
+        Stream<Exception> failures =
+                rounds.mapToObj(round -> findFailure(round, check)).flatMap(Optional::stream);
+        Optional<Exception> failure =
+                (failures.isParallel() ? ComputePool.collectInParallel(failures).stream() : failures).findFirst();
+        if (failure.isPresent()) {
+            Throwables.throwIfUnchecked(failure.get());
+            throw (IOException) failure.get();
+        }
+    }
+
+    private static Optional<Exception> findFailure(int round, RoundCheck check) {
+        try {
+            check.checkRound(round);
+            return Optional.empty();
+        } catch (InvalidProtocolBufferException | VerificationException e) {
+            return Optional.of(new VerificationException(e, "round " + round));
+        } catch (IOException e) {
+            return Optional.of(new IOException("round " + round + ": " + e.getMessage(), e));
         }
     }
 

@@ -2,8 +2,10 @@ package io.roundpack.verifier.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.records.ledger.Manifest;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.records.ledger.TaskRecord;
@@ -22,6 +24,7 @@ import io.roundpack.verifier.proto.ProofTask;
 import io.roundpack.verifier.proto.StoredBoundShard;
 import io.roundpack.verifier.proto.TreePath;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletionService;
@@ -88,10 +91,10 @@ public final class ProofChecker {
             }
             return total;
         } catch (ExecutionException e) {
-            if (e.getCause() instanceof OutOfMemoryError error) {
-                // That is no verdict on the claim.
-                throw error;
-            }
+            // Neither is a verdict on the claim.
+            Throwable cause = requireNonNull(e.getCause());
+            Throwables.throwIfInstanceOf(cause, OutOfMemoryError.class);
+            Throwables.throwIfInstanceOf(cause, UncheckedIOException.class);
             throw e.getCause() instanceof VerificationException failure
                     ? failure
                     : new VerificationException(e, "a proof task failed");
@@ -119,6 +122,7 @@ public final class ProofChecker {
      * Checks one task.
      *
      * @throws VerificationException if a certificate is false or missing
+     * @throws UncheckedIOException if a record cannot be read, which is no verdict on the claim
      */
     public ProofCounts checkTask(ProofTask task) {
         if (task.hasShard()) {
@@ -131,10 +135,13 @@ public final class ProofChecker {
         }
         Manifest parent = task.getClosingTask().getParent();
         TaskRecord record = task.getClosingTask().getRecord();
+        String location = "round " + (parent.getRound() + 1) + ", task " + record.getIndex();
         try {
             return checkStream(parent, record);
-        } catch (IOException | VerificationException e) {
-            throw new VerificationException(e, "round " + (parent.getRound() + 1) + ", task " + record.getIndex());
+        } catch (InvalidProtocolBufferException | VerificationException e) {
+            throw new VerificationException(e, location);
+        } catch (IOException e) {
+            throw new UncheckedIOException(location + ": " + e.getMessage(), e);
         }
     }
 

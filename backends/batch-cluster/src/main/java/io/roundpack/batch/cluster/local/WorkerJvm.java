@@ -26,6 +26,21 @@ public record WorkerJvm(Process process, long heapBytes) {
 
     /** Kills the process and waits for its exit. */
     public void killProcess() {
-        process.destroyForcibly().onExit().join();
+        awaitExit(process.destroyForcibly());
+    }
+
+    /** Ignores interrupts. {@link Process#onExit} would need a thread of the common pool, which the application may occupy. */
+    static void awaitExit(Process process) {
+        boolean isInterrupted = false;
+        while (process.isAlive()) {
+            try {
+                process.waitFor();
+            } catch (InterruptedException e) {
+                isInterrupted = true;
+            }
+        }
+        if (isInterrupted) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

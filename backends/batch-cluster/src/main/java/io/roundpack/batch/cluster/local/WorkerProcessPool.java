@@ -163,7 +163,7 @@ final class WorkerProcessPool implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         children.forEach(child -> child.process.destroyForcibly());
-        children.forEach(child -> child.process.onExit().join());
+        children.forEach(child -> WorkerJvm.awaitExit(child.process));
         children.clear();
     }
 }

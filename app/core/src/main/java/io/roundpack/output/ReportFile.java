@@ -1,0 +1,50 @@
+package io.roundpack.output;
+
+import io.roundpack.report.ReportHtml;
+import io.roundpack.store.StagedFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Nothing depends on report.html, so a result is written without one that cannot be produced. */
+public final class ReportFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReportFile.class);
+
+    /** Produces the content of report.html. */
+    public interface Formatter {
+        byte[] formatReport() throws IOException;
+    }
+
+    private ReportFile() {}
+
+    /**
+     * Stages the report, or else the deletion of an earlier one. Call it after staging the other files.
+     *
+     * @throws IOException if the report cannot be written, and {@code directory} holds a complete result to keep
+     */
+    public static void stageReport(StagedFiles files, Path directory, Formatter formatter) throws IOException {
+        byte[] report;
+        try {
+            report = formatter.formatReport();
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            omitReport(files, directory, e);
+            return;
+        }
+        try {
+            files.stageFile(ReportHtml.FILE_NAME, report);
+        } catch (IOException e) {
+            if (Files.exists(directory.resolve(ResultFiles.RESULT_FILE_NAME))
+                    && Files.exists(directory.resolve(ReportHtml.FILE_NAME))) {
+                throw e;
+            }
+            omitReport(files, directory, e);
+        }
+    }
+
+    private static void omitReport(StagedFiles files, Path directory, Throwable cause) throws IOException {
+        LOGGER.error("The result in {} has no {}", directory, ReportHtml.FILE_NAME, cause);
+        files.stageDeletion(ReportHtml.FILE_NAME);
+    }
+}

@@ -1,0 +1,104 @@
+package io.roundpack.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.common.io.MoreFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Replaces a set of files in a directory that the caller has locked. No file changes before all new content is on the
+ * disk, and while the marker file exists, all files belong to the same set. Not thread-safe.
+ */
+public final class StagedFiles implements Closeable {
+    private final Path directory;
+    private final Path markerFile;
+    private final byte[] markerContent;
+    /** By the file that each replaces. */
+    private final Map<Path, Path> temporaryFiles = new LinkedHashMap<>();
+
+    private final Set<Path> obsoleteFiles = new LinkedHashSet<>();
+
+    /** {@code markerName} is the file that is published last. */
+    public StagedFiles(Path directory, String markerName, byte[] markerContent) {
+        this.directory = directory;
+        this.markerFile = directory.resolve(markerName);
+        this.markerContent = markerContent;
+    }
+
+    /** Writes {@code content} to a temporary file, unless the file {@code name} already holds it. */
+    public void stageFile(String name, byte[] content) throws IOException {
+        Path file = directory.resolve(name);
+        if (!AtomicFiles.hasContent(file, content)) {
+            stageMarker();
+            writeTemporaryFile(file, content);
+        }
+    }
+
+    /** Makes {@link #publishFiles} delete the file {@code name}, if it exists. */
+    public void stageDeletion(String name) throws IOException {
+        Path file = directory.resolve(name);
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+            stageMarker();
+            obsoleteFiles.add(file);
+        }
+    }
+
+    /** Applies the staged changes durably. */
+    public void publishFiles() throws IOException {
+        if (temporaryFiles.isEmpty() && AtomicFiles.hasContent(markerFile, markerContent)) {
+            return;
+        }
+        stageMarker();
+        if (Files.deleteIfExists(markerFile)) {
+            AtomicFiles.syncPath(directory);
+        }
+        for (Path file : obsoleteFiles) {
+            Files.deleteIfExists(file);
+        }
+        for (Map.Entry<Path, Path> file : temporaryFiles.entrySet()) {
+            if (!file.getKey().equals(markerFile)) {
+                Files.move(file.getValue(), file.getKey(), ATOMIC_MOVE);
+            }
+        }
+        // The other files must be durable before the marker exists.
+        AtomicFiles.syncPath(directory);
+        Files.move(temporaryFiles.get(markerFile), markerFile, ATOMIC_MOVE);
+        AtomicFiles.syncPath(directory);
+    }
+
+    /** Discards the content that was not published. */
+    @Override
+    public void close() throws IOException {
+        for (Path temporaryFile : temporaryFiles.values()) {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private void stageMarker() throws IOException {
+        if (!temporaryFiles.containsKey(markerFile)) {
+            writeTemporaryFile(markerFile, markerContent);
+        }
+    }
+
+    private void writeTemporaryFile(Path file, byte[] content) throws IOException {
+        if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
+            // The rename would fail after the marker is deleted.
+            throw new IOException("Cannot write " + file + ": it is a directory");
+        }
+        // A killed process leaves its staged files behind.
+        for (Path sibling : MoreFiles.listFiles(directory)) {
+            if (AtomicFiles.isTemporaryFile(sibling, file)) {
+                Files.deleteIfExists(sibling);
+            }
+        }
+        temporaryFiles.put(file, AtomicFiles.writeTemporaryFile(file, output -> output.write(content)));
+    }
+}

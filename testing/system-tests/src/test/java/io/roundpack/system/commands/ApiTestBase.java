@@ -1,0 +1,62 @@
+package io.roundpack.system.commands;
+
+import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Workload;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.ResultAudit;
+import io.roundpack.output.RunResult;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunReader;
+import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.output.AuditedOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Runs of the hard instance through the Java API, in the test's process. */
+abstract class ApiTestBase extends CommandTestBase {
+    Run createRun(SolveOptions options) throws IOException {
+        Workload workload = WorkloadReader.readWorkload(harness.resolvePath("hard.vbp"), InputOptions.NONE);
+        return Run.create(
+                workload,
+                output.directory(),
+                options.setPlanningOverride(planning -> planning.withBudgetRange(1, 1_000_000)));
+    }
+
+    @CanIgnoreReturnValue
+    RunResult solveRun(SolveOptions options) throws IOException, InterruptedException {
+        try (Run run = createRun(options.setWorkerCount(1))) {
+            return run.solve(round -> {});
+        }
+    }
+
+    @CanIgnoreReturnValue
+    RunResult resumeRun(SolveOptions options) throws IOException, InterruptedException {
+        try (Run run = Run.open(output.directory(), options)) {
+            return run.solve(round -> {});
+        }
+    }
+
+    /** Returns the hashes of the files in the output directory whose names match {@code pattern}. */
+    Map<Path, String> hashOutput(String pattern) throws IOException {
+        return Maps.filterKeys(
+                hashFiles(output.directory()),
+                path -> path.getFileName().toString().matches(pattern));
+    }
+
+    Map<Path, String> hashResultFiles() throws IOException {
+        return hashOutput(".*\\.(csv|json|html|tmp)|result\\.pb");
+    }
+
+    /** Applies the checks of {@code verify} to the run in {@code directory}. */
+    static void auditDirectory(Path directory) throws IOException {
+        RunReader store = DirectoryRunStore.openReadOnly(directory.resolve("store"));
+        AuditedRun run = LedgerAudit.auditRun(store);
+        var unused = ResultAudit.auditResult(directory, store, run, AuditedOutput.auditFiles(directory, run));
+    }
+}

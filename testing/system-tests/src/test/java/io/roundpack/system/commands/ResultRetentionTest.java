@@ -1,0 +1,161 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.roundpack.api.Backend;
+import io.roundpack.api.FleetRun;
+import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.RunResult;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.service.master.MasterNode;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.system.harness.InProcessMaster;
+import io.roundpack.system.harness.TestCluster;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A delivered result is replaced only by a complete one, and the same round keeps its plan. */
+class ResultRetentionTest extends ApiTestBase {
+    private static final Path RESOURCES = Path.of("src/test/resources").toAbsolutePath();
+
+    @Test
+    void aResultThatCannotBeWrittenChangesNoFile() throws IOException, InterruptedException {
+        solveRun(new SolveOptions().setMaxRounds(0));
+        Path blockedFile = output.directory().resolve("root-prices.json");
+        Files.delete(blockedFile);
+        Files.createDirectory(blockedFile);
+        Map<Path, String> files = hashResultFiles();
+
+        assertThatThrownBy(() -> resumeRun(new SolveOptions().setMaxRounds(1))).isInstanceOf(IOException.class);
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+        Files.delete(blockedFile);
+        assertThat(resumeRun(new SolveOptions().setMaxRounds(1)).lastRound().round())
+                .isOne();
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void eachDamagedPackIsNamedAndNoFileChanges() throws IOException {
+        copyDirectory(RESOURCES.resolve("release-0.2.0/open-pool-tree"));
+        Path path = output.directory();
+        OutputDirectory.openRun(path, OutputDirectory.readRunFile(path)).close();
+        for (Path pack : MoreFiles.listFiles(path.resolve("store/packs"))) {
+            byte[] content = Files.readAllBytes(pack);
+            byte[] damaged = content.clone();
+            damaged[content.length / 2] ^= 1;
+            Files.write(pack, damaged);
+            Map<Path, String> files = hashFiles(path);
+
+            assertThatThrownBy(() -> OutputDirectory.openRun(
+                            path,
+                            OutputDirectory.readRunFile(path).toBuilder()
+                                    .setMaxGap(7)
+                                    .build()))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining(pack.getFileName().toString());
+            assertThatThrownBy(() -> LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(path.resolve("store"))))
+                    .as("no verdict on the ledger")
+                    .isInstanceOf(IOException.class);
+
+            assertThat(hashFiles(path)).isEqualTo(files);
+            Files.write(pack, content);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"release-0.2.0/open-pool-tree, 100", "format-1/open-pricing-tree, 0", "format-1/packing-frontier, 100"})
+    void aNewLimitOnTheGapKeepsThePlanOfAnEarlierRelease(String name, int maxGap)
+            throws IOException, InterruptedException {
+        copyDirectory(RESOURCES.resolve(name));
+        Map<Path, String> tables = hashOutput(".*\\.csv");
+        int round = output.readResult().get("rounds").intValue();
+
+        RunResult result = resumeRun(
+                new SolveOptions().setMaxGap(maxGap).setMaxRounds(round).setDeadline(Duration.ofMinutes(5)));
+
+        assertThat(hashOutput(".*\\.csv")).isEqualTo(tables);
+        assertThat(result.getOutcome()).isEqualTo(maxGap == 0 ? Outcome.MAX_GAP_EXCEEDED : Outcome.EXECUTABLE);
+        assertThat(output.readResult().get("max_gap").intValue()).isEqualTo(maxGap);
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void aFailureWithoutANewRoundKeepsTheResult() throws IOException, InterruptedException {
+        try (TestCluster cluster = new TestCluster(harness, 1);
+                MasterNode unused = InProcessMaster.startMaster(cluster)) {
+            solveRun(new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(0));
+            Map<Path, String> files = hashResultFiles();
+            Path otherCredentials = harness.resolvePath("other-credentials");
+            Credentials.generateFiles(otherCredentials);
+
+            RunResult result = resumeRun(new SolveOptions()
+                    .setBackend(new Backend.Cluster(cluster.getBackend().masters(), otherCredentials)));
+
+            assertThat(result.stop().reason()).isEqualTo(StopReason.FAILED);
+            assertThat(hashResultFiles()).isEqualTo(files);
+        }
+    }
+
+    @Test
+    void aFailedFetchOfSeveralClustersLeavesCompleteTotals() throws IOException, InterruptedException {
+        Path input = Files.writeString(
+                harness.resolvePath("site.csv"),
+                "name,cpu,current_host,cluster\na,6,e1,east\nb,6,e2,east\nc,6,w1,west\nd,6,w2,west\n");
+        Path path = output.directory();
+        try (FleetRun fleet = FleetRun.create(
+                WorkloadReader.readFleet(input, InputOptions.forHost(Map.of("cpu", "10"))),
+                path,
+                new SolveOptions().setWorkerCount(1))) {
+            fleet.solve(name -> round -> {});
+        }
+        Map<Path, String> files = hashResultFiles();
+        assertThat(files).containsKeys(path.resolve("next-hosts.csv"), path.resolve("report.html"));
+
+        try (TestCluster cluster = new TestCluster(harness, 1);
+                MasterNode unused = InProcessMaster.startMaster(cluster)) {
+            assertThatThrownBy(() -> FleetRun.fetch(cluster.getBackend(), path)).isInstanceOf(IOException.class);
+            assertThat(hashResultFiles()).isEqualTo(files);
+
+            // As a command leaves it that was killed before the totals.
+            Files.delete(path.resolve("result.json"));
+            Files.delete(path.resolve("next-hosts.csv"));
+            assertThatThrownBy(() -> FleetRun.fetch(cluster.getBackend(), path)).isInstanceOf(IOException.class);
+            assertThat(hashResultFiles()).isEqualTo(files);
+        }
+    }
+
+    @Test
+    void aRunThatWasCreatedDuringAnOutageIsConfiguredOnce() throws IOException, InterruptedException {
+        try (TestCluster cluster = new TestCluster(harness, 1);
+                Run run = createRun(
+                        new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(0))) {
+            try (MasterNode unused = InProcessMaster.startMaster(cluster)) {
+                run.submit();
+                Map<Path, String> runFile = hashOutput("run\\.pb");
+                // Any count but that of the cores, which a cluster without workers is planned for.
+                cluster.startWorker(Runtime.getRuntime().availableProcessors() == 1 ? 2 : 1);
+                cluster.waitUntilHealthy(1);
+
+                assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.MAX_ROUNDS);
+                assertThat(hashOutput("run\\.pb")).isEqualTo(runFile);
+            }
+        }
+        auditDirectory(output.directory());
+    }
+}
