@@ -8,7 +8,8 @@ for which that space is reserved, then had no cluster to reach.
 **Cause.** The command waited for the health `healthy`, and treated every other lasting state as a failed start. One exited node of a
 working cluster had the same effect.
 
-**Fix.** A master with a full disk counts as having joined. Once there is a leader, the nodes keep running and each master's problem is printed.
+**Fix.** The command waits until the nodes have joined, and at most 10 s more for `healthy`. A first version made an exception only for a full disk, and
+a second model showed the same failure with one damaged pack. Once there is a leader, the nodes keep running and each master's problem is printed.
 The exit status is 1 if a node has exited or has not joined. The nodes are killed only if there is no leader at the timeout, or if
 half of the masters have exited.
 

@@ -1,6 +1,7 @@
 package io.roundpack.cli.node;
 
 import com.google.common.base.Joiner;
+import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.roundpack.api.Backend;
@@ -41,6 +42,8 @@ import picocli.CommandLine.Spec;
         footer = "  roundpack cluster start --masters 3 --workers 8")
 final class ClusterStartCommand implements Callable<Integer> {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+    /** A problem that outlasts this, such as a damaged pack or a full disk, needs the running cluster to be removed. */
+    private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(10);
     /** The slots of a process share its compiled code and cached inputs. */
     private static final int MAX_SLOTS_PER_PROCESS = 8;
 
@@ -195,6 +198,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             NodeProcesses processes, Map<String, ProcessHandle> nodes, ClusterClient client)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
+        Stopwatch joinedTime = Stopwatch.createUnstarted();
         while (true) {
             ClusterSnapshot snapshot = client.getSnapshot();
             List<String> exitedNames = listExitedNodes(nodes);
@@ -207,7 +211,11 @@ final class ClusterStartCommand implements Callable<Integer> {
             }
             boolean timedOut = System.nanoTime() - startNanos >= START_TIMEOUT.toNanos();
             if (snapshot.findLeader().isPresent()) {
-                if (timedOut || countJoinedNodes(snapshot) >= nodes.size() - exitedNames.size()) {
+                if (!joinedTime.isRunning() && countJoinedNodes(snapshot) >= nodes.size() - exitedNames.size()) {
+                    joinedTime.start();
+                }
+                boolean isReady = joinedTime.isRunning() && snapshot.getHealth() == ClusterSnapshot.Health.HEALTHY;
+                if (timedOut || isReady || joinedTime.elapsed().compareTo(HEALTH_TIMEOUT) > 0) {
                     return snapshot;
                 }
             } else if (timedOut) {
@@ -218,10 +226,10 @@ final class ClusterStartCommand implements Callable<Integer> {
         }
     }
 
-    /** A master with a full disk has joined: only a deletion, which needs the running cluster, ends that problem. */
+    /** A master with a full disk counts, although it cannot catch up before a deletion. */
     private static long countJoinedNodes(ClusterSnapshot snapshot) {
         return snapshot.masters().values().stream()
-                        .filter(master -> ClusterSnapshot.hasCaughtUp(master) || master.getDiskFull())
+                        .filter(master -> ClusterSnapshot.hasJoined(master) || master.getDiskFull())
                         .count()
                 + snapshot.getWorkerGroups().stream()
                         .mapToInt(WorkerGroup::getProcessCount)

@@ -43,12 +43,16 @@ public record ClusterSnapshot(Map<HostAndPort, MasterStatus> masters) {
         if (2 * writableCount <= masters.size() && masters.values().stream().anyMatch(MasterStatus::getDiskFull)) {
             return Health.FULL;
         }
-        return masters.values().stream().allMatch(ClusterSnapshot::hasCaughtUp) ? Health.HEALTHY : Health.DEGRADED;
+        return masters.values().stream()
+                        .allMatch(master ->
+                                hasJoined(master) && master.getProblem().isEmpty())
+                ? Health.HEALTHY
+                : Health.DEGRADED;
     }
 
-    /** Returns whether {@code master} is the leader or a follower, and reports no problem. */
-    public static boolean hasCaughtUp(MasterStatus master) {
-        return CAUGHT_UP_ROLES.contains(master.getRole()) && master.getProblem().isEmpty();
+    /** Returns whether {@code master} is the leader or a follower. It may still report a problem. */
+    public static boolean hasJoined(MasterStatus master) {
+        return CAUGHT_UP_ROLES.contains(master.getRole());
     }
 
     /** Returns the workers that are connected to the leader. */
