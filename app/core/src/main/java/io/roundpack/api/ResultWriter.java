@@ -132,17 +132,17 @@ final class ResultWriter {
     }
 
     private ProofBudget selectBudget(RunSpec spec, RoundReport round, Stop stop) throws IOException {
-        ProofBudget budget = ProofBudget.forRun(
-                measureWallTime(round),
-                round.totalWorkerTime(),
+        ProofBudget budget = ProofBudget.forDeadline(
+                isCollectedLate ? RunDeadlines.LATE_SPARE_TIME : RunDeadlines.getRemainingTime(deadlines.cutoff()),
                 spec.getSlotCount(),
                 PlanningOptions.parseFrom(spec.getPlanningOptions()).launchCost());
-        Duration remainingTime =
-                isCollectedLate ? RunDeadlines.LATE_SPARE_TIME : RunDeadlines.getRemainingTime(deadlines.cutoff());
+        int maxWorkerSeconds = directory.getRunFile().getMaxWorkerSeconds();
         // Without the check, rounded demands lose their bound, and a failure may be due to a false one.
-        return stop.reason() == StopReason.FAILED || BoundCheck.dependsOnRounding(workload, round.lowerBound())
-                ? budget.extendTo(remainingTime)
-                : budget.limitWallTime(remainingTime);
+        return maxWorkerSeconds == 0
+                        || stop.reason() == StopReason.FAILED
+                        || BoundCheck.dependsOnRounding(workload, round.lowerBound())
+                ? budget
+                : budget.limitWorkerTime(round.totalWorkerTime(), Duration.ofSeconds(maxWorkerSeconds));
     }
 
     private Duration measureWallTime(RoundReport round) {

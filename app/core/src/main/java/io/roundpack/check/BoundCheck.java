@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.roundpack.check.CheckedBound.Status;
@@ -18,8 +19,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -31,6 +36,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class BoundCheck implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BoundCheck.class);
+    private static final ThreadFactory THREAD_FACTORY = new ThreadFactoryBuilder()
+            .setNameFormat("proof-check")
+            .setDaemon(true)
+            .build();
 
     private final Workload workload;
     private final int ledgerBound;
@@ -72,9 +81,9 @@ public final class BoundCheck implements AutoCloseable {
         moveProof = planMoveProof(run);
         if (!hostProof.isDone() || !moveProof.isDone()) {
             // No search and no backend can then delay the result. A task that is done does not run again.
-            Thread thread = new Thread(() -> List.of(hostProof, moveProof).forEach(FutureTask::run), "proof-check");
-            thread.setDaemon(true);
-            thread.start();
+            THREAD_FACTORY
+                    .newThread(() -> List.of(hostProof, moveProof).forEach(FutureTask::run))
+                    .start();
         }
     }
 
@@ -117,14 +126,58 @@ public final class BoundCheck implements AutoCloseable {
         if (tasks.getSkippedSubtreeCount() > 0 || !(usesJob || rest.fitsCheck(estimate, threadCount, Duration.ZERO))) {
             return runNow(Optional::empty);
         }
+        Duration jobTimeout = rest.computeJobTimeout(estimate);
+        boolean fitsAfterJob = rest.fitsCheck(estimate, threadCount, jobTimeout);
         plannedTime = plannedTime.plus(estimate);
         jobCount += usesJob ? 1 : 0;
         return new FutureTask<>(() -> {
-            var unused = usesJob
-                    ? tasks.checkInJobs(jobRunner.orElseThrow(), budget.wallTime())
-                    : tasks.checkInProcess(threadCount);
+            if (!usesJob) {
+                var unused = tasks.checkInProcess(threadCount);
+            } else if (fitsAfterJob) {
+                checkWithFallback(tasks, jobTimeout, threadCount);
+            } else {
+                var unused = tasks.checkInJobs(jobRunner.orElseThrow(), budget.wallTime());
+            }
             return Optional.of(stopwatch.elapsed());
         });
+    }
+
+    /** Checks in batch jobs, and also in this process once they have failed or exceeded {@code jobTimeout}. The first verdict counts. */
+    private void checkWithFallback(ProofTasks tasks, Duration jobTimeout, int threadCount)
+            throws InterruptedException, ExecutionException {
+        CountDownLatch jobFailure = new CountDownLatch(1);
+        Callable<Optional<VerificationException>> jobs = () -> {
+            try {
+                return findDefect(() -> tasks.checkInJobs(jobRunner.orElseThrow(), budget.wallTime()));
+            } catch (IOException | RuntimeException e) {
+                LOGGER.info("The job of the proof check has no result: {}", e.getMessage());
+                jobFailure.countDown();
+                throw e;
+            }
+        };
+        Callable<Optional<VerificationException>> fallback = () -> {
+            var unused = jobFailure.await(jobTimeout.toNanos(), NANOSECONDS);
+            LOGGER.info("The proof check also starts in this process");
+            return findDefect(() -> tasks.checkInProcess(threadCount));
+        };
+        ExecutorService executor = Executors.newCachedThreadPool(THREAD_FACTORY);
+        try {
+            Optional<VerificationException> defect = executor.invokeAny(List.of(jobs, fallback));
+            if (defect.isPresent()) {
+                throw defect.get();
+            }
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private static Optional<VerificationException> findDefect(Callable<?> check) throws Exception {
+        try {
+            check.call();
+            return Optional.empty();
+        } catch (VerificationException e) {
+            return Optional.of(e);
+        }
     }
 
     private static FutureTask<Optional<Duration>> runNow(Callable<Optional<Duration>> verdict) {

@@ -2,9 +2,11 @@ package io.roundpack.check;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 
 /**
- * What the proof check of a result may cost: half a second or a third of the run's cost. See journal/result-checks.md.
+ * What the proof check of a result may cost.
  *
  * @param wallTime when the check is abandoned
  * @param workTime the greatest estimated time on one core for which it starts
@@ -17,24 +19,30 @@ public record ProofBudget(Duration wallTime, Duration workTime, int slotCount, D
     private static final Duration MIN_JOB_TIME = Duration.ofMillis(150);
 
     private static final int COST_DIVISOR = 3;
+    private static final Duration MIN_JOB_TIMEOUT = Duration.ofSeconds(5);
+    private static final int JOB_TIMEOUT_FACTOR = 4;
 
-    /** Returns the budget after a run that took {@code runWallTime} and {@code runWorkerTime}. */
-    public static ProofBudget forRun(Duration runWallTime, Duration runWorkerTime, int slotCount, Duration launchCost) {
-        return new ProofBudget(
-                Comparators.max(MIN_TIME, runWallTime.dividedBy(COST_DIVISOR)),
-                Comparators.max(MIN_TIME, runWorkerTime.dividedBy(COST_DIVISOR)),
-                slotCount,
-                launchCost);
+    /** Returns a budget that only the time to the deadline limits. */
+    public static ProofBudget forDeadline(Duration remainingTime, int slotCount, Duration launchCost) {
+        return new ProofBudget(remainingTime, remainingTime.multipliedBy(slotCount), slotCount, launchCost);
     }
 
-    /** Returns this budget with at most {@code time} of wall time. */
-    public ProofBudget limitWallTime(Duration time) {
-        return new ProofBudget(Comparators.min(wallTime, time), workTime, slotCount, launchCost);
+    /**
+     * Returns this budget for a run that has used {@code usedTime} of the {@code maxTime} that its workers may take. A
+     * run that has reached its limit still gets half a second or a third of {@code usedTime}.
+     */
+    public ProofBudget limitWorkerTime(Duration usedTime, Duration maxTime) {
+        Duration allowance =
+                Collections.max(List.of(maxTime.minus(usedTime), usedTime.dividedBy(COST_DIVISOR), MIN_TIME));
+        return new ProofBudget(wallTime, Comparators.min(workTime, allowance), slotCount, launchCost);
     }
 
-    /** Returns a budget that only {@code wallTime} limits. */
-    public ProofBudget extendTo(Duration newWallTime) {
-        return new ProofBudget(newWallTime, newWallTime.multipliedBy(slotCount), slotCount, launchCost);
+    /** Returns after how long a batch job for a check of {@code estimate} on one core is taken to have no workers. */
+    Duration computeJobTimeout(Duration estimate) {
+        return launchCost
+                .plus(estimate.dividedBy(slotCount))
+                .multipliedBy(JOB_TIMEOUT_FACTOR)
+                .plus(MIN_JOB_TIMEOUT);
     }
 
     /** Returns what is left after checks with a total of {@code estimate} on one core, of which {@code jobCount} are jobs. */

@@ -32,6 +32,12 @@ class BoundCheckTest {
     private static final Duration AMPLE_TIME = Duration.ofHours(1);
     /** An estimate for which the check runs as a batch job. */
     private static final long LARGE_NODE_COUNT = 40_000_000;
+    /** An estimate just above the least one for a batch job. */
+    private static final long SMALL_JOB_NODE_COUNT = 10_000;
+
+    private static final JobRunner FAILING_RUNNER = request -> {
+        throw new IOException("The cluster is unreachable.");
+    };
 
     private LocalRun run;
 
@@ -57,12 +63,40 @@ class BoundCheckTest {
     }
 
     @Test
-    void checkWhoseJobFailsIsOwed() throws Exception {
+    void checkWhoseJobFailsIsOwedIfOnlyTheJobFits() throws Exception {
+        AuditedRun audited = createLargeCheck(100 * LARGE_NODE_COUNT);
+        Duration estimate = audited.estimateProofTime();
+        int slotCount = 1_000_000;
+        ProofBudget budget = new ProofBudget(AMPLE_TIME.dividedBy(60), estimate, slotCount, Duration.ZERO);
+
+        try (BoundCheck check =
+                new BoundCheck(run.workload(), audited, BOUND, false, budget, Optional.of(FAILING_RUNNER))) {
+            assertThat(check.usesJob()).isTrue();
+            assertThat(check.awaitBound(() -> false).status()).isEqualTo(Status.OWED);
+        }
+    }
+
+    @Test
+    void checkWhoseJobFailsRunsInThisProcess() throws Exception {
+        assertThat(checkBound(createLargeCheck(), FAILING_RUNNER, AMPLE_TIME, false))
+                .isEqualTo(Status.PASSED);
+    }
+
+    @Test
+    void checkWhoseJobFindsNoWorkerCancelsItAndRunsInThisProcess() throws Exception {
+        CountDownLatch cancellation = new CountDownLatch(1);
         JobRunner runner = request -> {
-            throw new IOException("The cluster is unreachable.");
+            try {
+                new CountDownLatch(1).await();
+                return List.of();
+            } finally {
+                cancellation.countDown();
+            }
         };
 
-        assertThat(checkBound(createLargeCheck(), runner, AMPLE_TIME, false)).isEqualTo(Status.OWED);
+        assertThat(checkBound(createLargeCheck(SMALL_JOB_NODE_COUNT), runner, AMPLE_TIME, false))
+                .isEqualTo(Status.PASSED);
+        cancellation.await();
     }
 
     @Test
@@ -109,9 +143,13 @@ class BoundCheckTest {
     }
 
     private AuditedRun createLargeCheck() throws IOException, InterruptedException {
+        return createLargeCheck(LARGE_NODE_COUNT);
+    }
+
+    private AuditedRun createLargeCheck(long nodeCount) throws IOException, InterruptedException {
         AuditedRun audited = commitRounds(TaskCode.getVersion());
         NodeCertificate certificate = Iterables.getLast(audited.storedBounds()).certificate();
-        return replaceBounds(audited, List.of(new StoredBound(certificate, true, LARGE_NODE_COUNT, List.of())));
+        return replaceBounds(audited, List.of(new StoredBound(certificate, true, nodeCount, List.of())));
     }
 
     private static AuditedRun replaceBounds(AuditedRun audited, List<StoredBound> bounds) {

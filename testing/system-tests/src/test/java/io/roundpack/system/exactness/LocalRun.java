@@ -48,9 +48,12 @@ record LocalRun(Workload workload, Path directory) {
         }
     }
 
-    /** The proof check may take a third of the elapsed time, so its verdict does not depend on the machine's load. */
     RunResult resumeRun() throws IOException, InterruptedException {
-        try (Run run = Run.open(directory, new SolveOptions().setElapsedTime(Duration.ofMinutes(3)))) {
+        return resumeRun(new SolveOptions());
+    }
+
+    RunResult resumeRun(SolveOptions options) throws IOException, InterruptedException {
+        try (Run run = Run.open(directory, options)) {
             return run.solve(round -> {});
         }
     }

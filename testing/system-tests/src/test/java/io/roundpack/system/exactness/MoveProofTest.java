@@ -81,8 +81,7 @@ class MoveProofTest {
         LocalRun run = commitRounds(TRUE_LEAF);
         run.resumeRun();
 
-        // A busy machine may leave the proof owed.
-        assertThat(readFields(run)).startsWith("2", "2").doesNotContain("failed");
+        assertThat(readFields(run)).containsExactly("2", "2", "passed", "passed");
         run.auditFiles();
         Path file = run.directory().resolve("result.json");
         String json = Files.readString(file);

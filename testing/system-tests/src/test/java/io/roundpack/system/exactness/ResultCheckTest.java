@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.roundpack.api.SolveOptions;
 import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.LocalClusterOptions;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
@@ -106,13 +107,11 @@ class ResultCheckTest {
                 });
     }
 
-    @Test
-    void aLargeCheckRunsAsABatchJob() throws Exception {
-        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+    private static AuditedRun createLargeFalseClaim(LocalRun run) throws IOException, InterruptedException {
         run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
         AuditedRun audited = run.auditLedger();
         // The solver's count of nodes makes this one certificate several shards.
-        AuditedRun large = new AuditedRun(
+        return new AuditedRun(
                 audited.records(),
                 audited.rules(),
                 audited.manifests(),
@@ -121,6 +120,12 @@ class ResultCheckTest {
                         audited.storedBounds().get(0).certificate(), true, 40_000_000, List.of())),
                 0,
                 List.of());
+    }
+
+    @Test
+    void aLargeCheckRunsAsABatchJob() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        AuditedRun large = createLargeFalseClaim(run);
         List<Integer> jobSizes = new ArrayList<>();
         Duration time = Duration.ofMinutes(5);
 
@@ -148,12 +153,13 @@ class ResultCheckTest {
         assertThat(bound.defect()).contains("the prices are refuted");
     }
 
-    @Test
-    void aFalseOptimumFailsTheRunAndKeepsThePlacement() throws Exception {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 180})
+    void aFalseOptimumFailsTheRunAndKeepsThePlacement(long elapsedSeconds) throws Exception {
         LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
         run.commitRounds(createFalseProver(0, 0, 1, 1, 1, 2), 0);
 
-        RunResult result = run.resumeRun();
+        RunResult result = run.resumeRun(new SolveOptions().setElapsedTime(Duration.ofSeconds(elapsedSeconds)));
 
         assertThat(result.stop().reason()).isEqualTo(StopReason.FAILED);
         JsonNode json = run.readResult();
@@ -165,6 +171,26 @@ class ResultCheckTest {
                 .doesNotContain("exhaustive");
         assertThatThrownBy(run::auditFiles).hasMessageContaining("records a failed proof check");
         assertThatThrownBy(run::resumeRun).hasMessageContaining("rejects the stored lower bound");
+    }
+
+    @Test
+    void aFalseOptimumIsRefutedAlthoughTheJobOfItsCheckFails() throws Exception {
+        LocalRun run = LocalRun.readInput(parent, TIGHT_INPUT, HOST);
+        Duration time = Duration.ofMinutes(5);
+        JobRunner runner = request -> {
+            throw new IOException("The workers have another code version.");
+        };
+
+        try (BoundCheck check = new BoundCheck(
+                run.workload(),
+                createLargeFalseClaim(run),
+                3,
+                false,
+                new ProofBudget(time, time, 2, Duration.ZERO),
+                Optional.of(runner))) {
+            assertThat(check.usesJob()).isTrue();
+            assertThat(check.awaitBound(() -> false).defect()).contains("the prices are refuted");
+        }
     }
 
     @Test
