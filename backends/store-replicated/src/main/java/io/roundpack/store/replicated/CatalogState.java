@@ -10,6 +10,7 @@ import io.roundpack.store.PackId;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.WriteRejectedException.Reason;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
+import io.roundpack.store.replicated.proto.ClockRecord;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.CommittedRound;
 import io.roundpack.store.replicated.proto.RunHeader;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -44,7 +46,8 @@ final class CatalogState {
     private final Set<String> deletedRunIds = new LinkedHashSet<>();
 
     private final NavigableMap<Long, Run> runsByNumber = new TreeMap<>();
-    private long clockSkewMillis;
+    private String clusterId = "";
+    private ClockHistory clockHistory = new ClockHistory(0, ClockRecord.getDefaultInstance(), OptionalLong.empty());
     private long runNumberFloor;
 
     // Indexes of runsByNumber.
@@ -81,6 +84,14 @@ final class CatalogState {
             }
         }
     }
+
+    /**
+     * What the log says about the cluster clock.
+     *
+     * @param medianSkewMillis the cluster clock minus the median wall clock, which is all that earlier releases record
+     * @param lastMillis the reading in the last command that had one
+     */
+    record ClockHistory(long medianSkewMillis, ClockRecord record, OptionalLong lastMillis) {}
 
     /** The result of one command. */
     record Outcome(RunHeader header, @Nullable WriteRejectedException rejection) {
@@ -187,16 +198,24 @@ final class CatalogState {
         return runsByNumber.isEmpty() ? runNumberFloor : Math.max(runNumberFloor, runsByNumber.lastKey() + 1);
     }
 
-    synchronized long getClockSkewMillis() {
-        return clockSkewMillis;
+    synchronized ClockHistory getClockHistory() {
+        return clockHistory;
+    }
+
+    /** Returns the empty string until a leader has committed an id. */
+    synchronized String getClusterId() {
+        return clusterId;
     }
 
     /** Captures the present state. The supplier encodes it, on any thread. */
     synchronized Supplier<CatalogSnapshot> captureSnapshot() {
         CatalogSnapshot.Builder snapshot = CatalogSnapshot.newBuilder()
-                .setClockSkewMillis(clockSkewMillis)
+                .setClusterId(clusterId)
+                .setClockSkewMillis(clockHistory.medianSkewMillis())
+                .setClockRecord(clockHistory.record())
                 .setRunNumberFloor(runNumberFloor)
                 .addAllDeletedRunIds(deletedRunIds);
+        clockHistory.lastMillis().ifPresent(snapshot::setLastClockMillis);
         List<Run> runs = listRuns();
         return () -> {
             for (Run run : runs) {
@@ -208,19 +227,24 @@ final class CatalogState {
     }
 
     synchronized void restoreSnapshot(CatalogSnapshot snapshot) {
-        clockSkewMillis = snapshot.getClockSkewMillis();
+        clusterId = snapshot.getClusterId();
+        clockHistory = new ClockHistory(snapshot.getClockSkewMillis(), snapshot.getClockRecord(), OptionalLong.empty());
         runNumberFloor = snapshot.getRunNumberFloor();
         deletedRunIds.clear();
         deletedRunIds.addAll(snapshot.getDeletedRunIdsList());
         List.copyOf(runsByNumber.keySet()).forEach(this::removeRun);
         for (CatalogSnapshot.Run run : snapshot.getRunsList()) {
             putRun(new Run(run.getHeader(), ImmutableList.copyOf(run.getRoundsList())));
+            observeClock(run.getHeader().getCreatedMillis());
+        }
+        if (snapshot.hasLastClockMillis()) {
+            observeClock(snapshot.getLastClockMillis());
         }
     }
 
     private RunHeader applyCommand(long logIndex, Command command) throws WriteRejectedException {
         switch (command.getOperationCase()) {
-            case CLOCK_SKEW_MILLIS -> clockSkewMillis = command.getClockSkewMillis();
+            case CLOCK_SKEW_MILLIS -> recordClock(command);
             case DELETE_RUN -> findRun(command.getRunNumber()).ifPresent(this::deleteRun);
             case CREATE_RUN -> {
                 return createRun(command.getCreateRun());
@@ -233,10 +257,44 @@ final class CatalogState {
             default -> {
                 Run run = updateRun(getRun(command.getRunNumber()), command);
                 putRun(run);
+                if (command.getCloseRun().getNowMillis() != 0) {
+                    observeClock(command.getCloseRun().getNowMillis());
+                }
                 return run.header();
             }
         }
         return RunHeader.getDefaultInstance();
+    }
+
+    private void recordClock(Command command) {
+        if (clusterId.isEmpty()) {
+            clusterId = command.getClusterId();
+        }
+        ClockRecord record = command.getClockRecord();
+        clockHistory = new ClockHistory(command.getClockSkewMillis(), record, clockHistory.lastMillis());
+        if (command.hasClockRecord()) {
+            observeClock(record.getClockMillis());
+        }
+        if (record.getUnconfirmedOutageMillis() > 0) {
+            for (Run run : listRuns()) {
+                if (run.header().hasCloseReason()) {
+                    long closedMillis = Math.min(
+                            record.getClockMillis(),
+                            getClosedMillis(run.header()) + record.getUnconfirmedOutageMillis());
+                    putRun(new Run(
+                            run.header().toBuilder()
+                                    .setClosedMillis(closedMillis)
+                                    .build(),
+                            run.rounds()));
+                }
+            }
+        }
+    }
+
+    /** Keeps the last reading and not the highest, since the clock of an earlier release could go back. */
+    private void observeClock(long millis) {
+        clockHistory =
+                new ClockHistory(clockHistory.medianSkewMillis(), clockHistory.record(), OptionalLong.of(millis));
     }
 
     private RunHeader createRun(RunHeader header) throws WriteRejectedException {
@@ -249,6 +307,7 @@ final class CatalogState {
                     Reason.STALE_EPOCH, "Run number " + header.getRunNumber() + " has expired");
         }
         putRun(new Run(header, ImmutableList.of()));
+        observeClock(header.getCreatedMillis());
         return header;
     }
 

@@ -2,33 +2,51 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Ordering;
+import io.roundpack.store.replicated.CatalogState.ClockHistory;
+import io.roundpack.store.replicated.proto.ClockRecord;
+import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The time in which deadlines are stored. It advances with the monotonic clock and passes from master to master in
  * probes and Raft requests, so it ignores wall clocks as long as one master stays up. A master receives it no later than
- * the first log entry that depends on it. After a restart of all masters it resumes from their
- * median wall clock plus the skew that the log last recorded (journal/cluster-clock.md).
+ * the first log entry that depends on it. After a restart of all masters it resumes from the time that
+ * a majority of their clocks has reached (journal/cluster-clock.md, journal/bug-one-fast-clock-deletes-runs.md).
  */
 final class ClusterClock {
     /** A slower probe, such as one that spans a pause of this process, says too little about the peer's clocks. */
     private static final long MAX_ROUND_TRIP_MILLIS = 1000;
 
+    private static final long SKEW_TOLERANCE_MILLIS = 500;
+    /** Bounds the running time that is mistaken for a part of an outage. */
+    private static final long MAX_RECORD_AGE_MILLIS = Duration.ofMinutes(10).toMillis();
+
+    private final int masterIndex;
     private final InstantSource wallClock;
+    /** Three masters check each other's wall clocks instead. */
+    private final Supplier<Optional<Uptime>> uptimeClock;
     // Each offset is a clock's reading minus this process's monotonic clock.
     private final Map<Integer, Long> wallOffsetByPeer = new HashMap<>();
     private @Nullable Long clusterOffset;
+    /** The part of the last outage that only one wall clock has measured, until the log has it. */
+    private long unconfirmedOutageMillis;
 
-    ClusterClock(InstantSource wallClock) {
+    ClusterClock(ReplicaOptions options, InstantSource wallClock, Supplier<Optional<Uptime>> uptimeClock) {
+        masterIndex = options.masterIndex();
+        this.uptimeClock = options.getMasterCount() == 1 ? uptimeClock : Optional::empty;
         this.wallClock = wallClock;
     }
 
@@ -63,28 +81,88 @@ final class ClusterClock {
         return clusterOffset == null ? OptionalLong.empty() : OptionalLong.of(readMonotonicMillis() + clusterOffset);
     }
 
-    /** Only the leader reads the clock, since only its {@code recordedSkewMillis} is known to be current. */
-    synchronized long readMillis(long recordedSkewMillis) {
-        return readMonotonicMillis() + resolveClusterOffset(recordedSkewMillis);
+    /** Only the leader reads the clock, since only its {@code history} is known to be current. */
+    synchronized long readMillis(ClockHistory history) {
+        long offset = resolveClusterOffset(history);
+        return readMonotonicMillis() + offset;
     }
 
-    /** Returns this clock minus the median wall clock. */
-    synchronized long measureSkewMillis(long recordedSkewMillis) {
-        return resolveClusterOffset(recordedSkewMillis) - computeMedianWallOffset();
+    /** Returns the command that records the relation of this clock to the masters' clocks. */
+    synchronized Command createRecordCommand(ClockHistory history) {
+        long offset = resolveClusterOffset(history);
+        ClockRecord.Builder record = ClockRecord.newBuilder()
+                .setClockMillis(readMonotonicMillis() + offset)
+                .setUnconfirmedOutageMillis(unconfirmedOutageMillis)
+                .putAllSkewMillisByMaster(history.record().getSkewMillisByMasterMap());
+        Map<Integer, Long> wallOffsets = readWallOffsets();
+        wallOffsets.forEach((index, wallOffset) -> record.putSkewMillisByMaster(index, offset - wallOffset));
+        uptimeClock
+                .get()
+                .ifPresent(uptime -> record.setBootId(uptime.bootId())
+                        .setUptimeSkewMillis(readMonotonicMillis() + offset - uptime.millis()));
+        return Command.newBuilder()
+                .setClockSkewMillis(offset - computeLowerMedian(wallOffsets.values()))
+                .setClockRecord(record)
+                .build();
     }
 
-    private long resolveClusterOffset(long recordedSkewMillis) {
+    /** Takes note that the log holds the result of {@link #createRecordCommand}. */
+    synchronized void markRecorded() {
+        unconfirmedOutageMillis = 0;
+    }
+
+    /** Returns whether {@code current} should replace {@code recorded} in the log. */
+    static boolean isOutdated(ClockRecord recorded, ClockRecord current) {
+        return current.getClockMillis() - recorded.getClockMillis() > MAX_RECORD_AGE_MILLIS
+                || Math.abs(current.getUptimeSkewMillis() - recorded.getUptimeSkewMillis()) > SKEW_TOLERANCE_MILLIS
+                || current.getSkewMillisByMasterMap().entrySet().stream()
+                        .anyMatch(skew -> !recorded.containsSkewMillisByMaster(skew.getKey())
+                                || Math.abs(skew.getValue() - recorded.getSkewMillisByMasterOrThrow(skew.getKey()))
+                                        > SKEW_TOLERANCE_MILLIS);
+    }
+
+    private long resolveClusterOffset(ClockHistory history) {
         if (clusterOffset == null) {
-            clusterOffset = computeMedianWallOffset() + recordedSkewMillis;
+            long monotonicMillis = readMonotonicMillis();
+            clusterOffset = estimateMillis(history, monotonicMillis) - monotonicMillis;
         }
         return clusterOffset;
     }
 
-    private long computeMedianWallOffset() {
-        List<Long> offsets = new ArrayList<>(wallOffsetByPeer.values());
-        offsets.add(wallClock.millis() - readMonotonicMillis());
-        Collections.sort(offsets);
-        return offsets.get(offsets.size() / 2);
+    /** Returns the time after a restart of all masters. In doubt the outage is the shorter one, and never negative. */
+    private long estimateMillis(ClockHistory history, long monotonicMillis) {
+        ClockRecord record = history.record();
+        long minMillis = history.lastMillis().orElse(Long.MIN_VALUE);
+        Optional<Long> uptimeMillis = uptimeClock
+                .get()
+                .filter(uptime -> uptime.bootId().equals(record.getBootId()))
+                .map(uptime -> uptime.millis() + record.getUptimeSkewMillis())
+                // A container can have the boot id of its host and an uptime of its own.
+                .filter(millis -> millis + SKEW_TOLERANCE_MILLIS >= minMillis);
+        if (uptimeMillis.isPresent()) {
+            return Math.max(minMillis, uptimeMillis.get());
+        }
+        List<Long> estimates = new ArrayList<>();
+        readWallOffsets()
+                .forEach((index, wallOffset) -> estimates.add(monotonicMillis
+                        + wallOffset
+                        + record.getSkewMillisByMasterOrDefault(index, history.medianSkewMillis())));
+        long millis = Math.max(minMillis, computeLowerMedian(estimates));
+        if (estimates.size() == 1) {
+            unconfirmedOutageMillis = millis - history.lastMillis().orElse(millis);
+        }
+        return millis;
+    }
+
+    private Map<Integer, Long> readWallOffsets() {
+        Map<Integer, Long> offsetByMaster = new HashMap<>(wallOffsetByPeer);
+        offsetByMaster.put(masterIndex, wallClock.millis() - readMonotonicMillis());
+        return offsetByMaster;
+    }
+
+    /** Returns the highest value that more than half of {@code values} reach. */
+    private static long computeLowerMedian(Collection<Long> values) {
+        return Ordering.natural().sortedCopy(values).get((values.size() - 1) / 2);
     }
 
     private static long readMonotonicMillis() {

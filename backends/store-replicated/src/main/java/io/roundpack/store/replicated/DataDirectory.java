@@ -7,6 +7,7 @@ import io.roundpack.store.FileLocks;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.AppliedEntry;
 import io.roundpack.store.replicated.proto.MasterFormat;
+import io.roundpack.store.replicated.proto.StoredClusterId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 2;
     private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
+    private static final String CLUSTER_ID_FILE = "cluster-id";
 
     private final Path root;
     private final long reservedBytes;
@@ -109,6 +111,24 @@ final class DataDirectory implements Closeable {
         }
         AppliedEntry message = ChecksummedFiles.readMessage(root.resolve("applied"), AppliedEntry.parser());
         return Optional.of(TermIndex.valueOf(message.getTerm(), message.getIndex()));
+    }
+
+    /** Returns the empty string if the directory has no id. One that has neither a log nor packs belongs to no cluster. */
+    String readClusterId() throws IOException {
+        Path file = root.resolve(CLUSTER_ID_FILE);
+        if (Files.notExists(getRaftDirectory()) && !holdsPacks()) {
+            Files.deleteIfExists(file);
+        }
+        return Files.notExists(file)
+                ? ""
+                : ChecksummedFiles.readMessage(file, StoredClusterId.parser()).getClusterId();
+    }
+
+    void writeClusterId(String clusterId) throws IOException {
+        AtomicFiles.writeFile(
+                root.resolve(CLUSTER_ID_FILE),
+                ChecksummedFiles.encodeMessage(
+                        StoredClusterId.newBuilder().setClusterId(clusterId).build()));
     }
 
     /** Renames an unreadable log, so that the master rejoins with an empty one, and returns its new path. */

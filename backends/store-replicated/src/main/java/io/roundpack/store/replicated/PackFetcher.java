@@ -8,10 +8,13 @@ import io.roundpack.store.replicated.proto.FetchPackRequest;
 import io.roundpack.store.replicated.proto.PackContent;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +26,19 @@ final class PackFetcher {
     private final PackReplicator replicator;
     private final List<Peer> peers;
     private final AtomicLong fetchedPackCount = new AtomicLong();
+
+    /**
+     * @param remaining the requests that no master has served
+     * @param errorByPeer the masters that failed to answer one of these, and so may have its pack
+     */
+    record Result(List<FetchPackRequest> remaining, Map<Peer, IOException> errorByPeer) {
+        String describeErrors() {
+            return errorByPeer.entrySet().stream()
+                    .map(error -> "cannot fetch from " + error.getKey() + ": "
+                            + error.getValue().getMessage())
+                    .collect(Collectors.joining("; "));
+        }
+    }
 
     PackFetcher(PackStore store, PackReplicator replicator, List<Peer> peers) {
         this.store = store;
@@ -43,8 +59,10 @@ final class PackFetcher {
                     .setRunNumber(runNumber)
                     .setBlobId(id.bytes())
                     .build();
-            if (!restorePacks(List.of(request), e.toString()).isEmpty()) {
-                throw e;
+            Result result = restorePacks(List.of(request));
+            if (!result.remaining().isEmpty()) {
+                store.getBlobs(runNumber).findPacks(id).forEach(packId -> store.checkPack(runNumber, packId));
+                throw result.errorByPeer().isEmpty() ? e : new IOException(e + "; " + result.describeErrors(), e);
             }
             LOGGER.warn("Repaired from another master: {}", e.getMessage());
             return store.getBlobs(runNumber).readBlob(id);
@@ -52,31 +70,36 @@ final class PackFetcher {
     }
 
     /**
-     * Fetches the packs concurrently. Returns the requests for which each other master answers that it has no intact
-     * copy, and fails if one that may have such a pack does not answer.
+     * Fetches the packs concurrently, and those above the {@code max_bytes} of their requests one at a time. Fails only if
+     * this master cannot store one.
      */
-    List<FetchPackRequest> restorePacks(List<FetchPackRequest> requests, String localProblem) throws IOException {
+    Result restorePacks(List<FetchPackRequest> requests) throws IOException {
         // Responsive peers come first: a call to a silent one takes the whole timeout.
         List<Peer> orderedPeers = new ArrayList<>();
         peers.forEach(peer -> orderedPeers.add(peer.isResponsive() ? 0 : orderedPeers.size(), peer));
         List<FetchPackRequest> remaining = requests;
         List<Future<Boolean>> writes = new ArrayList<>();
-        IOException peerError = null;
+        Map<Peer, IOException> errorByPeer = new LinkedHashMap<>();
         for (Peer peer : orderedPeers) {
             List<Future<Optional<PackContent>>> replies = List.copyOf(Lists.transform(remaining, peer::fetchPack));
             List<FetchPackRequest> unanswered = new ArrayList<>();
             for (int index = 0; index < replies.size(); index++) {
+                FetchPackRequest request = remaining.get(index);
+                Optional<RunPack> pack = Optional.empty();
                 try {
-                    Optional<PackContent> reply = Waiting.awaitResult(replies.get(index));
-                    if (reply.isPresent()) {
-                        writes.add(replicator.writeLocally(RunPack.fromMessage(reply.get(), peer)));
-                        continue;
-                    }
+                    pack = receivePack(peer, request, replies.get(index), !errorByPeer.containsKey(peer));
                 } catch (IOException e) {
-                    peerError =
-                            new IOException(localProblem + "; cannot fetch it from " + peer + ": " + e.getMessage(), e);
+                    errorByPeer.putIfAbsent(peer, e);
                 }
-                unanswered.add(remaining.get(index));
+                if (pack.isEmpty()) {
+                    unanswered.add(request);
+                    continue;
+                }
+                Future<Boolean> write = replicator.writeLocally(pack.get());
+                writes.add(write);
+                if (pack.get().getByteCount() > request.getMaxBytes()) {
+                    Waiting.awaitResult(write);
+                }
             }
             remaining = unanswered;
         }
@@ -84,9 +107,20 @@ final class PackFetcher {
             Waiting.awaitResult(write);
             fetchedPackCount.incrementAndGet();
         }
-        if (peerError != null && !remaining.isEmpty()) {
-            throw peerError;
+        return new Result(remaining, remaining.isEmpty() ? Map.of() : errorByPeer);
+    }
+
+    /** @param mayRepeat whether to request a large pack again. Each call to a failing peer could take its whole timeout */
+    private static Optional<RunPack> receivePack(
+            Peer peer, FetchPackRequest request, Future<Optional<PackContent>> firstReply, boolean mayRepeat)
+            throws IOException {
+        Optional<PackContent> reply = Waiting.awaitResult(firstReply);
+        if (reply.filter(PackContent::getExceedsMaxBytes).isPresent()) {
+            reply = mayRepeat
+                    ? Waiting.awaitResult(
+                            peer.fetchPack(request.toBuilder().clearMaxBytes().build()))
+                    : Optional.empty();
         }
-        return remaining;
+        return reply.isEmpty() ? Optional.empty() : Optional.of(RunPack.fromMessage(reply.get(), peer));
     }
 }

@@ -1,15 +1,22 @@
 package io.roundpack.store.replicated;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import io.roundpack.store.Pack;
 import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.LogState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +29,12 @@ final class PackMaintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(PackMaintenance.class);
     /** Most packs are small, so a fetch is bound by its round trip and its fsync. */
     private static final int CONCURRENT_FETCH_COUNT = 64;
+    /** Larger packs are fetched one at a time, which bounds the memory on both masters. */
+    private static final int MAX_CONCURRENT_PACK_BYTES = 512 << 10;
+
+    private static final long MIN_RETRY_NANOS = SECONDS.toNanos(2);
+    private static final long RETRY_NANOS_PER_PACK = MILLISECONDS.toNanos(10);
+    private static final int MAX_REPORTED_RUN_COUNT = 10;
 
     private static final int SCRUB_BYTES_PER_SECOND = 16 << 20;
     /** What a small pack is charged for its seek. */
@@ -31,7 +44,19 @@ final class PackMaintenance {
     private final PackFetcher fetcher;
     private final RateLimiter scrubLimiter = RateLimiter.create(SCRUB_BYTES_PER_SECOND);
 
+    /** The retained packs of which this master has no intact copy. */
+    private final Set<PackKey> missingPacks = new ConcurrentSkipListSet<>(PackKey.NEWEST_RUN_FIRST);
+    /** The missing packs of which no other master has one either. */
+    private final Map<PackKey, String> lostRunIdByPack = new ConcurrentSkipListMap<>(PackKey.NEWEST_RUN_FIRST);
+
+    private volatile String repairError = "";
+    private volatile boolean scrubbed;
+
     // Used by the thread that synchronizes.
+    /** The missing packs that no member of the quorum has. They are requested again at {@code retryNanos}. */
+    private final Set<PackKey> deferredPacks = new HashSet<>();
+
+    private long retryNanos = System.nanoTime();
     /** The runs that the next pass has to check although they may not change. */
     private final Set<Long> dueRunNumbers = new HashSet<>();
     /** The runs as the last pass saw them. The delay lets uploads arrive, which a fetch would duplicate. */
@@ -43,8 +68,8 @@ final class PackMaintenance {
     }
 
     /**
-     * If {@code node} has not caught up, returns once this master holds every pack of the applied log that any master
-     * still has. Otherwise it checks only the runs that have changed.
+     * If {@code node} has not caught up, returns once this master holds every pack of the applied log that a member of
+     * the quorum still has. Otherwise it checks only the runs and the files that have changed.
      */
     void synchronizePacks(RaftNode node) throws IOException {
         CatalogState state = node.getState();
@@ -54,48 +79,81 @@ final class PackMaintenance {
         if (recovering) {
             dueRunNumbers.addAll(store.listRunNumbers());
         }
-        List<CatalogState.Run> runs = recovering ? Lists.reverse(state.listRuns()) : runsToComplete;
+        List<CatalogState.Run> runs = new ArrayList<>(recovering ? state.listRuns() : runsToComplete);
         runsToComplete = collectPacks(state);
+        store.checkChangedFiles();
+        store.drainDamagedRunNumbers()
+                .forEach(runNumber -> state.findRun(runNumber).ifPresent(runs::add));
 
-        List<FetchPackRequest> requests = new ArrayList<>();
         for (CatalogState.Run run : runs) {
             for (PackId id : run.listRetainedPacks()) {
                 if (!(recovering
                         ? store.holdsPackAfterFailure(run.getNumber(), id)
                         : store.holdsPack(run.getNumber(), id))) {
-                    requests.add(createRequest(run, id));
+                    missingPacks.add(new PackKey(run.getNumber(), id));
                 }
             }
         }
         try {
-            for (List<FetchPackRequest> batch : Lists.partition(requests, CONCURRENT_FETCH_COUNT)) {
-                restorePacks(state, batch);
-            }
+            restoreMissingPacks(node);
         } catch (IOException e) {
-            requests.forEach(request -> dueRunNumbers.add(request.getRunNumber()));
+            repairError = e.toString();
             throw e;
+        } finally {
+            forgetResolvedPacks(state);
+        }
+        if (missingPacks.isEmpty()) {
+            repairError = "";
+            store.releaseUnreadableSegments();
         }
     }
 
-    /** Reads every retained pack at a limited rate, so that damage is repaired while another copy is intact. */
-    void scrubPacks(CatalogState state) throws IOException {
-        for (CatalogState.Run run : Lists.reverse(state.listRuns())) {
+    /**
+     * Reads every retained pack, so that damage is repaired while another copy is intact. The master reports a problem until
+     * the first call ends, so only later ones have a limited rate.
+     */
+    void scrubPacks(CatalogState state) {
+        for (CatalogState.Run run : state.listRuns()) {
             for (PackId id : run.listRetainedPacks()) {
                 if (Thread.currentThread().isInterrupted()) {
                     return;
                 }
                 try {
                     Pack pack = store.readPack(run.getNumber(), id);
-                    scrubLimiter.acquire(
-                            Math.max(MIN_SCRUB_BYTES, pack.content().size()));
-                } catch (IOException e) {
-                    if (state.findRun(run.getNumber()).isPresent()) {
-                        LOGGER.warn("Repairing from another master: {}", e.toString());
-                        restorePacks(state, List.of(createRequest(run, id)));
+                    if (scrubbed) {
+                        scrubLimiter.acquire(
+                                Math.max(MIN_SCRUB_BYTES, pack.content().size()));
                     }
+                } catch (IOException e) {
+                    missingPacks.add(new PackKey(run.getNumber(), id));
                 }
             }
         }
+        scrubbed = true;
+    }
+
+    /** Returns whether every pack has been read since the start. */
+    boolean isScrubbed() {
+        return scrubbed;
+    }
+
+    /** Describes the retained packs of which this master has no intact copy. */
+    List<String> listMissingPackProblems() {
+        List<String> problems = new ArrayList<>();
+        int missingCount = missingPacks.size();
+        if (missingCount > 0) {
+            problems.add("Missing or damaged packs: " + missingCount);
+            problems.add(repairError);
+            store.listUnreadableSegments().forEach(segment -> problems.add("Cannot read " + segment));
+        }
+        List<String> runIds = lostRunIdByPack.values().stream()
+                .distinct()
+                .limit(MAX_REPORTED_RUN_COUNT)
+                .toList();
+        if (!runIds.isEmpty()) {
+            problems.add("Runs with packs of which no master has an intact copy: " + String.join(", ", runIds));
+        }
+        return problems;
     }
 
     /** Removes the packs of the due runs that nothing retains, and returns those of the runs that exist. */
@@ -119,20 +177,49 @@ final class PackMaintenance {
         return runs;
     }
 
-    private void restorePacks(CatalogState state, List<FetchPackRequest> requests) throws IOException {
-        for (FetchPackRequest lost : fetcher.restorePacks(requests, "A pack is missing or damaged on this master")) {
-            state.findRun(lost.getRunNumber())
-                    .ifPresent(run -> LOGGER.error(
-                            "No master has an intact copy of pack {} of run {}",
-                            lost.getPackName(),
-                            run.header().getRunId()));
+    private void restoreMissingPacks(RaftNode node) throws IOException {
+        if (System.nanoTime() - retryNanos >= 0) {
+            deferredPacks.forEach(pack -> store.checkPack(pack.runNumber(), pack.id()));
+            retryNanos = System.nanoTime() + MIN_RETRY_NANOS + deferredPacks.size() * RETRY_NANOS_PER_PACK;
+            deferredPacks.clear();
+        }
+        forgetResolvedPacks(node.getState());
+        List<FetchPackRequest> requests = missingPacks.stream()
+                .filter(pack -> !deferredPacks.contains(pack))
+                .map(pack -> pack.toRequest(MAX_CONCURRENT_PACK_BYTES))
+                .toList();
+        for (List<FetchPackRequest> batch : Lists.partition(requests, CONCURRENT_FETCH_COUNT)) {
+            PackFetcher.Result result = fetcher.restorePacks(batch);
+            if (!result.errorByPeer().isEmpty()) {
+                // An excluded master may be lost for good, so nothing waits for it.
+                LogState log = node.describeLog();
+                if (!result.errorByPeer().keySet().stream()
+                        .allMatch(peer -> Membership.excludesMaster(log, peer.getMasterIndex()))) {
+                    throw new IOException("A pack is missing or damaged on this master; " + result.describeErrors());
+                }
+                repairError = result.describeErrors();
+            }
+            for (FetchPackRequest request : result.remaining()) {
+                PackKey pack = PackKey.fromRequest(request);
+                deferredPacks.add(pack);
+                if (result.errorByPeer().isEmpty()) {
+                    node.getState().findRun(pack.runNumber()).ifPresent(run -> reportLoss(pack, run));
+                }
+            }
         }
     }
 
-    private static FetchPackRequest createRequest(CatalogState.Run run, PackId id) {
-        return FetchPackRequest.newBuilder()
-                .setRunNumber(run.getNumber())
-                .setPackName(id.toString())
-                .build();
+    private void reportLoss(PackKey pack, CatalogState.Run run) {
+        String runId = run.header().getRunId();
+        if (lostRunIdByPack.put(pack, runId) == null) {
+            LOGGER.error("No master has an intact copy of pack {} of run {}", pack.id(), runId);
+        }
+    }
+
+    private void forgetResolvedPacks(CatalogState state) {
+        missingPacks.removeIf(pack -> store.holdsPack(pack.runNumber(), pack.id())
+                || state.findRun(pack.runNumber()).isEmpty());
+        deferredPacks.retainAll(missingPacks);
+        lostRunIdByPack.keySet().retainAll(missingPacks);
     }
 }

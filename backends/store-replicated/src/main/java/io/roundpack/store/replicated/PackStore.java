@@ -6,6 +6,8 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.BlobIndex;
 import io.roundpack.store.Pack;
@@ -20,21 +22,27 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The packs on this master's disk. New ones are appended to segment files, so that the packs of many runs share one
  * fsync. The pack files of format 1 are read where they are. Thread-safe. See journal/store-throughput.md.
  */
 final class PackStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PackStore.class);
+
     /** Small, because the removal of one pack rewrites its whole segment. */
     private static final int SEGMENT_BYTES = 16 << 20;
 
@@ -47,6 +55,8 @@ final class PackStore {
     private final DataDirectory directory;
     private final Path segmentDirectory;
     private final PackTable table = new PackTable();
+    private final FileVersions versions = new FileVersions();
+    private final Set<Path> unreadableSegments = ConcurrentHashMap.newKeySet();
     private final LoadingCache<Long, BlobIndex> blobsByRun = CacheBuilder.newBuilder()
             .maximumSize(MAX_INDEXED_RUN_COUNT)
             .build(CacheLoader.from(runNumber -> new BlobIndex(new RunSource(runNumber))));
@@ -84,32 +94,57 @@ final class PackStore {
         }
     }
 
-    /** Reads the header of every stored pack. */
+    /** Reads the header of every stored pack. A file that cannot be read costs only its own packs. */
     PackStore(DataDirectory directory) throws IOException {
         this.directory = directory;
         segmentDirectory = directory.getSegmentDirectory();
         for (var run : listNumberedFiles(directory.getFormat1Directory(), "").entrySet()) {
             PackDirectory packs = new PackDirectory(run.getValue());
-            for (PackId id : packs.listPacks()) {
-                table.putEntry(new StoredEntry(run.getKey(), id, packs.locatePack(id)));
-            }
-        }
-        for (var segment : listNumberedFiles(segmentDirectory, SEGMENT_SUFFIX).entrySet()) {
-            lastSegmentNumber = segment.getKey();
-            lastSegmentAtStart = segment.getValue();
-            for (StoredEntry entry : SegmentFile.readEntries(segment.getValue())) {
-                // A second copy is a repair, or comes from a compaction that may have been torn.
-                if (table.findLocation(entry.runNumber(), entry.id()).isEmpty()
-                        || isIntact(entry.id(), entry.location())) {
-                    table.putEntry(entry);
-                } else {
-                    table.addGarbage(entry);
+            try {
+                for (PackId id : packs.listPacks()) {
+                    PackLocation location = packs.locatePack(id);
+                    versions.recordVersion(location.file());
+                    table.putEntry(new StoredEntry(run.getKey(), id, location));
                 }
+            } catch (IOException e) {
+                LOGGER.error("Cannot read {}, so its packs count as missing: {}", run.getValue(), e.toString());
             }
         }
-        if (lastSegmentAtStart != null) {
-            // A killed process leaves its last write in the page cache, and every listed pack counts as durable.
-            AtomicFiles.syncPath(lastSegmentAtStart);
+        SortedMap<Long, Path> segments = listNumberedFiles(segmentDirectory, SEGMENT_SUFFIX);
+        if (!segments.isEmpty()) {
+            lastSegmentNumber = segments.lastKey();
+            lastSegmentAtStart = segments.get(lastSegmentNumber);
+        }
+        segments.values().forEach(this::loadSegment);
+    }
+
+    private void loadSegment(Path segment) {
+        versions.recordVersion(segment);
+        List<StoredEntry> entries = new ArrayList<>();
+        boolean durable = !segment.equals(lastSegmentAtStart);
+        try {
+            SegmentFile.readEntries(segment, entries::add);
+            if (!durable) {
+                // A killed process leaves its last write in the page cache, and every listed pack counts as durable.
+                AtomicFiles.syncPath(segment);
+                durable = true;
+            }
+        } catch (IOException e) {
+            LOGGER.error("Cannot read {}, so some of its packs may be missing: {}", segment, e.toString());
+            unreadableSegments.add(segment);
+        }
+        for (StoredEntry entry : entries) {
+            // A second copy is a repair, or comes from a compaction that may have been torn.
+            if (table.findLocation(entry.runNumber(), entry.id()).isEmpty()) {
+                table.putEntry(entry);
+                if (!durable) {
+                    var unused = table.markDamaged(entry);
+                }
+            } else if (durable && isIntact(entry.id(), entry.location())) {
+                table.putEntry(entry);
+            } else {
+                table.addGarbage(entry);
+            }
         }
     }
 
@@ -126,16 +161,80 @@ final class PackStore {
         return table.drainWrittenRunNumbers();
     }
 
+    /** Returns the runs in which a damaged pack was found since the last call. */
+    Set<Long> drainDamagedRunNumbers() {
+        return table.drainDamagedRunNumbers();
+    }
+
+    /** Returns a pack of the lowest epoch of each run, newest run first. */
+    List<PackKey> listFirstPacks() {
+        return table.listRunNumbers().stream()
+                .flatMap(runNumber -> table.listPacks(runNumber).stream()
+                        .min(Comparator.comparingLong(PackId::epoch))
+                        .map(id -> new PackKey(runNumber, id))
+                        .stream())
+                .sorted(PackKey.NEWEST_RUN_FIRST)
+                .toList();
+    }
+
+    /** Returns the segments whose packs could not all be listed. They are kept until {@link #releaseUnreadableSegments}. */
+    Set<Path> listUnreadableSegments() {
+        return Set.copyOf(unreadableSegments);
+    }
+
+    /** Lets compaction delete them. The caller has checked that no pack is missing. */
+    void releaseUnreadableSegments() {
+        for (Path segment : listUnreadableSegments()) {
+            unreadableSegments.remove(segment);
+            table.addGarbageFile(segment);
+        }
+    }
+
+    /** Includes packs of an unreadable segment, and damaged ones. */
+    boolean holdsPacks() {
+        return !table.isEmpty() || !unreadableSegments.isEmpty();
+    }
+
+    /** Returns whether the pack is stored, and not known to be damaged. */
     boolean holdsPack(long runNumber, PackId id) {
-        return table.findLocation(runNumber, id).isPresent();
+        return table.holdsPack(runNumber, id);
     }
 
     /** Like {@link #holdsPack}, and detects a file that a storage failure has lost or a power loss has torn. */
     boolean holdsPackAfterFailure(long runNumber, PackId id) {
-        return table.findLocation(runNumber, id)
-                .filter(location ->
-                        location.file().equals(lastSegmentAtStart) ? isIntact(id, location) : isWithinFile(location))
-                .isPresent();
+        table.findLocation(runNumber, id)
+                .filter(location -> location.file().equals(lastSegmentAtStart) || !isWithinFile(location))
+                .ifPresent(location -> checkEntry(new StoredEntry(runNumber, id, location)));
+        return holdsPack(runNumber, id);
+    }
+
+    /** Reads the pack if it is stored, and updates {@link #holdsPack}. A read error may have been transient. */
+    void checkPack(long runNumber, PackId id) {
+        table.findLocation(runNumber, id).ifPresent(location -> {
+            if (checkEntry(new StoredEntry(runNumber, id, location))) {
+                table.markIntact(runNumber, id);
+            }
+        });
+    }
+
+    /** Reads the packs of the files that something else has deleted or changed, and updates {@link #holdsPack}. */
+    void checkChangedFiles() {
+        for (Path file : versions.listChangedFiles()) {
+            synchronized (this) {
+                if (!versions.hasChanged(file)) {
+                    // It was being appended to.
+                    continue;
+                }
+                versions.recordVersion(file);
+                closeSegment(file);
+            }
+            table.listLiveEntries(file).forEach(this::checkEntry);
+        }
+    }
+
+    long getPackBytes(long runNumber, PackId id) throws IOException {
+        PackLocation location = new RunSource(runNumber).locatePack(id);
+        return Math.min(location.maxLength(), Files.size(location.file()) - location.offset());
     }
 
     /** The length of a pack of format 1 is unknown, and its file was renamed into place when it was complete. */
@@ -144,9 +243,35 @@ final class PackStore {
         return location.file().toFile().length() >= minFileBytes;
     }
 
-    /** Reads a whole pack and checks every byte of it. */
+    /** Reads a whole pack and checks every byte of it. After a failure {@link #holdsPack} is false. */
     Pack readPack(long runNumber, PackId id) throws IOException {
-        return new RunSource(runNumber).locatePack(id).readPack(id);
+        return readEntry(new StoredEntry(runNumber, id, new RunSource(runNumber).locatePack(id)));
+    }
+
+    private Pack readEntry(StoredEntry entry) throws IOException {
+        try {
+            return entry.location().readPack(entry.id());
+        } catch (IOException e) {
+            if (table.markDamaged(entry)) {
+                LOGGER.warn(
+                        "Repairing pack {} in {}: {}",
+                        entry.id(),
+                        entry.location().file(),
+                        e.toString());
+            }
+            throw e;
+        }
+    }
+
+    /** Returns whether the pack is intact. */
+    @CanIgnoreReturnValue
+    private boolean checkEntry(StoredEntry entry) {
+        try {
+            readEntry(entry);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     /** Stores {@code packs} durably with one fsync, and replaces copies that are damaged. */
@@ -155,13 +280,16 @@ final class PackStore {
         for (RunPack runPack : packs) {
             PackId id = runPack.pack().id();
             Optional<PackLocation> location = table.findLocation(runPack.runNumber(), id);
-            if (location.isEmpty() || !isIntact(id, location.get())) {
+            if (location.isEmpty() || !holdsPack(runPack.runNumber(), id) || !isIntact(id, location.get())) {
                 entries.add(new NewEntry(runPack.runNumber(), id, runPack.pack().content()));
             }
         }
         if (!entries.isEmpty()) {
             directory.checkSpaceForPacks();
-            appendEntries(entries).forEach(table::putEntry);
+            for (StoredEntry entry : appendEntries(entries)) {
+                table.putEntry(entry);
+                table.markIntact(entry.runNumber(), entry.id());
+            }
         }
     }
 
@@ -199,25 +327,28 @@ final class PackStore {
 
     /** Returns the bytes that it has moved. */
     private long compactFile(Path file) throws IOException {
-        synchronized (this) {
-            if (file.equals(openSegment)) {
-                openSegment = null;
-            }
+        if (unreadableSegments.contains(file)) {
+            return 0;
         }
+        closeSegment(file);
         List<StoredEntry> liveEntries = table.listLiveEntries(file);
         if (liveEntries.isEmpty()) {
             deleteFile(file);
             return 0;
         }
-        long byteCount = liveEntries.stream()
+        directory.checkSpaceForCompaction(liveEntries.stream()
                 .mapToLong(entry -> entry.location().maxLength())
-                .sum();
-        directory.checkSpaceForCompaction(byteCount);
+                .sum());
+        long byteCount = 0;
         List<NewEntry> copies = new ArrayList<>();
         long copiedBytes = 0;
         for (StoredEntry entry : liveEntries) {
-            copies.add(
-                    new NewEntry(entry.runNumber(), entry.id(), entry.location().readContent()));
+            Optional<ByteString> content = readForCompaction(entry);
+            if (content.isEmpty()) {
+                continue;
+            }
+            copies.add(new NewEntry(entry.runNumber(), entry.id(), content.get()));
+            byteCount += entry.location().maxLength();
             copiedBytes += entry.location().maxLength();
             if (copiedBytes >= COMPACTION_WRITE_BYTES) {
                 movePacks(file, copies);
@@ -227,6 +358,25 @@ final class PackStore {
         }
         movePacks(file, copies);
         return byteCount;
+    }
+
+    /** A damaged pack is moved as it is. One that cannot be read stays in its file until it is repaired or removed. */
+    private Optional<ByteString> readForCompaction(StoredEntry entry) {
+        try {
+            return Optional.of(readEntry(entry).content());
+        } catch (IOException damage) {
+            try {
+                return Optional.of(entry.location().readContent());
+            } catch (IOException e) {
+                return Optional.empty();
+            }
+        }
+    }
+
+    private synchronized void closeSegment(Path file) {
+        if (file.equals(openSegment)) {
+            openSegment = null;
+        }
     }
 
     private synchronized void movePacks(Path source, List<NewEntry> copies) throws IOException {
@@ -240,6 +390,7 @@ final class PackStore {
     }
 
     private void deleteFile(Path file) throws IOException {
+        versions.removeFile(file);
         Files.deleteIfExists(file);
         table.removeFile(file);
         Path parent = Objects.requireNonNull(file.getParent());
@@ -251,14 +402,20 @@ final class PackStore {
 
     private List<StoredEntry> appendEntries(List<NewEntry> entries) throws IOException {
         Path segment = openSegment;
-        // A length that differs shows that the file has been truncated or deleted.
-        if (segment == null
-                || openSegmentBytes >= SEGMENT_BYTES
-                || segment.toFile().length() != openSegmentBytes) {
+        if (segment == null || openSegmentBytes >= SEGMENT_BYTES || versions.hasChanged(segment)) {
             segment = createSegment();
         }
         openSegment = null;
-        List<StoredEntry> storedEntries = SegmentFile.appendEntries(segment, entries);
+        List<StoredEntry> storedEntries;
+        try {
+            storedEntries = SegmentFile.appendEntries(segment, entries);
+        } catch (IOException e) {
+            if (table.listLiveEntries(segment).isEmpty()) {
+                table.addGarbageFile(segment);
+            }
+            throw e;
+        }
+        versions.recordVersion(segment);
         PackLocation last = storedEntries.get(storedEntries.size() - 1).location();
         openSegmentBytes = last.offset() + last.maxLength();
         openSegment = segment;
@@ -270,7 +427,12 @@ final class PackStore {
         Path segment = Files.createFile(
                 segmentDirectory.resolve(++lastSegmentNumber + SEGMENT_SUFFIX),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        AtomicFiles.syncPath(segmentDirectory);
+        try {
+            AtomicFiles.syncPath(segmentDirectory);
+        } catch (IOException e) {
+            table.addGarbageFile(segment);
+            throw new IOException("Cannot write " + segmentDirectory + ": " + e, e);
+        }
         return segment;
     }
 

@@ -18,7 +18,9 @@ final class PackTable {
     private final Map<Long, Map<PackId, PackLocation>> packsByRun = new HashMap<>();
     private final Map<Path, Usage> usageByFile = new HashMap<>();
     private final Map<Path, Usage> filesWithGarbage = new HashMap<>();
+    private final Set<PackKey> damagedPacks = new HashSet<>();
     private Set<Long> writtenRunNumbers = new HashSet<>();
+    private Set<Long> damagedRunNumbers = new HashSet<>();
 
     private static final class Usage {
         /** Has a run's number once for each of its packs that was ever in the file. */
@@ -50,12 +52,47 @@ final class PackTable {
         PackLocation location = packs == null ? null : packs.remove(id);
         if (packs != null && location != null) {
             releaseLocation(location);
+            damagedPacks.remove(new PackKey(runNumber, id));
             packsByRun.remove(runNumber, Map.<PackId, PackLocation>of());
         }
     }
 
     synchronized Optional<PackLocation> findLocation(long runNumber, PackId id) {
         return Optional.ofNullable(packsByRun.get(runNumber)).map(packs -> packs.get(id));
+    }
+
+    /** Has no effect if the pack has been moved since. Returns whether the pack counted as intact before. */
+    synchronized boolean markDamaged(StoredEntry entry) {
+        if (!findLocation(entry.runNumber(), entry.id()).equals(Optional.of(entry.location()))) {
+            return false;
+        }
+        damagedRunNumbers.add(entry.runNumber());
+        return damagedPacks.add(new PackKey(entry.runNumber(), entry.id()));
+    }
+
+    synchronized void markIntact(long runNumber, PackId id) {
+        damagedPacks.remove(new PackKey(runNumber, id));
+    }
+
+    /** Returns whether the pack is stored, and not known to be damaged. */
+    synchronized boolean holdsPack(long runNumber, PackId id) {
+        return findLocation(runNumber, id).isPresent() && !damagedPacks.contains(new PackKey(runNumber, id));
+    }
+
+    synchronized boolean isEmpty() {
+        return packsByRun.isEmpty();
+    }
+
+    /** Returns the runs in which a damaged pack was found since the last call. */
+    synchronized Set<Long> drainDamagedRunNumbers() {
+        Set<Long> runNumbers = damagedRunNumbers;
+        damagedRunNumbers = new HashSet<>();
+        return runNumbers;
+    }
+
+    /** Makes compaction delete {@code file}, after it has moved the packs that are listed in it. */
+    synchronized void addGarbageFile(Path file) {
+        filesWithGarbage.put(file, getUsage(file));
     }
 
     synchronized List<PackId> listPacks(long runNumber) {
@@ -83,7 +120,7 @@ final class PackTable {
 
     synchronized List<StoredEntry> listLiveEntries(Path file) {
         List<StoredEntry> entries = new ArrayList<>();
-        for (long runNumber : Set.copyOf(getUsage(file).runNumbers)) {
+        for (long runNumber : Set.copyOf(usageByFile.getOrDefault(file, new Usage()).runNumbers)) {
             packsByRun.getOrDefault(runNumber, Map.of()).forEach((id, location) -> {
                 if (location.file().equals(file)) {
                     entries.add(new StoredEntry(runNumber, id, location));

@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -55,11 +56,18 @@ final class Peer implements AutoCloseable {
     /** A silent master whose port accepts connections is paused or overloaded, and will most likely continue. */
     private static final long PAUSED_ABSENCE_NANOS = MINUTES.toNanos(5);
 
+    /** Longer than the exclusion of a stopped master takes. */
+    private static final long UNREACHABLE_NANOS = SECONDS.toNanos(4);
+
     private static final int CONNECT_TIMEOUT_MILLIS = 500;
     private static final int TIMEOUTS_BEFORE_RECONNECT = 2;
 
-    /** A reply with the monotonic times at which its request left and it arrived. */
-    record Probe(ProbeReply reply, long sentNanos, long receivedNanos) {}
+    /**
+     * A reply with the monotonic times at which its request left and it arrived.
+     *
+     * @param reply the result of {@link ClusterIdentity#filterReply}
+     */
+    record Probe(ProbeReply reply, ProbeReply unfilteredReply, long sentNanos, long receivedNanos) {}
 
     private final int masterIndex;
     private final int masterCount;
@@ -70,12 +78,14 @@ final class Peer implements AutoCloseable {
     private final ManagedChannel controlChannel;
     private final Predicate<HostAndPort> isListening;
     private final ClusterClock clock;
+    private final ClusterIdentity identity;
     /** A failed probe cancels these, so that nobody waits for a silent peer until the long pack timeout. */
     private final Set<Future<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Probe lastProbe;
     private volatile String probeError = "";
     private volatile boolean absent;
+    private volatile long lastReplyNanos = System.nanoTime();
     private long lastLogNanos = System.nanoTime();
     private int timeoutCount;
 
@@ -84,8 +94,10 @@ final class Peer implements AutoCloseable {
             int masterIndex,
             Credentials credentials,
             Predicate<HostAndPort> isListening,
-            ClusterClock clock) {
+            ClusterClock clock,
+            ClusterIdentity identity) {
         this.clock = clock;
+        this.identity = identity;
         this.isListening = isListening;
         this.masterIndex = masterIndex;
         this.masterCount = options.getMasterCount();
@@ -134,6 +146,11 @@ final class Peer implements AutoCloseable {
         return absent;
     }
 
+    /** Returns whether every probe has failed for some seconds. */
+    boolean isUnreachable() {
+        return lastProbe == null && System.nanoTime() - lastReplyNanos > UNREACHABLE_NANOS;
+    }
+
     /** Returns why the last {@link #refreshProbe} failed; empty if it succeeded. */
     String getProbeError() {
         return probeError;
@@ -152,13 +169,14 @@ final class Peer implements AutoCloseable {
                                 .formatted(reply.getMasterIndex(), reply.getMasterCount(), masterIndex, masterCount))
                         .asRuntimeException();
             }
-            Probe probe = new Probe(reply, sentNanos, System.nanoTime());
+            Probe probe = new Probe(identity.filterReply(reply), reply, sentNanos, System.nanoTime());
+            lastReplyNanos = probe.receivedNanos();
             // Publishing the probe can end this master's recovery, by which time it must have the peer's clocks.
             clock.observeProbe(probe);
             lastProbe = probe;
             probeError = "";
             timeoutCount = 0;
-            if (reply.hasLog()) {
+            if (probe.reply().hasLog()) {
                 lastLogNanos = System.nanoTime();
             }
             absent = System.nanoTime() - lastLogNanos > DOWN_ABSENCE_NANOS;
@@ -191,7 +209,7 @@ final class Peer implements AutoCloseable {
         call.addListener(
                 () -> {
                     try {
-                        reply.complete(Futures.getDone(call));
+                        reply.complete(identity.filterReply(requireNonNull(Futures.getDone(call))));
                     } catch (ExecutionException e) {
                         reply.completeExceptionally(e);
                     }
@@ -203,7 +221,9 @@ final class Peer implements AutoCloseable {
     /** Runs {@code whileWaiting} at intervals until the peer replies. */
     byte[] callRaft(MethodDescriptor<RaftMessage, RaftMessage> method, byte[] request, Waiting.Check whileWaiting)
             throws IOException {
-        RaftMessage.Builder message = RaftMessage.newBuilder().setRequest(UnsafeByteOperations.unsafeWrap(request));
+        RaftMessage.Builder message = RaftMessage.newBuilder()
+                .setRequest(UnsafeByteOperations.unsafeWrap(request))
+                .setClusterId(identity.getClusterId());
         clock.findMillis().ifPresent(message::setClusterClockMillis);
         CallOptions callOptions = CallOptions.DEFAULT
                 .withExecutor(MoreExecutors.directExecutor())
@@ -223,6 +243,7 @@ final class Peer implements AutoCloseable {
     Future<PutPackReply> putPacks(List<RunPack> packs) {
         PackBatch batch = PackBatch.newBuilder()
                 .addAllPacks(Lists.transform(packs, RunPack::toMessage))
+                .setClusterId(identity.getClusterId())
                 .build();
         return trackTransfer(
                 createPackStub().withExecutor(MoreExecutors.directExecutor()).putPacks(batch));

@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.Command;
+import io.roundpack.store.replicated.proto.DirectoryOrigin;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
@@ -66,8 +67,7 @@ final class RaftNode implements Closeable {
             throws IOException {
         masterIndex = options.masterIndex();
         masterCount = options.getMasterCount();
-        trustDisk = peers.isEmpty() || options.startMode() == StartMode.TRUST_DISK;
-        guard = new RecoveryGuard(trustDisk);
+        guard = new RecoveryGuard(/* trustDisk= */ peers.isEmpty());
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
         stateMachine = new CatalogStateMachine(snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
@@ -93,6 +93,8 @@ final class RaftNode implements Closeable {
             server.close();
             throw new IOException("Cannot load the log in " + raftDirectory + ": " + Throwables.getRootCause(e), e);
         }
+        // An empty log has forgotten everything, and two of them would create a new cluster.
+        trustDisk = options.startMode() == StartMode.TRUST_DISK && describeLog().getLastEntryIndex() >= 0;
     }
 
     RaftServer getServer() {
@@ -164,8 +166,11 @@ final class RaftNode implements Closeable {
                 .build();
     }
 
-    /** Passes the latest probes to the guard. */
+    /** Passes the latest probes to the guard. The data directory must be known to belong to this cluster. */
     void observePeers(List<Peer> peers) {
+        if (trustDisk) {
+            guard.trustDisk();
+        }
         guard.observeResponsivePeers(peers.stream()
                 .flatMap(peer -> peer.findRecentReply().stream())
                 .map(ProbeReply::getLog)
@@ -289,10 +294,19 @@ final class RaftNode implements Closeable {
     private List<ProbeReply> listRepliesSinceStart(List<Peer> peers) {
         return peers.stream()
                 .flatMap(peer -> peer.getLastProbe().stream())
-                .filter(probe ->
-                        probe.sentNanos() - startNanos > 0 && probe.reply().hasLog())
-                .map(Peer.Probe::reply)
+                .filter(probe -> probe.sentNanos() - startNanos > 0)
+                .map(probe -> replaceForeignLog(probe.reply()))
+                .filter(ProbeReply::hasLog)
                 .toList();
+    }
+
+    /** A master with the directory of another cluster has lost its disk, so it counts as an empty one. */
+    private static ProbeReply replaceForeignLog(ProbeReply reply) {
+        return reply.getOrigin() == DirectoryOrigin.ORIGIN_FOREIGN
+                ? reply.toBuilder()
+                        .setLog(LogState.newBuilder().setLastEntryIndex(RecoveryGuard.EMPTY_LOG.getIndex()))
+                        .build()
+                : reply;
     }
 
     @CanIgnoreReturnValue

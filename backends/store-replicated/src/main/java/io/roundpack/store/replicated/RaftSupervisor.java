@@ -20,6 +20,7 @@ final class RaftSupervisor implements Closeable {
 
     private final ReplicaOptions options;
     private final DataDirectory directory;
+    private final ClusterIdentity identity;
     private final List<Peer> peers;
     private final int snapshotInterval;
     private volatile @Nullable RaftNode node;
@@ -27,7 +28,13 @@ final class RaftSupervisor implements Closeable {
     private long nextStartNanos = System.nanoTime();
     private boolean closed;
 
-    RaftSupervisor(ReplicaOptions options, DataDirectory directory, List<Peer> peers, int snapshotInterval) {
+    RaftSupervisor(
+            ReplicaOptions options,
+            DataDirectory directory,
+            ClusterIdentity identity,
+            List<Peer> peers,
+            int snapshotInterval) {
+        this.identity = identity;
         this.options = options;
         this.directory = directory;
         this.peers = peers;
@@ -76,16 +83,30 @@ final class RaftSupervisor implements Closeable {
                 }
                 node = null;
                 current.close();
-            } else if (!current.getGuard().isCaughtUp() && current.hasObsoleteMembers(peers)) {
-                node = null;
-                current.close();
-                replaceLog("The log in " + directory + " has obsolete members");
-            } else if (!current.getGuard().isCaughtUp()) {
-                current.observePeers(peers);
+            } else if (!current.getGuard().isCaughtUp() && identity.isVerified()) {
+                if (current.hasObsoleteMembers(peers)) {
+                    node = null;
+                    current.close();
+                    replaceLog("The log in " + directory + " has obsolete members");
+                } else {
+                    current.observePeers(peers);
+                }
             }
         } catch (IOException e) {
             recordFailure(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Replaces a log whose origin cannot be verified if the other masters can restore it, and returns whether it did. */
+    synchronized boolean replaceUnverifiedLog() throws IOException {
+        RaftNode current = node;
+        if (current == null || !canRestoreLog()) {
+            return false;
+        }
+        node = null;
+        current.close();
+        replaceLog("The log in " + directory + " has neither an id nor a run in common with the other masters");
+        return true;
     }
 
     @Override

@@ -37,8 +37,13 @@ final class RecoveryGuard {
     /** @param trustDisk whether to assume that the disk has forgotten nothing */
     RecoveryGuard(boolean trustDisk) {
         if (trustDisk) {
-            lowerBounds(new Bounds(0, EMPTY_LOG));
+            trustDisk();
         }
+    }
+
+    /** Assumes that the disk has forgotten nothing. */
+    synchronized void trustDisk() {
+        lowerBounds(new Bounds(0, EMPTY_LOG));
     }
 
     /** Takes the states of all three masters, each observed after this master started. */

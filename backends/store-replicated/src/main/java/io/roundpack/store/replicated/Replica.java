@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,14 +37,16 @@ public final class Replica implements Closeable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofHours(6);
-    private static final long CLOCK_SKEW_TOLERANCE_MILLIS = 500;
     private static final long CLOSE_TIMEOUT_SECONDS = 30;
 
     private final ReplicaOptions options;
     private final DataDirectory directory;
     private final List<Peer> peers;
     private final ClusterClock clock;
+    private final ClusterIdentity identity;
     private final RaftSupervisor supervisor;
+    private final OriginVerifier originVerifier;
+    private final LagMonitor lagMonitor;
     private final CatalogLog catalogLog;
     private final Membership membership;
     private final PackStore store;
@@ -68,6 +71,7 @@ public final class Replica implements Closeable {
             ReplicaOptions options,
             Credentials credentials,
             InstantSource wallClock,
+            Supplier<Optional<Uptime>> uptimeClock,
             Predicate<HostAndPort> isListening,
             int snapshotInterval)
             throws IOException {
@@ -79,12 +83,15 @@ public final class Replica implements Closeable {
             directory.close();
             throw e;
         }
-        clock = new ClusterClock(wallClock);
+        clock = new ClusterClock(options, wallClock, uptimeClock);
+        identity = new ClusterIdentity(directory);
         peers = IntStream.range(0, options.getMasterCount())
                 .filter(index -> index != options.masterIndex())
-                .mapToObj(index -> new Peer(options, index, credentials, isListening, clock))
+                .mapToObj(index -> new Peer(options, index, credentials, isListening, clock, identity))
                 .toList();
-        supervisor = new RaftSupervisor(options, directory, peers, snapshotInterval);
+        supervisor = new RaftSupervisor(options, directory, identity, peers, snapshotInterval);
+        originVerifier = new OriginVerifier(options, identity, supervisor, store, peers);
+        lagMonitor = new LagMonitor(peers);
         catalogLog = new CatalogLog(supervisor, peers, threads);
         membership = new Membership(peers);
         replicator = new PackReplicator(directory, store, peers, threads);
@@ -98,12 +105,13 @@ public final class Replica implements Closeable {
                 options,
                 credentials,
                 InstantSource.system(),
+                Uptime::readUptime,
                 Peer::acceptsConnection,
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
     public BindableService getService() {
-        return new ReplicationService(options, supervisor, directory, store, clock, peers);
+        return new ReplicationService(options, supervisor, directory, store, clock, identity, peers);
     }
 
     /** Loads the log and joins the cluster in the background. {@link #close} does not notify {@code listener}. */
@@ -117,6 +125,18 @@ public final class Replica implements Closeable {
             supervisor.superviseNode();
             return POLL_INTERVAL;
         });
+        startLoop("verify the data directory", () -> {
+            originVerifier.verifyOrigin();
+            // A comparison that finds no common run asks for a pack of every run.
+            return originVerifier.getProblem().isEmpty() ? POLL_INTERVAL : MAINTENANCE_INTERVAL;
+        });
+        startLoop("measure the lag", () -> {
+            supervisor
+                    .findNode()
+                    .ifPresent(node ->
+                            lagMonitor.observeProgress(node.getLastApplied().getIndex()));
+            return PROBE_INTERVAL;
+        });
         startLoop("announce leadership", () -> announceLeadership(listener));
         startLoop("change the members", this::updateMembers);
         startLoop("synchronize packs", this::synchronizePacks);
@@ -125,7 +145,7 @@ public final class Replica implements Closeable {
             return MAINTENANCE_INTERVAL;
         });
         startLoop("scrub packs", this::scrubPacks);
-        startLoop("record the clock skew", this::recordClockSkew);
+        startLoop("record the clock and the cluster id", this::recordClockAndId);
     }
 
     public RunCatalog getCatalog() {
@@ -152,8 +172,24 @@ public final class Replica implements Closeable {
             problems.add(supervisor.getFailure());
         } else if (!log.getCaughtUp()) {
             role = Role.RECOVERING;
-            problems.add(node.getGuard().getProblem());
+            String conflict = originVerifier.getProblem();
+            problems.add(conflict.isEmpty() ? node.getGuard().getProblem() : conflict);
             peers.forEach(peer -> problems.add(peer.getProbeError()));
+            problems.addAll(maintenance.listMissingPackProblems());
+        } else {
+            // Read first, since the scrub reports its finds before it ends.
+            problems.add(maintenance.isScrubbed() ? "" : "Checking the stored packs");
+            problems.addAll(maintenance.listMissingPackProblems());
+            problems.add(lagMonitor.getProblem());
+            for (Peer peer : peers) {
+                if (peer.isUnreachable() && !Membership.excludesMaster(log, peer.getMasterIndex())) {
+                    problems.add("No contact with " + peer);
+                }
+            }
+        }
+        if (!identity.isVerified()) {
+            // The members in its log may be those of another cluster.
+            log = log.toBuilder().clearChangingMembers().clearExcludedIndex().build();
         }
         if (preparingExclusion || log.getChangingMembers()) {
             problems.add("The members of the quorum are changing");
@@ -231,6 +267,16 @@ public final class Replica implements Closeable {
             throw e;
         }
         if (peers.isEmpty()) {
+            if (!node.getGuard().isCaughtUp()) {
+                // No call may read the age of a run before the log says how much of the outage is confirmed.
+                Command record = clock.createRecordCommand(node.getState().getClockHistory());
+                var unused = node.appendEntry(addClusterId(node, record), () -> {
+                    if (!node.isLeaderReady()) {
+                        throw new NotLeaderException("The log is closed");
+                    }
+                });
+                clock.markRecorded();
+            }
             directory.writeAppliedEntry(node.getLastApplied());
         }
         if (!node.getGuard().isCaughtUp()) {
@@ -243,26 +289,35 @@ public final class Replica implements Closeable {
         return SYNCHRONIZATION_INTERVAL;
     }
 
-    private Duration scrubPacks() throws IOException {
+    private Duration scrubPacks() {
         RaftNode node = supervisor.findNode().orElse(null);
         if (node == null || !node.getGuard().isCaughtUp()) {
-            return MAINTENANCE_INTERVAL;
+            return POLL_INTERVAL;
         }
         maintenance.scrubPacks(node.getState());
         return SCRUB_INTERVAL;
     }
 
-    private Duration recordClockSkew() throws IOException {
+    private Duration recordClockAndId() throws IOException {
         RaftNode node = supervisor.findNode().orElse(null);
-        if (node != null && node.findLeaderTerm().isPresent()) {
-            long recordedMillis = node.getState().getClockSkewMillis();
-            long measuredMillis = clock.measureSkewMillis(recordedMillis);
-            if (Math.abs(measuredMillis - recordedMillis) > CLOCK_SKEW_TOLERANCE_MILLIS) {
-                catalogLog.submitCommand(
-                        Command.newBuilder().setClockSkewMillis(measuredMillis).build());
-            }
+        if (node == null || node.findLeaderTerm().isEmpty()) {
+            return POLL_INTERVAL;
+        }
+        CatalogState.ClockHistory history = node.getState().getClockHistory();
+        Command command = addClusterId(node, clock.createRecordCommand(history));
+        if (!command.getClusterId().isEmpty() || ClusterClock.isOutdated(history.record(), command.getClockRecord())) {
+            catalogLog.submitCommand(command);
+            clock.markRecorded();
         }
         return MAINTENANCE_INTERVAL;
+    }
+
+    private Command addClusterId(RaftNode leader, Command command) {
+        return leader.getState().getClusterId().isEmpty()
+                ? command.toBuilder()
+                        .setClusterId(originVerifier.proposeClusterId().orElse(""))
+                        .build()
+                : command;
     }
 
     private void startLoop(String action, Step step) {

@@ -33,6 +33,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     private final DataDirectory directory;
     private final PackStore store;
     private final ClusterClock clock;
+    private final ClusterIdentity identity;
     private final List<Peer> peers;
 
     @FunctionalInterface
@@ -46,7 +47,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             DataDirectory directory,
             PackStore store,
             ClusterClock clock,
+            ClusterIdentity identity,
             List<Peer> peers) {
+        this.identity = identity;
         this.options = options;
         this.supervisor = supervisor;
         this.directory = directory;
@@ -61,6 +64,9 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             ProbeReply.Builder reply = ProbeReply.newBuilder()
                     .setMasterIndex(options.masterIndex())
                     .setMasterCount(options.getMasterCount())
+                    .setClusterId(identity.getClusterId())
+                    .setOrigin(identity.getOrigin())
+                    .setHoldsPacks(store.holdsPacks())
                     .setDiskProblem(directory.findSpaceProblem().orElse(""));
             peers.stream().filter(Peer::isAbsent).map(Peer::getMasterIndex).forEach(reply::addAbsentIndexes);
             supervisor.findNode().ifPresent(node -> reply.setLog(node.describeLog()));
@@ -99,6 +105,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
     @Override
     public void putPacks(PackBatch request, StreamObserver<PutPackReply> observer) {
         sendReply(observer, () -> {
+            identity.checkSender(request.getClusterId());
             List<RunPack> packs = new ArrayList<>();
             for (PackContent message : request.getPacksList()) {
                 packs.add(RunPack.fromMessage(message, "the upload"));
@@ -122,12 +129,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     : List.of(PackId.parseName(request.getPackName()));
             for (PackId id : candidates) {
                 try {
+                    if (request.hasMaxBytes() && store.getPackBytes(runNumber, id) > request.getMaxBytes()) {
+                        return PackContent.newBuilder().setExceedsMaxBytes(true).build();
+                    }
                     return new RunPack(runNumber, store.readPack(runNumber, id)).toMessage();
                 } catch (IOException e) {
-                    // A master that lags also asks for the packs of deleted runs.
-                    if (store.holdsPack(runNumber, id)) {
-                        LOGGER.warn("Cannot send pack {} to another master: {}", id, e.toString());
-                    }
+                    // The store reports a damaged pack. A master that lags also asks for the packs of deleted runs.
+                    LOGGER.debug("Cannot send pack {} to another master: {}", id, e.toString());
                 }
             }
             throw Status.NOT_FOUND.asException();
@@ -136,6 +144,7 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
         sendReply(observer, () -> {
+            identity.checkSender(message.getClusterId());
             clock.observeRequest(message);
             RaftNode node = supervisor.findNode().orElseThrow(() -> new IOException(supervisor.getFailure()));
             ByteString request = message.getRequest().isEmpty() ? message.getPayload() : message.getRequest();

@@ -187,7 +187,7 @@ public final class RunCatalog {
 
     private RunInfo updateRun(Command.Builder command) throws IOException {
         CatalogState state = log.getLeadership().getState();
-        return describeRun(log.submitCommand(command.build()), clock.readMillis(state.getClockSkewMillis()));
+        return describeRun(log.submitCommand(command.build()), clock.readMillis(state.getClockHistory()));
     }
 
     /** Confirms only an absence. The caller uses a run by its number, in a command or a read that is confirmed itself. */
@@ -207,7 +207,7 @@ public final class RunCatalog {
     }
 
     private long readClockMillis() throws NotLeaderException {
-        return clock.readMillis(log.getLeadership().getState().getClockSkewMillis());
+        return clock.readMillis(log.getLeadership().getState().getClockHistory());
     }
 
     private static void checkMetadata(ByteString metadata) {

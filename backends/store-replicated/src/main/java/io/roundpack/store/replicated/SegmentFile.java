@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,8 +83,7 @@ final class SegmentFile {
     }
 
     /** Reads the headers only. A damaged one costs its own pack: the search for the next goes on byte by byte. */
-    static List<StoredEntry> readEntries(Path file) throws IOException {
-        List<StoredEntry> entries = new ArrayList<>();
+    static void readEntries(Path file, Consumer<StoredEntry> consumer) throws IOException {
         long fileBytes = Files.size(file);
         long skippedBytes = 0;
         byte[] header = new byte[HEADER_BYTES];
@@ -102,7 +102,7 @@ final class SegmentFile {
                 long runNumber = fields.getLong();
                 PackId id = new PackId(fields.getLong(), new BlobId(ByteString.copyFrom(fields, BlobId.BYTE_COUNT)));
                 PackLocation location = new PackLocation(file, offset + HEADER_BYTES, fields.getInt());
-                entries.add(new StoredEntry(runNumber, id, location));
+                consumer.accept(new StoredEntry(runNumber, id, location));
                 offset = Math.min(fileBytes, location.offset() + location.maxLength());
                 input.skipNBytes(offset - location.offset());
             }
@@ -110,7 +110,6 @@ final class SegmentFile {
         if (skippedBytes > 0) {
             LOGGER.warn("{} has {} bytes that are damaged or were not written completely", file, skippedBytes);
         }
-        return entries;
     }
 
     private static byte[] encodeHeader(NewEntry entry) {

@@ -51,6 +51,7 @@ class DeadlineTest extends ReplicaFixture {
         setClockOffsets(20);
         ReplicaCluster.waitUntil(() -> cluster.getStatus(0).appliedIndex() > appliedIndex);
         cluster.stopAll();
+        cluster.rebootMachines();
         cluster.startAll(StartMode.JOIN);
 
         assertThat(readRemainingTime()).isCloseTo(TIME_LIMIT, TOLERANCE);

@@ -33,6 +33,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 
@@ -63,6 +65,8 @@ final class ReplicaCluster implements AutoCloseable {
     private final Multiset<MethodDescriptor<?, ?>> calledMethods = ConcurrentHashMultiset.create();
 
     private volatile boolean probesOmitClusterClock;
+    private final AtomicInteger bootCount = new AtomicInteger();
+    private final AtomicLong uptimeOffsetMillis = new AtomicLong();
 
     private record Link(int caller, int callee) {}
 
@@ -119,6 +123,8 @@ final class ReplicaCluster implements AutoCloseable {
                 new ReplicaOptions(getDirectory(index), addresses, index, mode, reservedBytes),
                 credentials,
                 wallClock,
+                () -> Optional.of(
+                        new Uptime("boot-" + bootCount, System.nanoTime() / 1_000_000 + uptimeOffsetMillis.get())),
                 address -> isListening(new Link(index, addresses.indexOf(address))),
                 snapshotInterval);
         replicas.put(index, replica);
@@ -206,6 +212,14 @@ final class ReplicaCluster implements AutoCloseable {
 
     void setClockOffset(int index, Duration offset) {
         clockOffsets.put(index, offset);
+    }
+
+    void advanceUptime(Duration duration) {
+        uptimeOffsetMillis.addAndGet(duration.toMillis());
+    }
+
+    void rebootMachines() {
+        bootCount.incrementAndGet();
     }
 
     Path getDirectory(int index) {

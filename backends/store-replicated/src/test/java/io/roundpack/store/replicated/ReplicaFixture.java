@@ -111,7 +111,7 @@ abstract class ReplicaFixture {
     private List<StoredEntry> listEntries(int index) throws IOException {
         List<StoredEntry> entries = new ArrayList<>();
         for (Path segment : listFiles(index, SEGMENTS)) {
-            entries.addAll(SegmentFile.readEntries(segment));
+            SegmentFile.readEntries(segment, entries::add);
         }
         return entries;
     }

@@ -1,0 +1,80 @@
+package io.roundpack.store.replicated;
+
+import io.roundpack.store.replicated.proto.DirectoryOrigin;
+import io.roundpack.store.replicated.proto.ProbeReply;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster that this master's data directory belongs to. Every probe reply, Raft request and upload that this master
+ * receives passes this class, since Raft would merge the logs of two clusters. {@link OriginVerifier} decides on the
+ * origin. Thread-safe. See journal/bug-directory-of-another-cluster.md.
+ */
+final class ClusterIdentity {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdentity.class);
+
+    private final DataDirectory directory;
+    private volatile String clusterId = "";
+    private volatile DirectoryOrigin origin = DirectoryOrigin.ORIGIN_UNVERIFIED;
+
+    ClusterIdentity(DataDirectory directory) {
+        this.directory = directory;
+        try {
+            clusterId = directory.readClusterId();
+        } catch (IOException e) {
+            LOGGER.warn("Restoring the cluster id of {}: {}", directory, e.toString());
+        }
+    }
+
+    /** Returns the empty string until the directory has an id. */
+    String getClusterId() {
+        return clusterId;
+    }
+
+    /** Stores {@code newClusterId} durably. The empty string removes the id. */
+    void storeClusterId(String newClusterId) throws IOException {
+        directory.writeClusterId(newClusterId);
+        clusterId = newClusterId;
+    }
+
+    DirectoryOrigin getOrigin() {
+        return origin;
+    }
+
+    void setOrigin(DirectoryOrigin newOrigin) {
+        origin = newOrigin;
+    }
+
+    boolean isVerified() {
+        return origin == DirectoryOrigin.ORIGIN_VERIFIED;
+    }
+
+    /** Removes the log and the cluster clock from the reply of a master that may belong to another cluster. */
+    ProbeReply filterReply(ProbeReply reply) {
+        DirectoryOrigin peerOrigin = resolveOrigin(reply.getClusterId(), reply.getOrigin());
+        ProbeReply.Builder filtered = reply.toBuilder().setOrigin(peerOrigin);
+        if (peerOrigin != DirectoryOrigin.ORIGIN_VERIFIED) {
+            filtered.clearLog().clearClusterClockMillis();
+        }
+        return filtered.build();
+    }
+
+    /** Guards a Raft request or an upload. */
+    void checkSender(String senderClusterId) throws IOException {
+        if (resolveOrigin(senderClusterId, origin) != DirectoryOrigin.ORIGIN_VERIFIED) {
+            throw new IOException(
+                    "The data directory %s is not known to belong to the sender's cluster (ids: '%s', '%s')"
+                            .formatted(directory, clusterId, senderClusterId));
+        }
+    }
+
+    /** The ids decide if both masters have one. */
+    private DirectoryOrigin resolveOrigin(String otherClusterId, DirectoryOrigin defaultOrigin) {
+        String ownClusterId = clusterId;
+        if (ownClusterId.isEmpty() || otherClusterId.isEmpty()) {
+            return defaultOrigin;
+        }
+        return ownClusterId.equals(otherClusterId) ? DirectoryOrigin.ORIGIN_VERIFIED : DirectoryOrigin.ORIGIN_FOREIGN;
+    }
+}

@@ -1,0 +1,204 @@
+package io.roundpack.store.replicated;
+
+import io.roundpack.store.replicated.proto.DirectoryOrigin;
+import io.roundpack.store.replicated.proto.LogState;
+import io.roundpack.store.replicated.proto.ProbeReply;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies that a starting master's data directory belongs to the same cluster as that of another master, and so to the
+ * majority. The evidence is the cluster id. If one of the two has none, as after an upgrade, it is a run that both store.
+ * One thread calls {@link #verifyOrigin}. See journal/bug-directory-of-another-cluster.md.
+ */
+final class OriginVerifier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OriginVerifier.class);
+
+    /** What one peer's reply says about this directory. */
+    private enum Evidence {
+        SAME_CLUSTER,
+        OTHER_CLUSTER,
+        /** The peer's log is empty. */
+        EMPTY_PEER,
+        /** The peer has packs, and this master has none to compare. */
+        NO_OWN_PACKS,
+        NONE
+    }
+
+    private final ReplicaOptions options;
+    private final ClusterIdentity identity;
+    private final RaftSupervisor supervisor;
+    private final PackStore store;
+    private final List<Peer> peers;
+    /** Whether the origin stays verified until this process ends. */
+    private boolean settled;
+
+    private volatile String problem = "";
+
+    OriginVerifier(
+            ReplicaOptions options,
+            ClusterIdentity identity,
+            RaftSupervisor supervisor,
+            PackStore store,
+            List<Peer> peers) {
+        this.options = options;
+        this.identity = identity;
+        this.supervisor = supervisor;
+        this.store = store;
+        this.peers = peers;
+    }
+
+    /** Returns the conflict for which this master waits; empty if there is none. */
+    String getProblem() {
+        return problem;
+    }
+
+    /** Updates the origin, and stores the cluster's id once it is known. */
+    void verifyOrigin() throws IOException {
+        RaftNode node = supervisor.findNode().orElse(null);
+        if (node == null) {
+            return;
+        }
+        if (identity.getClusterId().isEmpty() && !node.getState().getClusterId().isEmpty()) {
+            identity.storeClusterId(node.getState().getClusterId());
+        }
+        settled |= node.getGuard().findTermBound().isPresent();
+        if (settled) {
+            setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
+        } else {
+            compareWithPeers(node.describeLog());
+        }
+        Set<String> peerIds = listVerifiedPeerIds();
+        if (identity.isVerified() && identity.getClusterId().isEmpty() && peerIds.size() == 1) {
+            identity.storeClusterId(peerIds.iterator().next());
+        }
+    }
+
+    /**
+     * Returns the id that the leader should commit if the catalog has none. A master of an earlier release would drop it
+     * from its snapshots, so there is no new one while such a master answers.
+     */
+    Optional<String> proposeClusterId() {
+        if (!identity.getClusterId().isEmpty()) {
+            return Optional.of(identity.getClusterId());
+        }
+        boolean hasEarlierRelease = peers.stream()
+                .flatMap(peer -> peer.getLastProbe().stream())
+                .anyMatch(probe -> !probe.reply().hasClusterId());
+        return hasEarlierRelease || !listVerifiedPeerIds().isEmpty()
+                ? Optional.empty()
+                : Optional.of(UUID.randomUUID().toString());
+    }
+
+    private void compareWithPeers(LogState ownLog) throws IOException {
+        List<Evidence> evidence = new ArrayList<>();
+        boolean onlyOtherMemberIsEmpty = false;
+        for (Peer peer : peers) {
+            Evidence peerEvidence = compareWithPeer(peer, ownLog);
+            if (peerEvidence == Evidence.SAME_CLUSTER) {
+                settled = true;
+                setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
+                return;
+            }
+            evidence.add(peerEvidence);
+            onlyOtherMemberIsEmpty |= peerEvidence == Evidence.EMPTY_PEER
+                    && Membership.holdsOnly(ownLog, options.masterIndex(), peer.getMasterIndex());
+        }
+        int conflictCount = Collections.frequency(evidence, Evidence.OTHER_CLUSTER);
+        if (conflictCount == peers.size()) {
+            setOrigin(
+                    DirectoryOrigin.ORIGIN_FOREIGN,
+                    "The data directory " + options.dataDirectory() + " belongs to another cluster than those of the"
+                            + " other two masters. Start this master with its own directory, or with an empty one");
+        } else if (conflictCount > 0) {
+            setOrigin(
+                    DirectoryOrigin.ORIGIN_UNVERIFIED,
+                    "The data directories of this master and of " + peers.get(evidence.indexOf(Evidence.OTHER_CLUSTER))
+                            + " are from different clusters");
+        } else if (identity.getClusterId().isEmpty() && listVerifiedPeerIds().size() > 1) {
+            setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, "The other two masters are in different clusters");
+        } else if (isEmpty(ownLog)
+                || onlyOtherMemberIsEmpty
+                || Collections.frequency(evidence, Evidence.EMPTY_PEER) == peers.size()) {
+            // The guard lets no empty log form a quorum without the others.
+            setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
+        } else {
+            setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, "");
+            if (evidence.contains(Evidence.NO_OWN_PACKS) && supervisor.replaceUnverifiedLog()) {
+                identity.storeClusterId("");
+            }
+        }
+    }
+
+    private Evidence compareWithPeer(Peer peer, LogState ownLog) throws IOException {
+        ProbeReply reply = peer.getLastProbe().map(Peer.Probe::unfilteredReply).orElse(null);
+        if (reply == null) {
+            return Evidence.NONE;
+        }
+        String clusterId = identity.getClusterId();
+        if (!clusterId.isEmpty() && !reply.getClusterId().isEmpty()) {
+            return clusterId.equals(reply.getClusterId()) ? Evidence.SAME_CLUSTER : Evidence.OTHER_CLUSTER;
+        }
+        if (isEmpty(ownLog)) {
+            return Evidence.NONE;
+        }
+        boolean earlierRelease = !reply.hasClusterId();
+        if ((earlierRelease || reply.getHoldsPacks()) && sharesRun(peer)) {
+            return Evidence.SAME_CLUSTER;
+        }
+        if (!reply.hasLog()) {
+            return Evidence.NONE;
+        }
+        if (isEmpty(reply.getLog())) {
+            return Evidence.EMPTY_PEER;
+        }
+        if (store.holdsPacks()) {
+            return Evidence.OTHER_CLUSTER;
+        }
+        // Two masters without packs have no run to lose. An earlier release does not say whether it has any.
+        return (earlierRelease ? clusterId.isEmpty() : !reply.getHoldsPacks())
+                ? Evidence.SAME_CLUSTER
+                : Evidence.NO_OWN_PACKS;
+    }
+
+    /** A run's first pack holds its random id, and is stored under a number that the cluster has assigned. */
+    private boolean sharesRun(Peer peer) throws IOException {
+        for (PackKey pack : store.listFirstPacks()) {
+            if (Waiting.awaitResult(peer.fetchPack(pack.toRequest(/* maxBytes= */ 0)))
+                    .isPresent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Set<String> listVerifiedPeerIds() {
+        return peers.stream()
+                .flatMap(peer -> peer.getLastProbe().stream())
+                .map(Peer.Probe::reply)
+                .filter(reply -> reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED)
+                .map(ProbeReply::getClusterId)
+                .filter(clusterId -> !clusterId.isEmpty())
+                .collect(Collectors.toSet());
+    }
+
+    private void setOrigin(DirectoryOrigin origin, String newProblem) {
+        if (!newProblem.isEmpty() && !newProblem.equals(problem)) {
+            LOGGER.warn("{}", newProblem);
+        }
+        problem = newProblem;
+        identity.setOrigin(origin);
+    }
+
+    private static boolean isEmpty(LogState log) {
+        return log.getLastEntryIndex() < 0;
+    }
+}

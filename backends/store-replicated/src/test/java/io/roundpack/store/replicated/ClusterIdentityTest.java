@@ -1,0 +1,187 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterIdentityTest extends ReplicaFixture {
+    private static final String FOREIGN_PROBLEM = "belongs to another cluster";
+
+    /** The other cluster has a higher term, and packs with the same content. */
+    @Test
+    void directoryOfAnotherClusterWaitsUntilItIsEmptied() throws IOException {
+        startCluster(3);
+        cluster.stopAll();
+        cluster.startAll(StartMode.JOIN);
+        cluster.waitForRecovery();
+        commitRounds(3);
+        waitForPacks(2);
+        replaceClusterExceptBackup();
+        startMasters();
+        restoreDisk(2);
+        cluster.stopAll();
+        int foreignPackCount = listPacks(2).size();
+
+        cluster.startAll(StartMode.JOIN);
+
+        waitForRejection(2);
+        commitRounds(1);
+        assertNoCommitIsLost();
+        assertThat(listPacks(2)).hasSize(foreignPackCount);
+        cluster.stopMaster(2);
+        deleteDirectory(cluster.getDirectory(2));
+        cluster.startMaster(2, StartMode.JOIN);
+        cluster.waitForRecovery();
+        waitForPacks(2);
+    }
+
+    @Test
+    void directoryWithoutAnIdDoesNotJoinARunningCluster() throws IOException {
+        startCluster(3);
+        cluster.stopMaster(2);
+        installReleasedDirectory("0.3.0", 2);
+
+        cluster.startMaster(2, StartMode.TRUST_DISK);
+
+        waitForRejection(2);
+        commitRounds(1);
+        assertNoCommitIsLost();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void upgradeRejectsTheDirectoryOfAnotherCluster(boolean foreignHasId) throws IOException {
+        if (foreignHasId) {
+            startCluster(3);
+            cluster.stopAll();
+        } else {
+            cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+            installReleasedDirectory("0.2.0", 2);
+        }
+        installReleasedDirectory("0.3.0", 0);
+        installReleasedDirectory("0.3.0", 1);
+
+        cluster.startAll(StartMode.JOIN);
+
+        waitForRejection(2);
+        assertThat(listReadableRuns()).hasSize(2);
+    }
+
+    /** The last master starts with the directory of the release after the others have the id, as in a rolling upgrade. */
+    @ParameterizedTest
+    @CsvSource({"0.1.0, 2", "0.2.0, 3", "0.3.0, 2"})
+    void directoriesOfAReleaseGetOneId(String release, int runCount) throws IOException {
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+        for (int index = 0; index < 3; index++) {
+            installReleasedDirectory(release, index);
+        }
+        cluster.startAll(StartMode.JOIN);
+        int follower = (cluster.waitForRecovery() + 1) % 3;
+        waitForOneId();
+
+        cluster.stopMaster(follower);
+        installReleasedDirectory(release, follower);
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        waitForOneId();
+        assertThat(listReadableRuns()).hasSize(runCount);
+        assertThat(listFiles(follower, "raft-damaged-.*")).isEmpty();
+    }
+
+    @Test
+    void logWithoutAnIdOrPacksIsReplaced() throws IOException {
+        startCluster(3);
+        cluster.stopAll();
+        installReleasedDirectory("0.2.0", 2);
+        deleteDirectory(cluster.getDirectory(2).resolve("runs"));
+
+        cluster.startAll(StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+        waitForPacks(2);
+        assertThat(listFiles(2, "raft-damaged-.*")).hasSize(1);
+    }
+
+    @Test
+    void damagedIdIsRestored() throws IOException {
+        startCluster(3);
+        waitForOneId();
+        cluster.stopAll();
+        Damage.FLIPPED_BYTE.applyTo(List.of(getIdFile(1)));
+
+        cluster.startAll(StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        waitForOneId();
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void trustedEmptyDisksCreateNoClusterBesideAnIntactOne() throws IOException {
+        int leader = startCluster(3);
+        cluster.stopAll();
+        deleteDirectory(cluster.getDirectory((leader + 1) % 3));
+        deleteDirectory(cluster.getDirectory((leader + 2) % 3));
+
+        cluster.startAll(StartMode.TRUST_DISK);
+
+        assertNeverLeader(0, 1, 2);
+        ReplicaCluster.waitUntil(
+                () -> cluster.getStatus((leader + 1) % 3).problem().contains("Two masters have empty"));
+        assertHoldsAllPacks(leader);
+    }
+
+    /** Keeps the directory of master 2 for {@link #restoreDisk}. */
+    private void replaceClusterExceptBackup() throws IOException {
+        cluster.stopAll();
+        Files.move(cluster.getDirectory(2), root.resolve("backup"));
+        deleteDirectory(cluster.getDirectory(0));
+        deleteDirectory(cluster.getDirectory(1));
+        acknowledgedCommits.clear();
+    }
+
+    private void installReleasedDirectory(String release, int index) throws IOException {
+        if (Files.exists(cluster.getDirectory(index))) {
+            deleteDirectory(cluster.getDirectory(index));
+        }
+        copyDirectory(Path.of("src/test/resources/release-" + release, "master-" + index), cluster.getDirectory(index));
+    }
+
+    private void waitForRejection(int index) {
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(index).problem().contains(FOREIGN_PROBLEM));
+        cluster.waitForExclusion(index);
+        assertThat(cluster.getStatus(index).role()).isEqualTo(ReplicaStatus.Role.RECOVERING);
+    }
+
+    private void waitForOneId() {
+        ReplicaCluster.waitUntil(() -> Files.exists(getIdFile(0))
+                && Files.exists(getIdFile(1))
+                && Files.exists(getIdFile(2))
+                && Files.mismatch(getIdFile(0), getIdFile(1)) < 0
+                && Files.mismatch(getIdFile(0), getIdFile(2)) < 0);
+    }
+
+    private Path getIdFile(int index) {
+        return cluster.getDirectory(index).resolve("cluster-id");
+    }
+
+    private List<RunInfo> listReadableRuns() throws IOException {
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+        List<RunInfo> runs = catalog.listRuns(0, Integer.MAX_VALUE).runs();
+        for (RunInfo run : runs) {
+            assertThat(catalog.openStore(run.runId()).readBlobs(run.attachmentIds()))
+                    .isNotEmpty();
+        }
+        return runs;
+    }
+}
