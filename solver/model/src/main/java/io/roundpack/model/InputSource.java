@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param reservedHostNames the names, in lower case, of the input's hosts that an added host could otherwise get
  * @param unmatchedFilters the filter values that match no row, each with its option
  * @param relocatesToSpares whether there are spare hosts that may be targets of stopped VMs. Up to 0.3.0, none was.
+ * @param hostRecords the hosts of this cluster and of the skipped ones, as they were read. Up to 0.3.0, there were none.
  */
 public record InputSource(
         String sha256,
@@ -33,13 +34,15 @@ public record InputSource(
         List<SkippedCluster> skippedClusters,
         List<String> reservedHostNames,
         List<String> unmatchedFilters,
-        boolean relocatesToSpares) {
+        boolean relocatesToSpares,
+        List<HostRecord> hostRecords) {
     public InputSource {
         unusedColumns = List.copyOf(unusedColumns);
         unusedHostColumns = List.copyOf(unusedHostColumns);
         skippedClusters = List.copyOf(skippedClusters);
         roundedResources = List.copyOf(roundedResources);
         reservedHostNames = List.copyOf(reservedHostNames);
+        hostRecords = List.copyOf(hostRecords);
         unmatchedFilters = List.copyOf(unmatchedFilters);
     }
 
@@ -57,7 +60,8 @@ public record InputSource(
                 List.of(),
                 List.of(),
                 List.of(),
-                options.spareHosts() > 0);
+                options.spareHosts() > 0,
+                List.of());
     }
 
     /** Returns which demands were rounded, if any. */
@@ -70,7 +74,10 @@ public record InputSource(
     }
 
     public InputSource withCluster(
-            @Nullable String newCluster, int newClusterCount, List<String> newReservedHostNames) {
+            @Nullable String newCluster,
+            int newClusterCount,
+            List<String> newReservedHostNames,
+            List<HostRecord> newHostRecords) {
         return new InputSource(
                 sha256,
                 options,
@@ -84,7 +91,8 @@ public record InputSource(
                 skippedClusters,
                 newReservedHostNames,
                 unmatchedFilters,
-                relocatesToSpares);
+                relocatesToSpares,
+                newHostRecords);
     }
 
     public List<SkippedCluster> listRefusedClusters() {

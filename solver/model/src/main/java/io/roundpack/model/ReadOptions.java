@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param agents patterns of the form HEADER=VALUE for the rows that are per-host agents
  * @param blankAsZero resource names
  * @param hostsFile the path of the host inventory
+ * @param hostsIgnoredColumns the headers that are ignored in that file alone
  */
 public record ReadOptions(
         @Nullable String sheet,
@@ -34,7 +35,8 @@ public record ReadOptions(
         @Nullable String hostsFile,
         @Nullable String hostsSheet,
         Map<String, String> hostsColumns,
-        Map<String, String> hostsUnits) {
+        Map<String, String> hostsUnits,
+        List<String> hostsIgnoredColumns) {
 
     public static final ReadOptions DEFAULT = new Builder().build();
 
@@ -46,6 +48,7 @@ public record ReadOptions(
         hostsColumns = ImmutableMap.copyOf(hostsColumns);
         hostsUnits = ImmutableMap.copyOf(hostsUnits);
         ignoredColumns = List.copyOf(ignoredColumns);
+        hostsIgnoredColumns = List.copyOf(hostsIgnoredColumns);
         blankAsZero = List.copyOf(blankAsZero);
         emptyValues = List.copyOf(emptyValues);
         literalValues = List.copyOf(literalValues);
@@ -72,7 +75,8 @@ public record ReadOptions(
                 .setHostsFile(hostsFile)
                 .setHostsSheet(hostsSheet)
                 .setHostsColumns(hostsColumns)
-                .setHostsUnits(hostsUnits);
+                .setHostsUnits(hostsUnits)
+                .setHostsIgnoredColumns(hostsIgnoredColumns);
     }
 
     public static final class Builder {
@@ -93,6 +97,7 @@ public record ReadOptions(
         private @Nullable String hostsSheet;
         private Map<String, String> hostsColumns = Map.of();
         private Map<String, String> hostsUnits = Map.of();
+        private List<String> hostsIgnoredColumns = List.of();
 
         public Builder setSheet(@Nullable String sheet) {
             this.sheet = sheet;
@@ -179,6 +184,11 @@ public record ReadOptions(
             return this;
         }
 
+        public Builder setHostsIgnoredColumns(List<String> hostsIgnoredColumns) {
+            this.hostsIgnoredColumns = hostsIgnoredColumns;
+            return this;
+        }
+
         public ReadOptions build() {
             return new ReadOptions(
                     sheet,
@@ -197,7 +207,8 @@ public record ReadOptions(
                     hostsFile,
                     hostsSheet,
                     hostsColumns,
-                    hostsUnits);
+                    hostsUnits,
+                    hostsIgnoredColumns);
         }
     }
 }

@@ -228,12 +228,12 @@ class HostsAfterPlanTest {
             actionByHost.forEach((name, action) -> {
                 HostRow host = findHost(name);
                 String state = isOn(name) ? "on" : action.startsWith("power_off") ? "off" : host.state;
-                boolean hasSize = List.of("on", "off").contains(state);
+                boolean isListed = hosts.contains(host);
                 expectedRows.add(Map.of(
                         "name", name,
                         "state", state,
-                        "cpu", hasSize ? String.valueOf(host.cpu) : "",
-                        "disk", hasSize && host.disk < MAX_DISK ? String.valueOf(host.disk) : "",
+                        "cpu", String.valueOf(host.cpu),
+                        "disk", isListed || host.disk < MAX_DISK ? String.valueOf(host.disk) : "",
                         "plan_action", action));
             });
 

@@ -35,6 +35,9 @@ final class ReadOptionsMixin {
             description = "The unit of the plain numbers in a column of --hosts.")
     private List<String> hostsUnits = new ArrayList<>();
 
+    @Option(names = "--hosts-ignore-column", paramLabel = "HEADER", description = "Ignores a column of --hosts.")
+    private List<String> hostsIgnoredColumns = new ArrayList<>();
+
     @Option(
             names = "--rvtools",
             description = "Reads a vInfo sheet of RVTools: cpu, memory and disk of the running VMs, with their hosts,"
@@ -132,6 +135,6 @@ final class ReadOptionsMixin {
                 hostsFile == null ? null : hostsFile.toAbsolutePath().toString(),
                 hostsSheet,
                 InputOptionsMixin.parsePairs("--hosts-column", hostsColumns),
-                InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits));
+                InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits), hostsIgnoredColumns);
     }
 }

@@ -1,5 +1,8 @@
 package io.roundpack.model.files;
 
+import com.google.common.base.Strings;
+import io.roundpack.model.Host;
+import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.ReadOptions;
@@ -31,7 +34,29 @@ final class SourceJson {
         putUnlessDefault(fields, "reserved_host_names", source.reservedHostNames());
         putUnlessDefault(fields, "unmatched_filters", source.unmatchedFilters());
         putUnlessDefault(fields, "relocates_to_spares", source.relocatesToSpares());
+        putUnlessDefault(
+                fields,
+                "host_records",
+                source.hostRecords().stream().map(SourceJson::formatRecord).toList());
         return fields;
+    }
+
+    private static Map<String, Object> formatRecord(HostRecord record) {
+        Map<String, Object> fields = InstanceJson.formatHost(new Host(record.name(), record.state()));
+        putUnlessDefault(fields, "location", record.location());
+        putUnlessDefault(fields, "cells", record.capacities());
+        putUnlessDefault(fields, "vm_count", Strings.emptyToNull(record.vmCount()));
+        return fields;
+    }
+
+    private static HostRecord parseRecord(JsonFields fields) {
+        Host host = InstanceJson.parseHost(fields);
+        return new HostRecord(
+                host.name(),
+                host.state(),
+                fields.findTexts("location"),
+                fields.findTexts("cells"),
+                Strings.nullToEmpty(fields.findText("vm_count")));
     }
 
     static void putSkippedClusters(Map<String, Object> fields, List<SkippedCluster> clusters) {
@@ -92,6 +117,7 @@ final class SourceJson {
         putUnlessDefault(fields, "hosts_sheet", reading.hostsSheet());
         putUnlessDefault(fields, "hosts_columns", reading.hostsColumns());
         putUnlessDefault(fields, "hosts_units", reading.hostsUnits());
+        putUnlessDefault(fields, "hosts_ignored_columns", reading.hostsIgnoredColumns());
         return fields;
     }
 
@@ -116,7 +142,10 @@ final class SourceJson {
                 parseSkippedClusters(fields),
                 fields.findTexts("reserved_host_names"),
                 fields.findTexts("unmatched_filters"),
-                fields.isTrue("relocates_to_spares"));
+                fields.isTrue("relocates_to_spares"),
+                fields.findObjects("host_records").stream()
+                        .map(SourceJson::parseRecord)
+                        .toList());
     }
 
     private static InputOptions parseOptions(JsonFields fields) {
@@ -148,6 +177,7 @@ final class SourceJson {
                         fields.findText("hosts_file"),
                         fields.findText("hosts_sheet"),
                         fields.findTextMap("hosts_columns"),
-                        fields.findTextMap("hosts_units")));
+                        fields.findTextMap("hosts_units"),
+                        fields.findTexts("hosts_ignored_columns")));
     }
 }

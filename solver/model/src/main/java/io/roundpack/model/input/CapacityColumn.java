@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Resource;
 import io.roundpack.model.input.CapacityPolicy.Capacity;
@@ -28,6 +29,14 @@ final class CapacityColumn {
     /** Units differ by a factor of at least 1,000, so capacities that are further apart than this have different ones. */
     private static final double MAX_SIZE_RATIO = 100;
 
+    /** Above this multiple of --host, the reading in the next smaller unit is within {@link #MAX_SIZE_RATIO} too. */
+    private static final double MAX_UNAMBIGUOUS_RATIO = 10;
+
+    private static final BigDecimal TERABYTE = BigDecimal.TEN.pow(12);
+
+    /** Stands for an invalid cell of a host that accepts no VMs. No other host may have it. */
+    private static final String UNKNOWN = "unknown";
+
     /** The units of RVTools and PowerCLI, by normalized header. */
     private static final Map<String, String> HEADER_UNITS =
             Map.of("#memory", "MiB", "memorytotalgb", "GiB", "memorytotalmb", "MiB", "cputotalmhz", "MHz");
@@ -40,6 +49,9 @@ final class CapacityColumn {
     private record Conversion(
             Unit plainUnit, Unit target, @Nullable Integer kilobyte) {
         Optional<BigDecimal> convertQuantity(Quantity quantity) {
+            if (quantity.amount.signum() == 0) {
+                return Optional.of(BigDecimal.ZERO);
+            }
             Unit unit = quantity.unit.orElse(plainUnit);
             return unit.kind() == target.kind()
                     ? unit.computeFactorTo(target, kilobyte).map(quantity.amount::multiply)
@@ -54,9 +66,14 @@ final class CapacityColumn {
     /** By the index of the host. */
     private final Map<Integer, Quantity> quantities = new LinkedHashMap<>();
 
+    /** The same for the hosts that accept no VMs. They do not affect the plan, so none of their cells is refused. */
+    private final Map<Integer, Quantity> closedQuantities = new HashMap<>();
+
+    private final Map<Integer, String> formattedCells = new HashMap<>();
+
     private Unit firstUnit = Unit.NONE;
 
-    /** Reads the cells of the hosts whose index passes {@code isUsable}. Without {@code allowsBlanks}, each needs a value. */
+    /** A host whose index passes {@code isUsable} needs a valid cell, which may be empty only with {@code allowsBlanks}. */
     CapacityColumn(
             String name,
             Table table,
@@ -71,24 +88,49 @@ final class CapacityColumn {
         reading = options.reading();
         String headerText = table.getHeaderText(header);
         Unit columnUnit = findColumnUnit(headerText);
+        FormatUnits.checkColumn(table, header, columnUnit, errors);
         List<Cell> cells = table.readColumn(header, headerText);
+        DecimalMark inferredMark = NumberParser.inferDecimalMark(
+                cells.stream().filter(cell -> !cell.isNumeric()).toList(), table.getDelimiter());
         NumberParser numbers = new NumberParser(
-                options.decimalMark() != null || reading.rvtools()
-                        ? options.decimalMark()
-                        : NumberParser.inferDecimalMark(
-                                cells.stream().filter(cell -> !cell.isNumeric()).toList(), table.getDelimiter()));
+                options.decimalMark() != null || reading.rvtools() ? options.decimalMark() : inferredMark);
         for (int index = 0; index < cells.size(); index++) {
             Cell cell = cells.get(index);
             try {
-                if (isUsable.test(index) && !LabelChecker.isEmpty(cell.text(), reading)) {
-                    Quantity quantity = parseQuantity(cell, numbers, columnUnit);
+                // --empty-value 0 is about the names of groups and hosts.
+                if (LabelChecker.isEmpty(cell.text(), reading) && !QuantityText.isQuantity(cell.text())) {
+                    if (!allowsBlanks && isUsable.test(index)) {
+                        throw cell.createError(
+                                "is missing. Fill it in, or give a capacity for " + name + " with --host.");
+                    }
+                    continue;
+                }
+                Quantity quantity = parseQuantity(cell, numbers, columnUnit);
+                checkDecimalMark(quantity, inferredMark);
+                if (isUsable.test(index)) {
                     quantities.put(index, quantity);
                     firstUnit = firstUnit.orElse(quantity.unit);
-                } else if (isUsable.test(index) && !allowsBlanks) {
-                    throw cell.createError("is missing. Fill it in, or give a capacity for " + name + " with --host.");
+                } else {
+                    closedQuantities.put(index, quantity);
                 }
             } catch (RowException e) {
-                errors.addError(e);
+                formattedCells.put(index, UNKNOWN);
+                if (isUsable.test(index)) {
+                    errors.addError(e);
+                }
+            }
+        }
+    }
+
+    /** --decimal-mark may be meant for the VM table alone, and must not make a host 1,000 times as large. */
+    private void checkDecimalMark(Quantity quantity, @Nullable DecimalMark inferredMark) {
+        if (inferredMark != null && options.decimalMark() != null && !reading.rvtools()) {
+            BigDecimal amount = parseQuantity(quantity.cell, new NumberParser(inferredMark), Unit.NONE).amount;
+            if (amount.compareTo(quantity.amount) < 0) {
+                throw quantity.cell.createError(
+                        "is ambiguous: --decimal-mark contradicts the notation of this file.",
+                        " Write it as " + quantity.amount.toPlainString()
+                                + " without a separator, or with the decimal mark of the option.");
             }
         }
     }
@@ -123,10 +165,19 @@ final class CapacityColumn {
         Conversion conversion = limit == null
                 ? new Conversion(getPlainUnit(), getOwnUnit(), reading.kilobyte())
                 : selectConversion(limit);
+        closedQuantities.forEach((index, quantity) -> formattedCells.put(
+                index,
+                conversion
+                        .convertQuantity(quantity)
+                        .filter(amount -> limit == null || !exceedsLimit(quantity, amount, limit))
+                        .map(Resource::formatNumber)
+                        .orElse(UNKNOWN)));
         Map<Integer, BigDecimal> capacities = new HashMap<>();
         quantities.forEach((index, quantity) -> {
-            Optional<BigDecimal> capacity =
-                    quantity.amount.signum() == 0 ? Optional.of(BigDecimal.ZERO) : conversion.convertQuantity(quantity);
+            Optional<BigDecimal> capacity = conversion.convertQuantity(quantity);
+            if (limit != null && capacity.isPresent() && exceedsLimit(quantity, capacity.get(), limit)) {
+                errors.addError(createUnitError(quantity.cell, limit));
+            }
             Unit unit = quantity.unit.orElse(conversion.plainUnit);
             capacity.ifPresentOrElse(
                     amount -> capacities.put(index, amount),
@@ -136,7 +187,27 @@ final class CapacityColumn {
                                     : "does not convert to the unit of " + name + " (" + conversion.target.symbol()
                                             + "). State the column's with " + UNIT_OPTION + ".")));
         });
+        capacities.forEach((index, amount) -> formattedCells.put(index, Resource.formatNumber(amount)));
         return capacities;
+    }
+
+    /** Returns a host's cell after {@link #convertCapacities}: a number that --host does not cap, empty, or unknown. */
+    String formatCell(int index) {
+        return formattedCells.getOrDefault(index, "");
+    }
+
+    /** Returns whether {@code amount}, the converted {@code quantity}, is so far above {@code limit} that its unit is in doubt. */
+    private boolean exceedsLimit(Quantity quantity, BigDecimal amount, Capacity limit) {
+        double ratio = amount.doubleValue() / limit.amount().doubleValue();
+        if (quantity.unit.isNone() || limit.unit().isNone()) {
+            boolean hasSmallerReading = amount.compareTo(BigDecimal.valueOf(1000)) >= 0
+                    || limit.unit().factor().compareTo(TERABYTE) >= 0;
+            return ratio > (hasSmallerReading ? MAX_UNAMBIGUOUS_RATIO : MAX_SIZE_RATIO);
+        }
+        // Only the header gives the unit.
+        return ratio > MAX_SIZE_RATIO
+                && QuantityText.splitQuantity(quantity.cell.text()).unit().isEmpty()
+                && new OptionValues(UNIT_OPTION, reading.hostsUnits()).findValue(name) == null;
     }
 
     /** Kubernetes writes whole cores as plain numbers beside fractions of a core. */
@@ -177,13 +248,17 @@ final class CapacityColumn {
             }
         }
         if (bestRatio > MAX_SIZE_RATIO) {
-            errors.addError(sample.cell.createError("seems to have another unit than --host " + name + " ("
-                    + Resource.formatNumber(limit.amount()) + limit.unit().symbol()
-                    + "). Give that a unit and state the column's with "
-                    + UNIT_OPTION + " " + name + "=UNIT, or pass --ignore-column " + quoteText(sample.cell.column())
-                    + "."));
+            errors.addError(createUnitError(sample.cell, limit));
         }
         return best;
+    }
+
+    private RowException createUnitError(Cell cell, Capacity limit) {
+        return cell.createError("seems to have another unit than --host " + name + " ("
+                + Resource.formatNumber(limit.amount()) + limit.unit().symbol()
+                + "). Give that a unit and state the column's with " + UNIT_OPTION + " " + name
+                + "=UNIT. If the column is no capacity, pass " + IgnoredHostColumns.OPTION + " "
+                + quoteText(cell.column()) + ".");
     }
 
     private static Stream<Unit> streamUnits(Stream<String> spellings) {

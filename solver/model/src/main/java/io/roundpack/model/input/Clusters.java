@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
@@ -15,13 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The cluster of each row and host. A VM without a cluster of its own is in that of its current host. A name that occurs
  * in several datacenters becomes DATACENTER/NAME, and likewise for vCenters.
  */
 final class Clusters {
-    private static final List<List<String>> QUALIFIER_HEADERS =
+    static final List<List<String>> QUALIFIER_HEADERS =
             List.of(List.of("Datacenter"), List.of("VI SDK Server", "vCenter"));
 
     /** A row's cluster, and its text for each of {@link #QUALIFIER_HEADERS}, which is empty if it is unknown. */
@@ -45,6 +47,9 @@ final class Clusters {
     private final List<Optional<String>> clusterByRow = new ArrayList<>();
     private final Optional<String> onlyCluster;
 
+    /** By qualified name, the location of a host or else of a row. Empty if no name is qualified. */
+    private final Map<Optional<String>, Location> locationByCluster = new HashMap<>();
+
     /** Creates the assignment from the name, cluster and current host of each row that is placed. */
     Clusters(
             List<Cell> names,
@@ -59,6 +64,16 @@ final class Clusters {
         List<List<Optional<String>>> qualifiedNames = qualifyNames(List.of(
                 allLocations, inventory.stream().map(HostsFile.Entry::location).toList()));
         List<Optional<String>> clusters = qualifiedNames.get(0);
+        Streams.forEachPair(clusters.stream(), allLocations.stream(), locationByCluster::put);
+        Streams.forEachPair(
+                qualifiedNames.get(1).stream(),
+                inventory.stream().map(HostsFile.Entry::location),
+                locationByCluster::put);
+        locationByCluster.remove(Optional.<String>empty());
+        if (locationByCluster.entrySet().stream()
+                .allMatch(entry -> entry.getKey().equals(entry.getValue().cluster))) {
+            locationByCluster.clear();
+        }
         for (int index = 0; index < inventory.size(); index++) {
             HostsFile.Entry entry = inventory.get(index);
             qualifiedNames
@@ -212,6 +227,15 @@ final class Clusters {
     /** Returns the cluster of each row. All are empty if the input names no cluster. */
     List<Optional<String>> getRowClusters() {
         return clusterByRow;
+    }
+
+    /** Returns the plain name and the qualifiers of a cluster, or nothing if the input has no qualified name. */
+    List<String> formatLocation(Optional<String> cluster) {
+        Location location = locationByCluster.get(cluster);
+        return location == null
+                ? List.of()
+                : Stream.concat(location.cluster.stream(), location.qualifiers.stream())
+                        .toList();
     }
 
     Optional<String> getHostCluster(String host) {

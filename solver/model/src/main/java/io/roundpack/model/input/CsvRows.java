@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import io.roundpack.model.BadInputException;
 import java.io.IOException;
@@ -59,6 +60,12 @@ record CsvRows(String text, char delimiter) implements RowSource {
                 List<String> fields = new ArrayList<>(record.size());
                 boolean isEmpty = true;
                 for (String value : record.values()) {
+                    if (hidesRows(value, record.size())) {
+                        throw BadInputException.forRow(
+                                rowNumber,
+                                "a quoted field spans lines that look like rows, as it does between two stray quotes."
+                                        + " Remove those, or the line break if the text is one value.");
+                    }
                     String field = CharMatcher.whitespace().trimFrom(value);
                     fields.add(field);
                     isEmpty &= field.isEmpty();
@@ -74,5 +81,17 @@ record CsvRows(String text, char delimiter) implements RowSource {
                             + Throwables.getRootCause(e).getMessage(),
                     e);
         }
+    }
+
+    /** Returns whether {@code value} has the delimiters of a whole row for each line break, and a number between two. */
+    private boolean hidesRows(String value, int fieldCount) {
+        if (value.indexOf(delimiter) < 0 || (value.indexOf('\n') < 0 && value.indexOf('\r') < 0)) {
+            return false;
+        }
+        long lineBreakCount = (value + delimiter).lines().count() - 1;
+        return CharMatcher.is(delimiter).countIn(value) == lineBreakCount * (fieldCount - 1)
+                && Splitter.on(CharMatcher.anyOf(delimiter + "\r\n"))
+                        .splitToStream(value)
+                        .anyMatch(QuantityText::isQuantity);
     }
 }

@@ -3,9 +3,11 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostLabels;
+import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.UnplannedVm;
@@ -30,10 +32,14 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
      *
      * @param source describes the file. Its clusters and the counts of excluded rows are completed here.
      * @param allHostNames every host that either file names, which no added host may be called
+     * @param listedRecords the hosts of the hosts file
      * @throws BadInputException if there is none
      */
     List<Workload> buildWorkloads(
-            InputSource source, Map<Optional<String>, List<Vm>> vmsByCluster, Stream<String> allHostNames) {
+            InputSource source,
+            Map<Optional<String>, List<Vm>> vmsByCluster,
+            Stream<String> allHostNames,
+            List<HostRecord> listedRecords) {
         boolean hasInventory = source.options().reading().hostsFile() != null;
         boolean hasHosts = hasInventory
                 || vmsByCluster.values().stream().flatMap(List::stream).anyMatch(vm -> vm.currentHost() != null);
@@ -41,6 +47,8 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
         names.addAll(clusters.listHostClusters());
         Map<Optional<String>, Workload> workloads = new LinkedHashMap<>();
         List<SkippedCluster> skippedClusters = new ArrayList<>();
+        HostRecords records = new HostRecords(listedRecords, clusters, unplannedVms);
+        Map<Optional<String>, List<HostRecord>> recordsByCluster = new LinkedHashMap<>();
         for (Optional<String> cluster : names) {
             List<Vm> vms = vmsByCluster.getOrDefault(cluster, List.of());
             List<Host> hosts = clusters.listHosts(cluster);
@@ -48,6 +56,7 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
             Set<String> hostNames = new LinkedHashSet<>();
             hosts.forEach(host -> hostNames.add(host.name()));
             vms.stream().map(Vm::currentHost).filter(Objects::nonNull).forEach(hostNames::add);
+            recordsByCluster.put(cluster, records.listRecords(cluster, hostNames, hosts));
             if (vms.stream().allMatch(vm -> roles.isExcluded(vm.row()) || !roles.isRunning(vm.row()))) {
                 skippedClusters.add(new SkippedCluster(cluster.orElse(""), List.copyOf(hostNames), listedHosts, null));
                 continue;
@@ -81,12 +90,19 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
         }
         int clusterCount = workloads.size() + fleetSource.listRefusedClusters().size();
         SetMultimap<String, String> reservedNames = HostLabels.indexReservedNames(allHostNames);
+        List<HostRecord> skippedRecords = Sets.difference(names, workloads.keySet()).stream()
+                .flatMap(cluster -> recordsByCluster.getOrDefault(cluster, List.of()).stream())
+                .toList();
         List<Workload> result = new ArrayList<>();
         workloads.forEach((name, workload) -> {
             String cluster = name.orElse(null);
             String prefix = HostLabels.getPrefix(cluster, clusterCount).toLowerCase(Locale.ROOT);
-            result.add(workload.withSource(
-                    fleetSource.withCluster(cluster, clusterCount, List.copyOf(reservedNames.get(prefix)))));
+            result.add(workload.withSource(fleetSource.withCluster(
+                    cluster,
+                    clusterCount,
+                    List.copyOf(reservedNames.get(prefix)),
+                    Stream.concat(recordsByCluster.getOrDefault(name, List.of()).stream(), skippedRecords.stream())
+                            .toList())));
         });
         return List.copyOf(result);
     }
@@ -111,7 +127,8 @@ record FleetBuilder(List<ResourceColumn> columns, Clusters clusters, RowRoles ro
                 skippedClusters,
                 source.reservedHostNames(),
                 source.unmatchedFilters(),
-                source.relocatesToSpares());
+                source.relocatesToSpares(),
+                List.of());
     }
 
     private int countExcludedRows(List<List<Vm>> vms) {

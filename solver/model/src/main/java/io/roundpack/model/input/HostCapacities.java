@@ -2,8 +2,10 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Suppliers;
+import com.google.common.base.Strings;
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
@@ -15,72 +17,46 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the resources that --host and the hosts file give together, and each host's capacity: the lower of the two. */
 final class HostCapacities {
-    private static final Pattern OTHER_RESOURCE =
-            Pattern.compile("(max|local|ephemeral)?(disk|storage|iops|net(work)?|bandwidth|v?gpus?|pods|cpu|mem)");
-    private static final Pattern IDENTIFIER = Pattern.compile("(?i:.*[ _]id|id|row|index)|.*[a-z]I[dD]");
-
-    /** A resource that most inventories have, with the names that it goes by and its headers in a hosts file. */
-    private record CommonResource(String name, Pattern names, List<String> headers) {}
-
-    private static final List<CommonResource> COMMON_RESOURCES = List.of(
-            new CommonResource(
-                    "cpu",
-                    Pattern.compile("(max|num)?v?cpus?|(cpu)?cores"),
-                    List.of("cpu", "# Cores", "CPU Cores", "cores", "NumCpu", "cpus", "vCPUs")),
-            new CommonResource(
-                    "memory",
-                    Pattern.compile("(max)?(mem|memory|ram)([kmgt]i?b)?"),
-                    List.of(
-                            "memory",
-                            "# Memory",
-                            "MemoryTotalGB",
-                            "MemoryTotalMB",
-                            "Memory Size",
-                            "Total Memory",
-                            "Physical Memory",
-                            "Memory Capacity",
-                            "ram")));
-
-    private static final String NO_USAGE =
-            "(?!.*(us(ed|age)|free|avail|alloc|active|consumed|reserv|util|commit|provision|swap|balloon|speed|slots|vram|gpu|%))";
-    /** For memory, cores and storage: the names of that resource, and the headers that may give a host's size in it. */
-    private static final List<Pattern> SIZE_HINTS = List.of(
-            Pattern.compile(
-                    NO_USAGE + "(.*mem(?!ber)|.*arbeitsspeicher|speicher|ram|(total|installed|physical|host)ram).*"),
-            Pattern.compile(
-                    NO_USAGE
-                            + "(max|total|num(berof)?|logical|physical|#)*(v?cpus?|(cpu)?(cores|threads|kerne)|processors?)(count|persocket)?"),
-            Pattern.compile(
-                    NO_USAGE + "(max|total|local)*(disk|storage)(capacity|size|space|total)*(\\W?[kmgt]i?b\\W?)?"));
+    /** A plain --host cpu of at least this amount may be a frequency. */
+    private static final BigDecimal MIN_CPU_MEGAHERTZ = BigDecimal.valueOf(1000);
 
     private final Table table;
     private final InputOptions options;
+    private final InputOptions vmOptions;
     private final ReadOptions reading;
     private final List<Host.State> states;
     private final InputErrors errors;
     private final OptionValues mappedHeaders;
+    /** The resources that options name. */
+    private final List<String> namedResources;
 
     /** By resource, the text of its --host option or else the largest capacity in the file. */
     private final Map<String, String> largestHost = new LinkedHashMap<>();
 
     private final Map<String, String> vmUnits;
+    private final InputFile vmFile;
+    /** The checks that need to know which columns remain unused. */
+    private final List<Consumer<UnusedCapacities>> pendingChecks = new ArrayList<>();
+
+    private final List<List<String>> cellsByHost = new ArrayList<>();
     private final List<List<BigDecimal>> capacitiesByHost = new ArrayList<>();
 
-    /** {@code vmHeaderFinder} returns the header of the VM table, given options with the resources that it must have. */
+    /** {@code options} have the columns that are ignored in {@code table}, and {@code vmOptions} those of {@code vmFile}. */
     HostCapacities(
             Table table,
             InputOptions options,
             List<Host.State> states,
-            Function<InputOptions, Optional<Row>> vmHeaderFinder,
+            InputFile vmFile,
+            InputOptions vmOptions,
             InputErrors errors) {
+        this.vmFile = vmFile;
+        this.vmOptions = vmOptions;
         this.table = table;
         this.options = options;
         this.states = states;
@@ -89,40 +65,51 @@ final class HostCapacities {
         mappedHeaders = new OptionValues(HostsFile.COLUMN_OPTION, reading.hostsColumns());
         vmUnits = new LinkedHashMap<>(options.units());
         states.forEach(state -> capacitiesByHost.add(new ArrayList<>()));
-        options.host().keySet().forEach(this::addResource);
-        reading.hostsColumns().keySet().stream()
-                .filter(name -> !OptionValues.containsName(HostsFile.SPECIAL_COLUMNS, name))
-                .forEach(this::addResource);
-        Stream.of(options.columns(), options.units(), options.overcommit(), options.headroom())
-                .flatMap(values -> values.keySet().stream())
-                .filter(name -> !ColumnHeaders.isSpecialColumn(name))
-                .forEach(this::addResource);
-        Supplier<Optional<Row>> vmHeader = Suppliers.memoize(() -> vmHeaderFinder.apply(getCompletedOptions()));
+        states.forEach(state -> cellsByHost.add(new ArrayList<>()));
+        namedResources = Stream.of(
+                        options.host().keySet().stream(),
+                        reading.hostsColumns().keySet().stream()
+                                .filter(name -> !OptionValues.containsName(HostsFile.SPECIAL_COLUMNS, name)),
+                        Stream.of(options.columns(), options.units(), options.overcommit(), options.headroom())
+                                .flatMap(values -> values.keySet().stream())
+                                .filter(name -> !ColumnHeaders.isSpecialColumn(name)))
+                .flatMap(names -> names)
+                .toList();
+        namedResources.forEach(this::addResource);
+        VmColumns namedColumns = new VmColumns(vmFile, getCompletedOptions());
         boolean requiresCommonResources = options.host().isEmpty() || reading.rvtools();
-        for (CommonResource common : COMMON_RESOURCES) {
+        for (ResourceFamily family : List.of(ResourceFamily.CPU, ResourceFamily.MEMORY)) {
+            String name = family.getResourceName();
+            String header = findHeader(name, null);
             if (largestHost.keySet().stream()
-                            .noneMatch(name ->
-                                    common.names.matcher(normalizeName(name)).matches())
-                    && !isUsage(common.name)
-                    && findHeader(common.name, Unit.NONE) != null
-                    && (requiresCommonResources
-                            || vmHeader.get()
-                                    .filter(row -> row.hasColumn(common.name))
-                                    .isPresent())) {
-                addResource(common.name);
+                            .noneMatch(other -> ResourceFamily.findByName(other).equals(Optional.of(family)))
+                    && !UnusedCapacities.isUsage(table, name)
+                    && header != null
+                    && !RuleColumns.isIgnored(header, vmOptions.reading())
+                    && (requiresCommonResources || namedColumns.hasColumn(name))) {
+                addResource(name);
             }
         }
+        VmColumns vmColumns = new VmColumns(vmFile, getCompletedOptions());
         if (options.host().isEmpty() && !reading.rvtools()) {
-            addSharedColumns(vmHeader);
+            addSharedColumns(vmColumns);
         }
-        List.copyOf(largestHost.keySet()).forEach(name -> declareCores(name, vmHeader));
+        List.copyOf(largestHost.keySet()).forEach(name -> declareCores(name, vmColumns));
         new OptionValues(CapacityColumn.UNIT_OPTION, reading.hostsUnits())
                 .checkNames(List.copyOf(largestHost.keySet()));
     }
 
+    /** Refuses the columns that are still unused and may be a capacity. */
+    void checkUnusedColumns() {
+        UnusedCapacities unused = new UnusedCapacities(
+                table, options.withHost(largestHost), new VmColumns(vmFile, getCompletedOptions()), errors);
+        pendingChecks.forEach(check -> check.accept(unused));
+        unused.checkUnplannedResources(!options.host().isEmpty());
+    }
+
     /** Returns the options with a --host capacity for every resource. */
     InputOptions getCompletedOptions() {
-        return options.withHost(largestHost).withUnits(vmUnits);
+        return vmOptions.withHost(largestHost).withUnits(vmUnits);
     }
 
     /** Returns the capacities of the host at {@code index}, in the order and the units of the completed options. */
@@ -130,14 +117,20 @@ final class HostCapacities {
         return capacitiesByHost.get(index);
     }
 
+    /** Returns for each resource what {@link CapacityColumn#formatCell} gives for the host at {@code index}. */
+    List<String> getCells(int index) {
+        return cellsByHost.get(index);
+    }
+
     /** Beside a hosts column such as "CPU Cores", a plain demand is a number of cores. */
-    private void declareCores(String name, Supplier<Optional<Row>> vmHeader) {
+    private void declareCores(String name, VmColumns vmColumns) {
         String header = new ColumnHeaders(options).getHeader(name);
         if (!options.host().containsKey(name)
                 && largestHost.getOrDefault(name, "").endsWith(Unit.CORES.symbol())
                 && !OptionValues.containsName(List.copyOf(vmUnits.keySet()), name)
                 && !reading.rvtools()
-                && vmHeader.get()
+                && vmColumns
+                        .findHeaderRow()
                         .filter(row -> row.findColumns(header).stream()
                                 .allMatch(index -> Header.parseHeader(row.getField(index))
                                         .unit()
@@ -148,34 +141,27 @@ final class HostCapacities {
     }
 
     /** Without --host, a column of numbers that both tables have is a resource if its name says so, and else refused. */
-    private void addSharedColumns(Supplier<Optional<Row>> vmHeader) {
+    private void addSharedColumns(VmColumns vmColumns) {
         for (List<Cell> cells : table.listUnusedColumns(
-                header -> !IDENTIFIER.matcher(header).matches() && !RuleColumns.isIgnored(header, reading))) {
+                header -> !UnusedCapacities.IDENTIFIER.matcher(header).matches()
+                        && !RuleColumns.isIgnored(header, reading)
+                        && !RuleColumns.isIgnored(header, vmOptions.reading()))) {
             String name = Header.parseHeader(cells.get(0).column()).name();
             if (!ColumnHeaders.isSpecialColumn(name)
-                    && !isUsage(name)
-                    && holdsQuantities(cells)
-                    && vmHeader.get().filter(row -> row.hasColumn(name)).isPresent()) {
-                if (OTHER_RESOURCE.matcher(normalizeName(name)).matches()) {
+                    && !UnusedCapacities.isUsage(table, name)
+                    && UnusedCapacities.holdsQuantities(cells)
+                    && vmColumns.hasColumn(name)) {
+                if (UnusedCapacities.RESOURCE_NAME.matcher(normalizeName(name)).matches()) {
                     addResource(name);
                 } else {
                     String header = cells.get(0).column();
+                    table.markUsed(header);
                     errors.addColumnError("both files have a column " + quoteText(name)
                             + " of numbers. Pass --hosts-column " + quoteText(name + "=" + header)
                             + " if it is a resource, or else --ignore-column " + quoteText(header) + ".");
                 }
             }
         }
-    }
-
-    /** Proxmox has the capacities in maxcpu and maxmem, and the current usage in cpu and mem. */
-    private boolean isUsage(String name) {
-        return table.hasColumn("max" + name);
-    }
-
-    private static boolean isQuantity(String text) {
-        QuantityText parts = QuantityText.splitQuantity(text);
-        return parts.number().matches("[\\d., ]+") && Unit.findUnit(parts.unit()) != null;
     }
 
     private void addResource(String name) {
@@ -185,14 +171,21 @@ final class HostCapacities {
         OptionValues host = new OptionValues("--host", options.host());
         String optionText = host.findValue(name);
         CapacityPolicy.Capacity limit = optionText == null ? null : CapacityPolicy.parseCapacity(host, name);
-        String header = findHeader(name, limit == null ? Unit.NONE : limit.unit());
-        if (header == null && limit == null) {
-            return;
+        String header = findHeader(name, limit);
+        if (header != null && !suitsResource(header, name, limit)) {
+            String unsuitableHeader = header;
+            if (limit == null || mayBeMegahertz(header, limit)) {
+                pendingChecks.add(unused -> unused.checkSimilarColumns(name));
+            } else {
+                pendingChecks.add(unused -> unused.refuseColumn(unsuitableHeader, name));
+                header = null;
+            }
         }
-        if (header == null && limit != null && limit.unit().kind() != Unit.Kind.FREQUENCY) {
-            SIZE_HINTS.stream()
-                    .filter(hint -> hint.matcher(normalizeName(name)).matches())
-                    .forEach(hint -> checkSizeColumns(name, hint));
+        if (header == null) {
+            if (limit == null) {
+                return;
+            }
+            pendingChecks.add(unused -> unused.checkMissingColumn(name, limit));
         }
         CapacityColumn column = header == null
                 ? null
@@ -200,6 +193,7 @@ final class HostCapacities {
                         name, table, header, index -> states.get(index).acceptsVms(), limit != null, options, errors);
         Map<Integer, BigDecimal> capacities = column == null ? Map.of() : column.convertCapacities(limit);
         for (int index = 0; index < states.size(); index++) {
+            cellsByHost.get(index).add(column == null ? "" : column.formatCell(index));
             capacitiesByHost
                     .get(index)
                     .add(
@@ -221,41 +215,90 @@ final class HostCapacities {
         }
     }
 
-    /** Without its column, a host that is smaller than --host would be overfilled. */
-    private void checkSizeColumns(String resourceName, Pattern hint) {
-        for (List<Cell> cells : table.listUnusedColumns(
-                header -> hint.matcher(normalizeName(header)).matches() && !RuleColumns.isIgnored(header, reading))) {
-            if (holdsQuantities(cells)) {
-                String header = cells.get(0).column();
-                errors.addColumnError("the column " + quoteText(header)
-                        + " is not used, but may be a host's capacity. Pass"
-                        + " --hosts-column " + quoteText(resourceName + "=" + header) + ", or else --ignore-column "
-                        + quoteText(header) + ".");
-            }
-        }
+    private static boolean mayBeMegahertz(String header, CapacityPolicy.Capacity limit) {
+        return limit.unit().isNone()
+                && limit.amount().compareTo(MIN_CPU_MEGAHERTZ) >= 0
+                && Header.parseHeader(header).unit().kind() == Unit.Kind.FREQUENCY;
     }
 
-    private static boolean holdsQuantities(List<Cell> cells) {
-        return cells.stream().anyMatch(cell -> !cell.text().isEmpty())
-                && cells.stream().allMatch(cell -> cell.text().isEmpty() || isQuantity(cell.text()));
-    }
-
-    private @Nullable String findHeader(String name, Unit optionUnit) {
+    /** Returns the header of a resource's column. One whose unit does not suit the resource is the last choice. */
+    private @Nullable String findHeader(String name, CapacityPolicy.@Nullable Capacity limit) {
         String mappedHeader = mappedHeaders.findValue(name);
         if (mappedHeader != null) {
             return mappedHeader;
         }
-        String vmHeader = new OptionValues("--column", options.columns()).findValue(name);
-        Stream<String> commonHeaders = optionUnit.kind() == Unit.Kind.FREQUENCY
-                ? Stream.of("CpuTotalMhz")
-                : COMMON_RESOURCES.stream()
-                        .filter(common ->
-                                common.names.matcher(normalizeName(name)).matches())
-                        .flatMap(common -> common.headers.stream());
-        return Stream.concat(Stream.of(name, vmHeader).filter(Objects::nonNull), commonHeaders)
-                .filter(header ->
-                        table.hasUnusedColumn(header) && !RuleColumns.isIgnored(table.getHeaderText(header), reading))
+        List<String> synonyms = limit != null && limit.unit().kind() == Unit.Kind.FREQUENCY
+                ? List.of("CpuTotalMhz")
+                : ResourceFamily.findByName(name)
+                        .map(ResourceFamily::getHostHeaders)
+                        .orElse(List.of());
+        List<String> otherHeaders = namedResources.stream()
+                .filter(other -> !normalizeName(other).equals(normalizeName(name)))
+                .flatMap(other -> listOwnHeaders(other).stream())
+                .toList();
+        List<String> ownHeaders = listOwnHeaders(name);
+        // The exact header of another resource is left to that one.
+        List<String> headers = table
+                .listUnusedColumns(header -> !RuleColumns.isIgnored(header, reading)
+                        && (OptionValues.containsName(ownHeaders, header)
+                                || !OptionValues.containsName(otherHeaders, header)))
+                .stream()
+                .map(cells -> cells.get(0).column())
+                .toList();
+        Row headerRow = new Row(0, headers);
+        List<List<String>> matches = Stream.concat(ownHeaders.stream(), synonyms.stream())
+                .map(candidate -> headerRow.findColumns(candidate).stream()
+                        .map(headers::get)
+                        .toList())
+                .toList();
+        List<String> best = Stream.concat(
+                        matches.stream()
+                                .map(match -> match.stream()
+                                        .filter(header -> suitsResource(header, name, limit))
+                                        .toList()),
+                        matches.stream())
+                .filter(match -> !match.isEmpty())
                 .findFirst()
-                .orElse(null);
+                .orElse(List.of());
+        if (best.size() > 1) {
+            throw new BadInputException("the column " + quoteText(name) + " is ambiguous: it matches "
+                    + BadInputException.joinEntries(
+                            best.stream().map(BadInputException::quoteText).toList())
+                    + ". Select one with " + HostsFile.COLUMN_OPTION + " " + name + "=HEADER.");
+        }
+        return best.isEmpty() ? null : best.get(0);
+    }
+
+    /** Returns the headers that options give a resource. */
+    private List<String> listOwnHeaders(String name) {
+        String mappedHeader = mappedHeaders.findValue(name);
+        return mappedHeader != null
+                ? List.of(mappedHeader)
+                : Stream.of(name, new OptionValues("--column", options.columns()).findValue(name))
+                        .filter(Objects::nonNull)
+                        .toList();
+    }
+
+    /** Returns whether an option spells out {@code header}, or any unit in it is of the kind of the resource. */
+    private boolean suitsResource(String header, String name, CapacityPolicy.@Nullable Capacity limit) {
+        Unit unit = Header.parseHeader(header).unit();
+        if (unit.isNone()
+                || mappedHeaders.findValue(name) != null
+                || OptionValues.containsName(listOwnHeaders(name), header)) {
+            return true;
+        }
+        Unit declaredUnit =
+                Unit.findUnit(Strings.nullToEmpty(new OptionValues("--unit", options.units()).findValue(name)));
+        Unit resourceUnit = limit != null ? limit.unit() : requireNonNullElse(declaredUnit, Unit.NONE);
+        if (!resourceUnit.isNone()) {
+            return unit.kind() == resourceUnit.kind();
+        }
+        return ResourceFamily.findByName(name)
+                        .filter(family -> family.getUnitKind() != unit.kind())
+                        .isEmpty()
+                || new VmColumns(vmFile, vmOptions)
+                        .findHeaders(new ColumnHeaders(options).getHeader(name)).stream()
+                                .anyMatch(vmHeader ->
+                                        Header.parseHeader(vmHeader).unit().kind() == unit.kind());
     }
 }

@@ -23,7 +23,8 @@ final class HostHints {
             "(maint|mant[ei]n|manuten|wartung|onderhoud|underh|konserwac|drain|cordon|evacuat|unschedul|quarant|decom|retired)");
     /** Free text, such as a note, that reserves a host. */
     private static final Pattern RESERVATION_NOTE = Pattern.compile(
-            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|under) maintenance)");
+            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|under) maintenance"
+                    + "|(do.?n.?t.(disrupt|touch|power|shut)|scale-down-disabled)(?!\\W*false))");
     /** A Kubernetes node with such a role or taint does not take ordinary pods. */
     private static final Pattern RESERVATION_HEADER = Pattern.compile("roles?|taints?");
 
@@ -64,7 +65,8 @@ final class HostHints {
                             + " --hosts-column " + quoteText("state=" + header) + ", "
                             + quoteText("maintenance=" + header)
                             + " or " + quoteText("schedulable=" + header)
-                            + ", leave such hosts out with --exclude, or pass --ignore-column " + quoteText(header)
+                            + ", leave such hosts out with --exclude, or pass " + IgnoredHostColumns.OPTION + " "
+                            + quoteText(header)
                             + "."));
         }
     }
@@ -73,7 +75,7 @@ final class HostHints {
     private static boolean restrictsHost(String headerKey, String text) {
         String word = normalizeName(text);
         State state = HostStates.findState(text);
-        return (MAINTENANCE_HINT.matcher(headerKey).find() && Flags.isTrue(text))
+        return (MAINTENANCE_HINT.matcher(headerKey).find() && (Flags.isTrue(text) || text.equals(Cell.UNCALCULATED)))
                 || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).find())
                 || word.matches("disconnected|notresponding|standby|poweredoff|reserved|broken|defective|faulty")
                 || (state == null && RESERVATION_NOTE.matcher(text).find())

@@ -100,6 +100,12 @@ final class HostStates {
         return reader.states;
     }
 
+    static boolean isStateHeader(String header) {
+        String key = normalizeName(header);
+        return STATE_HEADER.matcher(key).matches()
+                || FLAGS.stream().anyMatch(flag -> flag.header.matcher(key).matches());
+    }
+
     private void readUnmappedColumn(List<Cell> cells) {
         String header = cells.get(0).column();
         String key = normalizeName(header);
@@ -134,7 +140,7 @@ final class HostStates {
                 && !(LabelChecker.isEmpty(cell.text(), options)
                         && !normalizeName(cell.column()).equals(STATE))) {
             throw cell.createError("must be on, off, maintenance or disconnected. If the column is not about the host's"
-                    + " state, pass --ignore-column with its header.");
+                    + " state, pass " + IgnoredHostColumns.OPTION + " with its header.");
         }
         return state == null ? State.ON : state;
     }
@@ -158,14 +164,15 @@ final class HostStates {
 
     private State parseFlag(Cell cell, Flag flag) {
         String word = normalizeName(cell.text());
-        if (LabelChecker.isEmpty(cell.text(), options)) {
-            return State.ON;
-        }
         if (word.matches("on|off|enabled|disabled")) {
             return word.matches("on|enabled") == flag.value ? flag.state : State.ON;
         }
         if (word.matches("(not)?inmaintenance|maintenance|drain(ed|ing)")) {
             return parseState(cell);
+        }
+        // --empty-value FALSE is about the names of groups and hosts.
+        if (LabelChecker.isEmpty(cell.text(), options) && !Flags.isTrue(cell.text()) && !Flags.isFalse(cell.text())) {
+            return State.ON;
         }
         return Flags.parseFlag(cell) == flag.value ? flag.state : State.ON;
     }

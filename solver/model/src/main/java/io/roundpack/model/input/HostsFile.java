@@ -6,9 +6,15 @@ import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
+import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -27,8 +32,15 @@ import org.jspecify.annotations.Nullable;
  * The content of --hosts: a table of hosts with their states, clusters and capacities.
  *
  * @param options the input's options, with a --host capacity for each resource that the file adds
+ * @param allNames the names of all rows, also of those that a filter removes
+ * @param records the hosts as the file lists them, without their locations
  */
-record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedColumns) {
+record HostsFile(
+        List<Entry> entries,
+        InputOptions options,
+        List<String> unusedColumns,
+        List<String> allNames,
+        List<HostRecord> records) {
     static final String COLUMN_OPTION = "--hosts-column";
     static final List<String> SPECIAL_COLUMNS = List.of(
             ColumnHeaders.NAME,
@@ -48,8 +60,9 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
             "ESX Host",
             "vHostName",
             "name-label");
-    private static final List<String> CLUSTER_HEADERS = List.of("cluster", "Cluster Name", "Parent Cluster", "Parent");
-    private static final List<String> VM_COUNT_HEADERS = List.of("# VMs", "Running VMs", "VM Count", "Guest VM Count");
+    static final List<String> CLUSTER_HEADERS = List.of("cluster", "Cluster Name", "Parent Cluster", "Parent");
+
+    private static final BigDecimal MIN_UNIT_RATIO = BigDecimal.valueOf(1000);
 
     /** Other sheets of an export, such as that of the snapshots, also have columns Name, Host and State. */
     private static final Pattern HOSTS_SHEET = Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
@@ -62,42 +75,45 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
      */
     record Entry(String origin, Host host, Clusters.Location location, boolean runsVms) {}
 
-    /** Returns no entries if {@code options} name no hosts file. {@link HostCapacities} explains the finder. */
-    static HostsFile readFile(InputOptions options, Function<InputOptions, Optional<Row>> vmHeaderFinder) {
+    /** Returns no entries if {@code options} name no hosts file. */
+    static HostsFile readFile(InputOptions options, InputFile vmFile) {
         ReadOptions reading = options.reading();
         String path = reading.hostsFile();
         if (path != null) {
             InputFile file = InputFile.readFile(Path.of(path), reading.encoding());
             return InputFile.prefixErrors(Path.of(path), () -> {
                 try {
-                    return parseFile(file, options, vmHeaderFinder);
+                    return parseFile(file, options, vmFile);
                 } catch (BadInputException e) {
                     // The readers of tables name the options of the VM file.
                     throw new BadInputException(
-                            String.valueOf(e.getMessage()).replaceAll("--(sheet|column)\\b", "--hosts-$1"), e);
+                            String.valueOf(e.getMessage())
+                                    .replaceAll("--(sheet|column|ignore-column(?= '))\\b", "--hosts-$1"),
+                            e);
                 }
             });
         }
         if (reading.hostsSheet() != null
                 || !reading.hostsColumns().isEmpty()
+                || !reading.hostsIgnoredColumns().isEmpty()
                 || !reading.hostsUnits().isEmpty()) {
-            throw new BadInputException("--hosts-sheet, --hosts-column and --hosts-unit require --hosts.");
+            throw new BadInputException(
+                    "--hosts-ignore-column, --hosts-sheet, --hosts-column and --hosts-unit require --hosts.");
         }
-        return new HostsFile(List.of(), options, List.of());
+        return new HostsFile(List.of(), options, List.of(), List.of(), List.of());
     }
 
-    private static HostsFile parseFile(
-            InputFile file, InputOptions options, Function<InputOptions, Optional<Row>> vmHeaderFinder) {
-        ReadOptions reading = options.reading();
-        OptionValues mappedHeaders = new OptionValues(COLUMN_OPTION, reading.hostsColumns());
+    private static HostsFile parseFile(InputFile file, InputOptions vmOptions, InputFile vmFile) {
+        ReadOptions vmReading = vmOptions.reading();
+        OptionValues mappedHeaders = new OptionValues(COLUMN_OPTION, vmReading.hostsColumns());
         String mappedNameHeader = mappedHeaders.findValue(ColumnHeaders.NAME);
         List<String> nameHeaders = mappedNameHeader == null ? NAME_HEADERS : List.of(mappedNameHeader);
         HeaderMatch match = file.findHeader(
-                reading.hostsSheet(),
+                vmReading.hostsSheet(),
                 HOSTS_SHEET,
                 Stream.concat(
                                 Stream.of(nameHeaders),
-                                reading.hostsColumns().values().stream().map(List::of))
+                                vmReading.hostsColumns().values().stream().map(List::of))
                         .distinct()
                         .toList());
         if (!match.isComplete()) {
@@ -110,10 +126,16 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
         }
         String nameHeader =
                 nameHeaders.stream().filter(table::hasColumn).findFirst().orElse("host");
+        InputOptions options =
+                IgnoredHostColumns.selectColumns(table, nameHeader, vmOptions, new VmColumns(vmFile, vmOptions));
+        ReadOptions reading = options.reading();
         String clusterHeader = findClusterHeader(table, mappedHeaders, options);
         removeSummaries(table, nameHeader, reading);
-        removeOtherRows(table, nameHeader, clusterHeader, options);
         UnaryOperator<List<Cell>> unescaper = createUnescaper(table);
+        List<String> allNames = unescaper.apply(table.readFilterColumn(nameHeader)).stream()
+                .map(Cell::text)
+                .toList();
+        removeOtherRows(table, nameHeader, clusterHeader, options);
         List<Cell> nameCells = unescaper.apply(table.readColumn(nameHeader, ColumnHeaders.NAME));
         errors.setRowNames(nameCells);
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
@@ -127,27 +149,72 @@ record HostsFile(List<Entry> entries, InputOptions options, List<String> unusedC
                 reading,
                 errors);
         List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, reading, errors);
-        Optional<List<Cell>> vmCounts = VM_COUNT_HEADERS.stream()
-                .filter(header -> table.hasColumn(header) && !RuleColumns.isIgnored(header, reading))
-                .findFirst()
-                .map(table::readFilterColumn);
-        HostCapacities capacities = new HostCapacities(table, options, states, vmHeaderFinder, errors);
+        HostCapacities capacities = new HostCapacities(table, options, states, vmFile, vmOptions, errors);
+        List<String> vmCounts = HostVmCounts.readCounts(table, states, reading, errors);
+        capacities.checkUnusedColumns();
         HostHints.checkColumns(table, states, reading, errors);
         RuleColumns.checkHostColumns(
                 table, locations.stream().map(Clusters.Location::formatKey).toList(), reading, errors);
+        UnnamedColumns.checkColumns(table, List.of(), reading, errors);
+        SurplusFields.checkRows(table, List.of(nameHeader), errors);
         errors.throwIfAny();
         if (names.isEmpty()) {
             throw new BadInputException("the file has no hosts.");
         }
         List<Entry> entries = new ArrayList<>();
+        List<HostRecord> records = new ArrayList<>();
         for (int index = 0; index < names.size(); index++) {
             entries.add(new Entry(
                     "row " + nameCells.get(index).row() + " of --hosts",
                     new Host(names.get(index).orElseThrow(), states.get(index), capacities.getCapacities(index)),
                     locations.get(index),
-                    vmCounts.isPresent() && vmCounts.get().get(index).text().matches("[1-9]\\d*")));
+                    !vmCounts.get(index).isEmpty()));
+            records.add(new HostRecord(
+                    names.get(index).orElseThrow(),
+                    states.get(index),
+                    List.of(),
+                    capacities.getCells(index),
+                    vmCounts.get(index)));
         }
-        return new HostsFile(entries, capacities.getCompletedOptions(), table.listUnusedHeaders());
+        return new HostsFile(entries, capacities.getCompletedOptions(), table.listUnusedHeaders(), allNames, records);
+    }
+
+    /**
+     * Checks the resources that only this file sizes and that have a unit in neither file.
+     *
+     * @throws BadInputException if the hosts are so much larger than all VMs that the units must differ
+     */
+    void checkPlainCapacities(List<Workload> workloads) {
+        OptionValues typedHost = new OptionValues(
+                "--host", workloads.get(0).getSource().options().host());
+        List<Resource> resources = workloads.get(0).getResources();
+        for (int dimension = 0; dimension < resources.size(); dimension++) {
+            Resource resource = resources.get(dimension);
+            if (!resource.unit().isEmpty()
+                    || typedHost.findValue(resource.name()) != null
+                    || ResourceFamily.findByName(resource.name())
+                            .filter(family -> family != ResourceFamily.STORAGE)
+                            .isEmpty()) {
+                continue;
+            }
+            BigDecimal capacity = resource.hostCapacity();
+            long maxDemand = 0;
+            for (Workload workload : workloads) {
+                capacity = capacity.min(workload.getResources().get(dimension).hostCapacity());
+                for (Vm vm : workload.getVms()) {
+                    maxDemand = Math.max(maxDemand, vm.demands().get(dimension));
+                }
+            }
+            BigDecimal demand = resource.toQuantity(BigInteger.valueOf(maxDemand));
+            if (maxDemand > 0
+                    && capacity.compareTo(MIN_UNIT_RATIO) >= 0
+                    && capacity.compareTo(demand.multiply(MIN_UNIT_RATIO)) >= 0) {
+                throw new BadInputException("the smallest host has " + Resource.formatNumber(capacity) + " of "
+                        + resource.name() + " and the largest VM needs " + Resource.formatNumber(demand)
+                        + ", so the two files may have different units. State them with --hosts-unit " + resource.name()
+                        + "=UNIT and --unit " + resource.name() + "=UNIT.");
+            }
+        }
     }
 
     /** Returns the function that restores the names of a column, which are escaped in {@link NextHostsCsv}. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The pins and groups that exports state in their own terms: protection flags, tags and fault-tolerant pairs. */
 final class ImplicitRules {
@@ -30,25 +31,45 @@ final class ImplicitRules {
     private final List<Cell> names;
     private final List<Optional<String>> hosts;
     private final ReadOptions options;
+    private final InputErrors errors;
     private final BitSet pinnedRows = new BitSet();
     private final ListMultimap<Integer, String> affinityGroups = ArrayListMultimap.create();
     private final ListMultimap<Integer, String> antiAffinityGroups = ArrayListMultimap.create();
 
-    /** Reads the unused columns that state a rule, given the name and current host of each row. */
+    private final TagGroups affinityTags;
+    private final TagGroups antiAffinityTags;
+
+    /** Reads the unused columns that state a rule, given the name and current host of each row, and the groups of other columns. */
     ImplicitRules(
-            Table table, List<Cell> names, List<Optional<String>> hosts, ReadOptions options, InputErrors errors) {
+            Table table,
+            List<Cell> names,
+            List<Optional<String>> hosts,
+            TagGroups affinityTags,
+            TagGroups antiAffinityTags,
+            ReadOptions options,
+            InputErrors errors) {
+        this.affinityTags = affinityTags;
+        this.antiAffinityTags = antiAffinityTags;
+        this.errors = errors;
         this.table = table;
         this.names = names;
         this.hosts = hosts;
         this.options = options;
         RuleColumns.listCheckedColumns(table, PROTECTION_HEADER, options).forEach(this::readProtection);
-        RuleColumns.listCheckedColumns(table, TAGS_HEADER, options).forEach(cells -> readTags(cells, errors));
+        RuleColumns.listCheckedColumns(table, TAGS_HEADER, options).forEach(this::readTags);
         RuleColumns.listCheckedColumns(table, FAULT_TOLERANCE_STATE_HEADER, options).stream()
                 .findFirst()
                 .or(() -> RuleColumns.listCheckedColumns(table, FAULT_TOLERANCE_ROLE_HEADER, options).stream()
                         .findFirst())
                 .ifPresent(this::readFaultTolerance);
         separateNamedPartners();
+    }
+
+    /** Returns whether a column with this header states a rule, other than by tags. */
+    static boolean isRuleHeader(String header) {
+        String key = RuleColumns.normalizeText(header);
+        return Stream.of(PROTECTION_HEADER, FAULT_TOLERANCE_STATE_HEADER, FAULT_TOLERANCE_ROLE_HEADER)
+                .anyMatch(pattern -> pattern.matcher(key).matches());
     }
 
     /** A VM without a host has none to stay on. */
@@ -83,7 +104,14 @@ final class ImplicitRules {
         }
     }
 
-    private void readTags(List<Cell> cells, InputErrors errors) {
+    private void checkValues(List<Cell> cells) {
+        cells.stream()
+                .filter(cell -> LabelChecker.isFailure(cell.text()) && !LabelChecker.isEmpty(cell.text(), options))
+                .forEach(cell -> errors.addError(LabelChecker.createUnknownError(cell)));
+    }
+
+    private void readTags(List<Cell> cells) {
+        checkValues(cells);
         Set<String> vmNames = new HashSet<>();
         Map<String, List<RuleTags.Tag>> tagsByText = new HashMap<>();
         for (int index = 0; index < cells.size(); index++) {
@@ -93,7 +121,7 @@ final class ImplicitRules {
                     names.forEach(name -> vmNames.add(name.text()));
                     table.markUsed(cell.column());
                 }
-                if (!options.emptyValues().contains(tag.text()) && !applyTag(index, tag, vmNames)) {
+                if (!options.emptyValues().contains(tag.text()) && !applyTag(index, cell, tag, vmNames)) {
                     errors.addError(cell.createError(
                             "has a tag that may be a placement rule",
                             " (" + quoteText(tag.text()) + "). State the rule in a column anti_affinity_group,"
@@ -106,14 +134,14 @@ final class ImplicitRules {
     }
 
     /** Returns whether the tag has a single reading. A tag that names a VM may be a group, or refer to that VM. */
-    private boolean applyTag(int index, RuleTags.Tag tag, Set<String> vmNames) {
+    private boolean applyTag(int index, Cell cell, RuleTags.Tag tag, Set<String> vmNames) {
         switch (tag.kind()) {
             case PIN -> {
                 pinnedRows.set(index);
                 return tag.argument().isEmpty() || hosts.get(index).equals(Optional.of(tag.argument()));
             }
-            case AFFINITY -> affinityGroups.put(index, tag.text());
-            case ANTI_AFFINITY -> antiAffinityGroups.put(index, tag.text());
+            case AFFINITY -> affinityGroups.put(index, affinityTags.findGroup(cell, tag));
+            case ANTI_AFFINITY -> antiAffinityGroups.put(index, antiAffinityTags.findGroup(cell, tag));
             case UNCLEAR -> {
                 return false;
             }
@@ -123,6 +151,7 @@ final class ImplicitRules {
 
     /** The partners have one name. A VM without its partner is pinned, because any other host may run that. */
     private void readFaultTolerance(List<Cell> cells) {
+        checkValues(cells);
         ListMultimap<String, Integer> rowsByName = ArrayListMultimap.create();
         Map<String, Boolean> isProtectedByText = new HashMap<>();
         for (int index = 0; index < cells.size(); index++) {

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.base.CharMatcher;
 import io.roundpack.model.ReadOptions;
 import java.text.Normalizer;
 import java.util.HashMap;
@@ -15,14 +16,24 @@ final class LabelChecker {
     /** What kubectl prints for a field that is not set. */
     static final String KUBERNETES_NONE = "<none>";
 
+    /** Spreadsheet errors in any language, such as #N/A, #NV and #DIV/0!. */
+    private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#[\\p{Lu}/0.\\u00A1\\u00BF]+[!?]?|Err:\\d+");
+
+    /** What PowerShell, JavaScript, Java and Perl print for a list that they cannot convert to text. */
+    private static final Pattern TYPE_NAME = Pattern.compile(
+            "[A-Z]\\w*\\.[\\w.+]+(\\[]|`\\d.*)|System\\.Collections\\.[\\w.+]+|\\[object Object].*|\\[L[\\w.]+;@\\w+|ARRAY\\(0x\\w+\\)");
+
+    private static final Pattern UNKNOWN = Pattern.compile("(?i)\\?+|[(\\[]?(unknown|tbd|pending)[)\\]]?");
+    private static final Pattern INVISIBLE_CHARACTERS = Pattern.compile("[\\p{Cf}\\uFE00-\\uFE0F]");
+    private static final CharMatcher DASHES =
+            CharMatcher.inRange('\u2010', '\u2015').or(CharMatcher.is('\u2212'));
+
     private static final Pattern PLACEHOLDER = Pattern.compile(
             String.join(
                     "|",
                     "[^\\p{L}\\p{N}]+",
                     "<.*>",
-                    // Spreadsheet errors in any language, such as #N/A, #NV and #DIV/0!.
-                    "#[\\p{Lu}/0.\\u00A1\\u00BF]+[!?]?",
-                    "Err:\\d+",
+                    SPREADSHEET_ERROR.pattern(),
                     "0([.,]0+)?|-1",
                     "(?i)[(\\[]?(#?n[/.]?a\\.?|nan|nat|none|null|nil|\\\\n|blank|empty|leer|unknown|undefined|unset|not set"
                             + "|unassigned|pending|tbd|keine?|true|false|yes|no|wahr|falsch|vrai|faux|verdadero|falso)[)\\]]?"));
@@ -45,6 +56,37 @@ final class LabelChecker {
         return PLACEHOLDER.matcher(text).matches();
     }
 
+    /** Returns whether {@code text} replaces a value that the export failed to compute or to convert. */
+    static boolean isFailure(String text) {
+        return SPREADSHEET_ERROR.matcher(text).matches()
+                || TYPE_NAME.matcher(text).matches();
+    }
+
+    /** Returns whether {@code text} stands for a value that may exist, unlike a placeholder such as none. */
+    static boolean isUnknown(String text) {
+        return isFailure(text) || UNKNOWN.matcher(text).matches();
+    }
+
+    /** Returns the error for a cell whose text {@link #isUnknown}. */
+    static RowException createUnknownError(Cell cell) {
+        return cell.createError(
+                TYPE_NAME.matcher(cell.text()).matches()
+                        ? "is the type of a list, not its content. Join the list in the export, as PowerShell's -join ';'"
+                                + " does."
+                        : "is no value, and may hide a rule. Correct the cell, or pass --empty-value="
+                                + quoteText(cell.text()) + " if the row has none.");
+    }
+
+    /** Returns the same text for the spellings that a reader takes for one name. */
+    static String computeKey(String label) {
+        String visible = INVISIBLE_CHARACTERS
+                .matcher(ESCAPED_LINE_BREAK.matcher(label).replaceAll(""))
+                .replaceAll("");
+        return CharMatcher.whitespace()
+                .trimAndCollapseFrom(DASHES.replaceFrom(Normalizer.normalize(visible, Normalizer.Form.NFKC), '-'), ' ')
+                .toLowerCase(Locale.ROOT);
+    }
+
     /** Returns whether {@code text} is known to stand for no value. */
     static boolean isEmpty(String text, ReadOptions options) {
         return text.isEmpty()
@@ -65,23 +107,23 @@ final class LabelChecker {
     }
 
     private String checkNewLabel(Cell cell, String label) {
+        if (TYPE_NAME.matcher(label).matches() && !options.literalValues().contains(label)) {
+            throw createUnknownError(cell.withText(label));
+        }
         if (isPlaceholder(label) && !options.literalValues().contains(label) && !(acceptsZero && label.equals("0"))) {
             throw cell.createError("is ambiguous: " + quoteText(label)
                     + " may be a name or a placeholder, as a spreadsheet"
                     + " shows for a failed lookup. Pass --empty-value=" + quoteText(label) + " if it means no value, or"
                     + " --literal-value=" + quoteText(label) + " if it is a name.");
         }
-        String key = Normalizer.normalize(
-                        ESCAPED_LINE_BREAK.matcher(label).replaceAll("").strip(), Normalizer.Form.NFKC)
-                .toLowerCase(Locale.ROOT);
-        Cell firstUse = firstUses.putIfAbsent(key, cell.withText(label));
+        Cell firstUse = firstUses.putIfAbsent(computeKey(label), cell.withText(label));
         if (firstUse == null) {
             return label;
         }
         if (!Normalizer.normalize(firstUse.text(), Normalizer.Form.NFC)
                 .equals(Normalizer.normalize(label, Normalizer.Form.NFC))) {
             throw cell.createError("is ambiguous: row " + firstUse.row() + " spells it " + quoteText(firstUse.text())
-                    + ". Use one spelling, or names that differ in more than case.");
+                    + ". Use one spelling, or names that differ in more than case, spacing and invisible characters.");
         }
         return firstUse.text();
     }

@@ -1,7 +1,12 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.BadInputException.quoteText;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,8 +18,15 @@ import java.util.regex.Pattern;
 
 /** Parses the columns that hold host, cluster or group names. */
 record LabelReader(ReadOptions options, InputErrors errors) {
+    /** Includes the full-width and ideographic separators. */
+    static final CharMatcher LIST_SEPARATORS = CharMatcher.anyOf(",;|\n\r\uFF0C\uFF1B\uFF5C\u3001\uFF64");
+
     static final Splitter LIST_SPLITTER =
-            Splitter.on(CharMatcher.anyOf(",;|\n")).trimResults().omitEmptyStrings();
+            Splitter.on(LIST_SEPARATORS).trimResults().omitEmptyStrings();
+
+    /** These may separate names, or be part of one. */
+    private static final Splitter WORD_SPLITTER =
+            Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf("/+&"))).omitEmptyStrings();
 
     /** The name that a plan gives to an added host. */
     private static final Pattern NEW_HOST = Pattern.compile("new-\\d+");
@@ -47,7 +59,30 @@ record LabelReader(ReadOptions options, InputErrors errors) {
     /** Returns the distinct groups that each cell lists. */
     List<List<String>> parseGroups(List<Cell> cells, boolean allowsSeveral) {
         LabelChecker checker = new LabelChecker(options, /* acceptsZero= */ false);
-        return errors.parseCells(cells, cell -> parseGroups(cell, checker, allowsSeveral), List.of());
+        List<List<String>> groups =
+                errors.parseCells(cells, cell -> parseGroups(cell, checker, allowsSeveral), List.of());
+        checkOtherSeparators(cells, groups);
+        return groups;
+    }
+
+    /** A name that one row has restricts nothing, so it is probably a list if a word of it is another row's group. */
+    private void checkOtherSeparators(List<Cell> cells, List<List<String>> groups) {
+        Multiset<String> counts = HashMultiset.create(Iterables.concat(groups));
+        for (int index = 0; index < cells.size(); index++) {
+            for (String group : groups.get(index)) {
+                if (counts.count(group) == 1
+                        && !options.literalValues().contains(group)
+                        && WORD_SPLITTER
+                                .splitToStream(group)
+                                .anyMatch(word -> !word.equals(group) && counts.contains(word))) {
+                    errors.addError(cells.get(index)
+                            .createError(
+                                    "may list several groups.",
+                                    " Separate them with semicolons, or pass --literal-value=" + quoteText(group)
+                                            + " if it is one name."));
+                }
+            }
+        }
     }
 
     private List<String> parseGroups(Cell cell, LabelChecker checker, boolean allowsSeveral) {
@@ -55,9 +90,15 @@ record LabelReader(ReadOptions options, InputErrors errors) {
         if (LabelChecker.isEmpty(text, options)) {
             return List.of();
         }
+        if (LabelChecker.isFailure(text)
+                && !LabelChecker.isPlaceholder(text)
+                && !options.literalValues().contains(text)) {
+            throw LabelChecker.createUnknownError(cell);
+        }
         // Splitting would leave a bracket on the first and the last name, and so separate them from their groups.
-        boolean isBracketed =
-                (text.startsWith("[") && text.endsWith("]")) || (text.startsWith("{") && text.endsWith("}"));
+        boolean isBracketed = (text.startsWith("[") && text.endsWith("]"))
+                || (text.startsWith("{") && text.endsWith("}"))
+                || (text.startsWith("('") && text.endsWith(")"));
         if (isBracketed
                 && !LabelChecker.isPlaceholder(text)
                 && !options.literalValues().contains(text)) {

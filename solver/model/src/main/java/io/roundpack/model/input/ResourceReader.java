@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import io.roundpack.model.InputOptions;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the column of each resource that --host names. */
 final class ResourceReader {
     private static final Pattern CORE_FRACTION = Pattern.compile("\\d ?[mun](,|$)");
+    private static final Pattern LOWER_CASE_RATE = Pattern.compile("[\\W_][kmgt]bps\\W?$");
     private static final Pattern POWER_CLI_SIZE = Pattern.compile("(?:Memory|ProvisionedSpace|UsedSpace)([MG])B");
 
     private final InputOptions options;
@@ -55,6 +57,15 @@ final class ResourceReader {
         NumberParser numbers = new NumberParser(selectDecimalMark(textCells, table.getDelimiter(), lists));
         List<ResourceColumn> columns = new ArrayList<>();
         for (String name : resourceNames) {
+            String header = headers.getHeader(name);
+            FormatUnits.checkColumn(
+                    table,
+                    header,
+                    requireNonNullElse(Unit.findUnit(Strings.nullToEmpty(units.findValue(name))), Unit.NONE)
+                            .orElse(headers.usesRvToolsHeader(name) ? RvTools.getUnit(name) : Unit.NONE)
+                            .orElse(Header.parseHeader(table.getHeaderText(header))
+                                    .unit()),
+                    errors);
             columns.add(readColumn(
                     name, table.getHeaderText(headers.getHeader(name)), cells.get(columns.size()), numbers, lists));
         }
@@ -89,6 +100,12 @@ final class ResourceReader {
             hostUnit = hostUnit.orElse(headerUnit);
         }
         Unit columnUnit = declaredUnit.orElse(headerUnit);
+        if (declaredUnit.isNone()
+                && hostUnit.symbol().endsWith("B/s")
+                && LOWER_CASE_RATE.matcher(headerText).find()) {
+            errors.addColumnError("the header " + quoteText(headerText) + " may mean bits or bytes per second. State"
+                    + " its unit, as in --unit " + name + "=MB/s or --unit " + name + "=Mbit/s.");
+        }
         Matcher powerCliSize = POWER_CLI_SIZE.matcher(headerText);
         if (hostUnit.kind() == Unit.Kind.SIZE && powerCliSize.matches()) {
             columnUnit = columnUnit.orElse(requireNonNull(Unit.findUnit(powerCliSize.group(1) + "iB")));

@@ -14,10 +14,16 @@ import java.util.stream.IntStream;
  *
  * @param numericFields the indexes of the fields that a workbook stores as numbers
  * @param formulas the formula of each field that has one, by index
+ * @param formatUnits the word that the number format of a field displays beside it, by index
  */
-record Row(int number, List<String> fields, BitSet numericFields, Map<Integer, String> formulas) {
+record Row(
+        int number,
+        List<String> fields,
+        BitSet numericFields,
+        Map<Integer, String> formulas,
+        Map<Integer, String> formatUnits) {
     Row(int number, List<String> fields) {
-        this(number, fields, new BitSet(0), Map.of());
+        this(number, fields, new BitSet(0), Map.of(), Map.of());
     }
 
     String getField(int index) {
@@ -30,7 +36,7 @@ record Row(int number, List<String> fields, BitSet numericFields, Map<Integer, S
             newFields.add("");
         }
         newFields.set(index, text);
-        return new Row(number, newFields, numericFields, formulas);
+        return new Row(number, newFields, numericFields, formulas, formatUnits);
     }
 
     Cell getCell(int index, String column) {

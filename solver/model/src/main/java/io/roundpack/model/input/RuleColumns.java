@@ -151,10 +151,17 @@ final class RuleColumns {
         return findKind(header).equals(Optional.of(Kind.CLUSTER));
     }
 
+    /** Returns whether a column with this header may state a rule or a count. */
+    static boolean isRuleHeader(String header) {
+        return findKind(header).isPresent();
+    }
+
     /** Returns the unused columns that are not ignored and whose normalized header matches {@code headerPattern}. */
     static List<List<Cell>> listCheckedColumns(Table table, Pattern headerPattern, ReadOptions options) {
-        return table.listUnusedColumns(
+        List<List<Cell>> columns = table.listUnusedColumns(
                 header -> headerPattern.matcher(normalizeText(header)).matches() && !isIgnored(header, options));
+        columns.forEach(table::checkCalculated);
+        return columns;
     }
 
     static boolean isIgnored(String header, ReadOptions options) {
@@ -171,8 +178,14 @@ final class RuleColumns {
             if (LabelChecker.isEmpty(cell.text(), options)) {
                 continue;
             }
+            if (kind.get() == Kind.CLUSTER || kind.get() == Kind.POLICY
+                    ? cell.text().equals(Cell.UNCALCULATED)
+                    : LabelChecker.isFailure(cell.text())
+                            || (kind.get() == Kind.PIN && LabelChecker.isUnknown(cell.text()))) {
+                return Optional.ofNullable(LabelChecker.createUnknownError(cell).getMessage());
+            }
             Cell firstCell = firstCellByCluster.computeIfAbsent(clusters.get(index), key -> cell);
-            if (affectsResult(kind.get(), cell.text(), firstCell.text())) {
+            if (affectsResult(kind.get(), cell, firstCell.text())) {
                 return Optional.of(describeColumn(kind.get().problem, kind.get().remedy, cell, firstCell));
             }
         }
@@ -221,10 +234,15 @@ final class RuleColumns {
         return Optional.empty();
     }
 
-    private static boolean affectsResult(Kind kind, String text, String firstTextOfCluster) {
+    private static boolean affectsResult(Kind kind, Cell cell, String firstTextOfCluster) {
+        String text = cell.text();
         return switch (kind) {
             case PIN, GROUP -> Flags.isTrue(text) || !(Flags.isFalse(text) || LabelChecker.isPlaceholder(text));
-            case MOBILITY -> Flags.isFalse(text);
+            // A header such as Migration may also be about a project.
+            case MOBILITY ->
+                normalizeText(cell.column()).matches(RuleTags.MOBILITY + "|.*allowed")
+                        ? !Flags.isTrue(text)
+                        : Flags.isFalse(text.replaceFirst("(?s)[\\s,;:(].*", "")) || RuleTags.isProhibition(text);
             case CLUSTER, POLICY -> !text.equals(firstTextOfCluster);
             case COUNT -> Character.isDigit(text.charAt(0)) && !text.matches("1([.,]0{1,2})?");
         };

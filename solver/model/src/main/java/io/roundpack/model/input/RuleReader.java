@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,7 +58,14 @@ final class RuleReader {
                 .orElse(Collections.nCopies(names.size(), RvTools.Rules.NONE));
         List<Boolean> flagPins = readPins(ColumnHeaders.PINNED);
         List<Boolean> hostPins = readPins(ColumnHeaders.PINNED_HOST);
-        ImplicitRules implicitRules = new ImplicitRules(table, names, hosts, options, errors);
+        ImplicitRules implicitRules = new ImplicitRules(
+                table,
+                names,
+                hosts,
+                createTagGroups(affinityGroups, Lists.transform(clusterRules, RvTools.Rules::affinity)),
+                createTagGroups(antiAffinityGroups, Lists.transform(clusterRules, RvTools.Rules::antiAffinity)),
+                options,
+                errors);
         List<RowRules> rules = new ArrayList<>();
         for (int index = 0; index < names.size(); index++) {
             List<String> affinity = joinGroups(
@@ -79,6 +87,10 @@ final class RuleReader {
                     flagPins.get(index) || hostPins.get(index) || implicitRules.isPinned(index)));
         }
         return rules;
+    }
+
+    private TagGroups createTagGroups(List<List<String>> columnGroups, List<List<String>> clusterRules) {
+        return new TagGroups(Iterables.concat(Iterables.concat(columnGroups, clusterRules)), errors);
     }
 
     private static List<String> joinGroups(List<String> groups, List<String> moreGroups) {

@@ -1,5 +1,7 @@
 package io.roundpack.model.input;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -27,18 +29,36 @@ final class RuleTags {
         UNCLEAR
     }
 
-    record Tag(Kind kind, String text, String argument) {}
+    /**
+     * A tag that is a rule.
+     *
+     * @param suffix the words after a group's name that may be further tags, or the rest of that name
+     */
+    record Tag(Kind kind, String text, String argument, String suffix) {
+        Tag(Kind kind, String text, String argument) {
+            this(kind, text, argument, "");
+        }
+    }
 
     private static final Pattern ASSIGNMENT = Pattern.compile("[\"']?\\s*[=:]\\s*[\"']?");
-    private static final Splitter TAG_SPLITTER = Splitter.on(
-                    CharMatcher.anyOf(",;|{}[]\"'").or(CharMatcher.whitespace()))
+    private static final Splitter SEGMENT_SPLITTER = Splitter.on(
+                    LabelReader.LIST_SEPARATORS.or(CharMatcher.anyOf("{}[]\"'")))
             .omitEmptyStrings();
+    private static final Splitter WORD_SPLITTER =
+            Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
     /** The prefix plb_ is ProxLB's. A bare affinity=ssd may name a kind of host, so it is no group. */
     private static final Pattern GROUP = Pattern.compile(
             "(?i)(?:(?<anti>.*anti[-_]?affinity(?:[-_]?group)?|plb_exclude)|plb_affinity|plb_include|affinity[-_]?group)[-_=/](?<name>.+)");
 
-    private static final Pattern PIN = Pattern.compile("(?i)plb_pin_(.+)|plb_ignore.*|pinned(?:=true)?");
+    private static final Pattern PIN = Pattern.compile("(?i)plb_pin_(.+)|plb_ignore.*");
+    private static final Pattern PIN_KEY = Pattern.compile("(is)?pinned(to)?(host|node)?");
+    /** These keys may also be about a project, such as a move to another site. */
+    private static final Pattern MIGRATION_KEY =
+            Pattern.compile("(live)?(move|migrate|migration|vmotion)(allowed|enabled)?");
+
+    private static final Pattern PROHIBITION =
+            Pattern.compile("(?i)never|off|disabled|forbidden|denied|blocked|not.?(allowed|possible)");
     private static final Pattern POLICY =
             Pattern.compile("(?i)soft|hard|required|preferred|strict|enabled?|on|host|zone|group");
     private static final Pattern RULE_PHRASE = Pattern.compile(
@@ -55,6 +75,10 @@ final class RuleTags {
         return hasKeyword(text) && RULE_PHRASE.matcher(text).find();
     }
 
+    static boolean isProhibition(String text) {
+        return PROHIBITION.matcher(text).matches();
+    }
+
     /** Returns the tags of {@code text} that are rules. */
     static List<Tag> parseTags(String text) {
         if (!hasKeyword(text)) {
@@ -62,21 +86,10 @@ final class RuleTags {
         }
         List<Tag> tags = new ArrayList<>();
         List<String> otherWords = new ArrayList<>();
-        for (String tag : TAG_SPLITTER.split(ASSIGNMENT.matcher(text).replaceAll("="))) {
-            List<String> parts = Splitter.on('=').limit(2).splitToList(tag);
-            String key = RuleColumns.normalizeText(parts.get(0));
-            String value = parts.size() == 1 ? "true" : parts.get(1);
-            Matcher group = GROUP.matcher(tag);
-            Matcher pin = PIN.matcher(tag);
-            if (key.matches(MOBILITY) ? Flags.isFalse(value) : key.matches(PROTECTION) && !Flags.isFalse(value)) {
-                tags.add(new Tag(Kind.PIN, tag, ""));
-            } else if (pin.matches()) {
-                tags.add(new Tag(Kind.PIN, tag, pin.group(1) == null ? "" : pin.group(1)));
-            } else if (group.matches() && isGroupName(group.group("name"))) {
-                tags.add(new Tag(
-                        group.group("anti") == null ? Kind.AFFINITY : Kind.ANTI_AFFINITY, tag, group.group("name")));
-            } else if (!Flags.isFalse(value)) {
-                otherWords.add(tag);
+        for (String segment : SEGMENT_SPLITTER.split(ASSIGNMENT.matcher(text).replaceAll("="))) {
+            List<String> words = WORD_SPLITTER.splitToList(segment);
+            for (int index = 0; index < words.size(); index++) {
+                parseTag(words.get(index), words.subList(index + 1, words.size()), tags, otherWords);
             }
         }
         if (mentionsRule(String.join(" ", otherWords))) {
@@ -89,6 +102,40 @@ final class RuleTags {
                     ""));
         }
         return tags;
+    }
+
+    /** Adds {@code tag} to {@code tags} if it is a rule, and else to {@code otherWords} unless it is set to false. */
+    private static void parseTag(String tag, List<String> nextWords, List<Tag> tags, List<String> otherWords) {
+        List<String> parts = Splitter.on('=').limit(2).splitToList(tag);
+        String key = RuleColumns.normalizeText(parts.get(0));
+        String value = parts.size() == 1 ? "true" : parts.get(1);
+        boolean isFalse = Flags.isFalse(value);
+        Matcher group = GROUP.matcher(tag);
+        Matcher pin = PIN.matcher(tag);
+        if (key.matches(MOBILITY) ? isFalse : key.matches(PROTECTION) && !isFalse) {
+            tags.add(new Tag(Kind.PIN, tag, ""));
+        } else if (pin.matches()) {
+            tags.add(new Tag(Kind.PIN, tag, pin.group(1) == null ? "" : pin.group(1)));
+        } else if (PIN_KEY.matcher(key).matches() && !isFalse && !value.isEmpty()) {
+            tags.add(new Tag(Kind.PIN, tag, Flags.isTrue(value) ? "" : value));
+        } else if (group.matches() && isGroupName(group.group("name"))) {
+            tags.add(new Tag(
+                    group.group("anti") == null ? Kind.AFFINITY : Kind.ANTI_AFFINITY,
+                    tag,
+                    group.group("name"),
+                    // A tag of Proxmox has no spaces.
+                    key.startsWith("plb")
+                            ? ""
+                            : nextWords.stream()
+                                    .takeWhile(word -> !word.contains("=") && !hasKeyword(word))
+                                    .collect(joining(" "))));
+        } else if ((key.matches(MOBILITY) && !Flags.isTrue(value))
+                || (MIGRATION_KEY.matcher(key).matches() && (isFalse || isProhibition(value)))
+                || (key.startsWith("pinned") && !isFalse)) {
+            tags.add(new Tag(Kind.UNCLEAR, tag, ""));
+        } else if (!isFalse) {
+            otherWords.add(tag);
+        }
     }
 
     private static boolean isGroupName(String text) {

@@ -3,11 +3,15 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.input.RowRoles.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +19,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** What --rvtools knows about the vInfo sheet. */
 final class RvTools {
@@ -129,16 +134,50 @@ final class RvTools {
         }
         Map<Integer, Cell> kindsByRow = new HashMap<>();
         table.readColumn(RULE_KINDS_HEADER, RULE_KINDS_HEADER).forEach(cell -> kindsByRow.put(cell.row(), cell));
+        List<Cell> nameCells = table.readColumn(RULE_NAMES_HEADER, RULE_NAMES_HEADER);
+        Set<String> doubtfulNames = findDoubtfulNames(nameCells, kindsByRow);
         List<Rules> rules = errors.parseCells(
-                table.readColumn(RULE_NAMES_HEADER, RULE_NAMES_HEADER),
-                names -> parseRules(kindsByRow.getOrDefault(names.row(), names), names, options),
+                nameCells,
+                names -> parseRules(kindsByRow.getOrDefault(names.row(), names), names, doubtfulNames, options),
                 Rules.NONE);
         return Optional.of(mergeAffinityRules(rules, clusters));
     }
 
-    private static Rules parseRules(Cell kindsCell, Cell namesCell, ReadOptions options) {
+    /**
+     * A cell with more names than kinds may hold one name with a comma. Returns the parts that would join different cells,
+     * although no cell with a kind for each name shows that they are rules.
+     */
+    private static Set<String> findDoubtfulNames(List<Cell> nameCells, Map<Integer, Cell> kindsByRow) {
+        SetMultimap<String, String> textsByName = HashMultimap.create();
+        Set<String> certainNames = new HashSet<>();
+        for (Cell cell : nameCells) {
+            List<String> names = LabelReader.LIST_SPLITTER.splitToList(cell.text());
+            names.forEach(name -> textsByName.put(name, cell.text()));
+            if (names.size()
+                    == Iterables.size(LabelReader.LIST_SPLITTER.split(
+                            kindsByRow.getOrDefault(cell.row(), cell).text()))) {
+                certainNames.addAll(names);
+            }
+        }
+        return textsByName.keySet().stream()
+                .filter(name -> textsByName.get(name).size() > 1 && !certainNames.contains(name))
+                .collect(Collectors.toSet());
+    }
+
+    private static Rules parseRules(Cell kindsCell, Cell namesCell, Set<String> doubtfulNames, ReadOptions options) {
         List<String> kinds = LabelReader.LIST_SPLITTER.splitToList(kindsCell.text());
-        List<String> names = LabelReader.splitNames(namesCell);
+        List<String> names = options.literalValues().contains(namesCell.text())
+                ? List.of(namesCell.text())
+                : LabelReader.splitNames(namesCell);
+        if (LabelChecker.isFailure(namesCell.text()) && !LabelChecker.isEmpty(namesCell.text(), options)) {
+            throw LabelChecker.createUnknownError(namesCell);
+        }
+        if (names.stream().anyMatch(doubtfulNames::contains) && names.size() > 1) {
+            throw namesCell.createError(
+                    "is ambiguous: it may be one rule's name, or list several.",
+                    " Pass --literal-value=" + quoteText(namesCell.text()) + " if it is one name, or else give each"
+                            + " name its kind in " + quoteText(RULE_KINDS_HEADER) + ".");
+        }
         if (kinds.size() != names.size()
                 && (names.isEmpty() || Set.copyOf(kinds).size() != 1)) {
             throw namesCell.createError(

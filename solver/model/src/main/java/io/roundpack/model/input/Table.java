@@ -20,26 +20,34 @@ final class Table {
     private final List<Row> rows = new ArrayList<>();
     private final BitSet usedColumns = new BitSet();
     private final BitSet filteredColumns = new BitSet();
+    private final Row originalHeader;
+    private final List<Row> originalRows;
+    private final InputErrors errors;
     private int excludedRowCount;
 
     /** Reads the rows below the header of {@code match}. Those of another width go to {@code errors}, and a repeated header, as in concatenated exports, is skipped. */
     Table(HeaderMatch match, InputErrors errors) {
+        this.errors = errors;
         header = match.header();
+        originalHeader = header;
         delimiter = match.source().getDelimiter();
         match.source().visitRows(row -> {
-            if (row.number() > header.number()
-                    && !row.fields().equals(header.fields())
-                    && checkFieldCount(row, errors)) {
+            if (row.number() > header.number() && !row.fields().equals(header.fields()) && checkFieldCount(row)) {
                 rows.add(row);
                 SizeLimits.checkRowCount(row.number(), rows.size());
             }
             return true;
         });
+        header = UnnamedColumns.nameColumns(header, rows);
+        originalRows = List.copyOf(rows);
     }
 
     private Table(Table table) {
         header = table.header;
         delimiter = table.delimiter;
+        originalHeader = table.originalHeader;
+        originalRows = table.originalRows;
+        errors = table.errors;
     }
 
     /** Returns a table of the rows whose number passes {@code condition}, in which no column has been read. */
@@ -61,7 +69,7 @@ final class Table {
     }
 
     /** A CSV row of another width is truncated or has shifted values, so no field of it can be trusted. */
-    private boolean checkFieldCount(Row row, InputErrors errors) {
+    private boolean checkFieldCount(Row row) {
         List<String> headers = header.fields();
         List<String> fields = row.fields();
         int namedCount = headers.size();
@@ -85,6 +93,25 @@ final class Table {
                                         + " is missing, or the file is truncated."
                                 : "A value that contains the delimiter must be quoted.")));
         return false;
+    }
+
+    /** Refuses the formulas without a value among {@code cells}, which a rule or a role is read from. */
+    void checkCalculated(List<Cell> cells) {
+        for (Cell cell : cells) {
+            if (cell.text().equals(Cell.UNCALCULATED)) {
+                errors.addError(cell.createError("has no value."));
+            }
+        }
+    }
+
+    /** Returns the header as the file has it. */
+    Row getOriginalHeader() {
+        return originalHeader;
+    }
+
+    /** Returns the rows as the file has them, including those that were removed. */
+    List<Row> getOriginalRows() {
+        return originalRows;
     }
 
     char getDelimiter() {

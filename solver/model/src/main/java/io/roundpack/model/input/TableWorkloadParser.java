@@ -113,6 +113,18 @@ final class TableWorkloadParser {
                 errors);
         unplannedRows.checkUnusedColumns(table, fleet, closedHosts);
         unplannedRows.checkHostColumns(table);
+        UnnamedColumns.checkColumns(
+                table,
+                Stream.of(
+                                ColumnHeaders.AFFINITY_GROUP,
+                                ColumnHeaders.ANTI_AFFINITY_GROUP,
+                                ColumnHeaders.PINNED,
+                                ColumnHeaders.PINNED_HOST)
+                        .map(headers::getHeader)
+                        .toList(),
+                reading,
+                errors);
+        SurplusFields.checkRows(table, headers.listRequiredHeaders(), errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns, nameCells, rules);
         if (!errors.isEmpty()) {
             // Alone, such a row refuses only its cluster.
@@ -157,15 +169,14 @@ final class TableWorkloadParser {
                 List.of(),
                 List.of(),
                 roles.listUnmatchedFilters(),
-                options.spareHosts() > 0);
+                options.spareHosts() > 0,
+                List.of());
         return new FleetBuilder(columns, fleet, roles, unplannedVms)
                 .buildWorkloads(
                         source,
                         vmsByCluster,
-                        Stream.concat(
-                                unplannedRows.listNamedHosts().stream(),
-                                hosts.entries().stream()
-                                        .map(entry -> entry.host().name())));
+                        Stream.concat(unplannedRows.listNamedHosts().stream(), hosts.allNames().stream()),
+                        hosts.records());
     }
 
     /** Returns those of {@code values}, one for each of {@code names}, whose row is running. */

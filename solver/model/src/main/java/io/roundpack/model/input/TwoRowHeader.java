@@ -57,6 +57,9 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
         if (lowerText.isEmpty() || (isSymbol(lowerText) && !lower.isComplete())) {
             return upperText;
         }
+        if (!isRepeated(index) && completesRule(index, heading)) {
+            return heading + " " + lowerText;
+        }
         // Above a complete header, the upper row may be a title.
         if (lower.isComplete() || isRepeated(index)) {
             return lowerText;
@@ -75,10 +78,34 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
         return (upper.isComplete() || isKnown(upperText)) && !spansColumns ? upperText : lowerText;
     }
 
+    /** Returns whether a heading gives the lower text of a column the meaning of a rule that it lacks alone. */
+    private boolean completesRule(int index, String heading) {
+        String lowerText = getLowerText(index);
+        String joined = heading + " " + lowerText;
+        if (heading.isEmpty() || isRequired(lowerText) || isUnit(lowerText) || isSymbol(lowerText)) {
+            return false;
+        }
+        if (ColumnHeaders.isSpecialColumn(joined)) {
+            return true;
+        }
+        // A title spans several columns, or starts in the first. Below a known header, the lower text is a remark.
+        return !getUpperText(index).isEmpty()
+                && (index > 0 || !RuleColumns.isRuleHeader(heading))
+                && (lower.isComplete() || !isKnown(heading))
+                && !ColumnHeaders.isSpecialColumn(lowerText)
+                && !ImplicitRules.isRuleHeader(lowerText)
+                && (ImplicitRules.isRuleHeader(joined)
+                        || (RuleColumns.isRuleHeader(joined) && !RuleColumns.isRuleHeader(lowerText))
+                        || (HostStates.isStateHeader(joined) && !HostStates.isStateHeader(lowerText)));
+    }
+
     private boolean isKnown(String header) {
+        return ColumnHeaders.isSpecialColumn(header) || isRequired(header);
+    }
+
+    private boolean isRequired(String header) {
         String name = Header.parseHeader(header).name();
-        return ColumnHeaders.isSpecialColumn(header)
-                || requiredColumns.stream().anyMatch(names -> containsName(names, header) || containsName(names, name));
+        return requiredColumns.stream().anyMatch(names -> containsName(names, header) || containsName(names, name));
     }
 
     private boolean isRepeated(int index) {

@@ -28,7 +28,9 @@ final class VbpParser {
     private static final Pattern WRAPPER = Pattern.compile("\\s*(#INSTANCE_BEGIN#)?\\s*(\\$?INSTANCE\\s*\\{)?");
     private static final Pattern TOKEN = Pattern.compile("[^\\s}]+|}");
     private static final Pattern SETTING = Pattern.compile("(?<![A-Z])([A-Z]++)\\s*+\\{\\s*+([^{}]*+)}");
-    private static final Pattern TRAILING_NUMBERS = Pattern.compile("\\A\\s*+\\d.*|(?m)^\\h*+\\d[\\d\\h]*+$");
+    /** A number after the last item, or a line that starts with several integers, or with one that no word follows. */
+    private static final Pattern TRAILING_NUMBERS =
+            Pattern.compile("\\A\\s*+\\d.*|(?m)^\\h*+\\d++(\\h++\\d++(?![-/:.]\\d)|\\h*+([#;%(}]|//|$)).*+");
 
     /** These settings select VPSolver's algorithm, and do not change the optimum. */
     private static final Set<String> IGNORED_SETTINGS = Set.of("METHOD", "RELAX", "CTYPE");

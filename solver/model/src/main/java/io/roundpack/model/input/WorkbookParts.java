@@ -2,18 +2,21 @@ package io.roundpack.model.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.roundpack.model.input.XlsxCells.SavedValues;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -33,6 +36,15 @@ final class WorkbookParts {
     private static final String TRANSITIONAL_RELATIONSHIPS =
             "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
     private static final Pattern ISO_DATE_TYPE = Pattern.compile("\\st=[\"']d[\"'](?=[^<>]*>)");
+
+    private static final Pattern PHONETIC_RUN = Pattern.compile("(?s)<((?:\\w+:)?rPh)\\b[^<>]*(?<!/)>.{0,2000}?</\\1>");
+
+    /**
+     * What the XML of a sheet says beside its cells.
+     *
+     * @param hasPhoneticRuns whether an inline string has a reading aid, which the library appends to the text
+     */
+    record SheetSettings(List<CellRangeAddress> mergedRanges, SavedValues savedValues, boolean hasPhoneticRuns) {}
 
     /** Bounds the memory of a conversion. A sheet's XML is several times as long as its text. */
     private static final int MAX_PART_BYTES = 4 * SizeLimits.MAX_FILE_BYTES;
@@ -55,7 +67,7 @@ final class WorkbookParts {
                 .toList();
     }
 
-    /** Returns a copy without the two forms that the library rejects: Strict Open XML, and dates in ISO 8601. */
+    /** Returns a copy without the forms that the library rejects or misreads: Strict Open XML, dates in ISO 8601 and phonetic runs. */
     WorkbookParts convertToTransitional() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (ZipOutputStream copy = new ZipOutputStream(bytes)) {
@@ -65,7 +77,10 @@ final class WorkbookParts {
                 String text = new String(archive.getInputStream(entry).readNBytes(MAX_PART_BYTES), ISO_8859_1);
                 copy.putNextEntry(new ZipEntry(entry.getName()));
                 copy.write(ISO_DATE_TYPE
-                        .matcher(text.replace(STRICT_RELATIONSHIPS, TRANSITIONAL_RELATIONSHIPS))
+                        .matcher(PHONETIC_RUN
+                                .matcher(text)
+                                .replaceAll("")
+                                .replace(STRICT_RELATIONSHIPS, TRANSITIONAL_RELATIONSHIPS))
                         .replaceAll(" t=\"str\"")
                         .getBytes(ISO_8859_1));
             }
@@ -74,42 +89,54 @@ final class WorkbookParts {
     }
 
     /** A library that cannot evaluate formulas asks for a calculation on load, and writes no calculation chain. */
-    SavedValues classifySavedValues() throws IOException, XMLStreamException {
-        if (listElements("xl/workbook.xml", "calcPr").stream()
-                .noneMatch(element -> Flags.isTrue(element.getOrDefault("fullCalcOnLoad", "")))) {
+    private SavedValues classifySavedValues(List<Map<String, String>> sheetElements)
+            throws IOException, XMLStreamException {
+        if (Stream.concat(listElements("xl/workbook.xml", Set.of("calcPr")).values().stream(), sheetElements.stream())
+                .noneMatch(element -> Flags.isTrue(element.getOrDefault("fullCalcOnLoad", ""))
+                        || Flags.isFalse(element.getOrDefault("calcCompleted", "")))) {
             return SavedValues.CALCULATED;
         }
         return archive.getEntry("xl/calcChain.xml") == null ? SavedValues.SUPPLIED : SavedValues.STALE;
     }
 
-    List<CellRangeAddress> listMergedRanges(Sheet sheet) throws IOException, XMLStreamException {
-        String target = listElements("xl/_rels/workbook.xml.rels", "Relationship").stream()
+    /** Returns how far the saved values can be trusted in a sheet without settings of its own. */
+    SavedValues classifySavedValues() throws IOException, XMLStreamException {
+        return classifySavedValues(List.of());
+    }
+
+    SheetSettings readSettings(Sheet sheet) throws IOException, XMLStreamException {
+        String target = listElements("xl/_rels/workbook.xml.rels", Set.of("Relationship")).values().stream()
                 .filter(element -> sheet.getId().equals(element.get("Id")))
                 .map(element -> element.getOrDefault("Target", ""))
                 .findFirst()
                 .orElseThrow();
-        return listElements(URI.create("/xl/").resolve(target).getPath().substring(1), "mergeCell").stream()
-                .map(element -> CellRangeAddress.valueOf(element.get("ref")))
-                .toList();
+        ListMultimap<String, Map<String, String>> elements = listElements(
+                URI.create("/xl/").resolve(target).getPath().substring(1), Set.of("mergeCell", "sheetCalcPr", "rPh"));
+        return new SheetSettings(
+                elements.get("mergeCell").stream()
+                        .map(element -> CellRangeAddress.valueOf(element.get("ref")))
+                        .toList(),
+                classifySavedValues(elements.get("sheetCalcPr")),
+                elements.containsKey("rPh"));
     }
 
-    /** Returns the attributes of each element {@code name} in the archive entry {@code part}. */
-    private List<Map<String, String>> listElements(String part, String name) throws IOException, XMLStreamException {
+    /** Returns by name the attributes of each element with one of {@code names} in the archive entry {@code part}. */
+    private ListMultimap<String, Map<String, String>> listElements(String part, Set<String> names)
+            throws IOException, XMLStreamException {
         XMLInputFactory factory = XMLInputFactory.newFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        List<Map<String, String>> elements = new ArrayList<>();
+        ListMultimap<String, Map<String, String>> elements = ArrayListMultimap.create();
         if (archive.getEntry(part) == null) {
             throw new IOException("the part " + part + " is missing");
         }
         try (InputStream stream = archive.getInputStream(archive.getEntry(part))) {
             for (XMLStreamReader reader = factory.createXMLStreamReader(stream); reader.hasNext(); ) {
-                if (reader.next() == XMLStreamReader.START_ELEMENT
-                        && reader.getLocalName().equals(name)) {
+                if (reader.next() == XMLStreamReader.START_ELEMENT && names.contains(reader.getLocalName())) {
                     Map<String, String> attributes = new HashMap<>();
                     for (int index = 0; index < reader.getAttributeCount(); index++) {
                         attributes.put(reader.getAttributeLocalName(index), reader.getAttributeValue(index));
                     }
-                    elements.add(attributes);
+                    elements.put(reader.getLocalName(), attributes);
                 }
             }
         }

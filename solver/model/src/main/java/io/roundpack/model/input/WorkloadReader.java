@@ -42,12 +42,15 @@ public final class WorkloadReader {
                     + SizeLimits.MAX_VM_COUNT + ".");
         }
         InputFile file = InputFile.readFile(path, options.reading().encoding());
-        HostsFile hosts = HostsFile.readFile(options, completed -> TableWorkloadParser.findHeaderRow(file, completed));
-        return InputFile.prefixErrors(
-                path,
-                () -> file.isVbp()
-                        ? List.of(VbpParser.parseWorkload(file.decodeText(), file.computeSha256(), options))
-                        : TableWorkloadParser.parseWorkloads(file, hosts, options));
+        HostsFile hosts = HostsFile.readFile(options, file);
+        return InputFile.prefixErrors(path, () -> {
+            if (file.isVbp()) {
+                return List.of(VbpParser.parseWorkload(file.decodeText(), file.computeSha256(), options));
+            }
+            List<Workload> workloads = TableWorkloadParser.parseWorkloads(file, hosts, options);
+            hosts.checkPlainCapacities(workloads);
+            return workloads;
+        });
     }
 
     /**
@@ -78,7 +81,7 @@ public final class WorkloadReader {
         byte[] table = text.toString().getBytes(UTF_8);
         InputFile file = new InputFile(Path.of("warm-up.csv"), table, null);
         InputOptions options = InputOptions.forHost(Map.of("cpu", "64", "memory", "64"));
-        return TableWorkloadParser.parseWorkloads(file, new HostsFile(List.of(), options, List.of()), options)
+        return TableWorkloadParser.parseWorkloads(file, HostsFile.readFile(options, file), options)
                 .get(0);
     }
 
@@ -97,6 +100,8 @@ public final class WorkloadReader {
                         && other.getVms().equals(workload.getVms())
                         && other.getInventory().equals(workload.getInventory())
                         && other.getUnplannedVms().equals(workload.getUnplannedVms())
-                        && other.getSource().skippedClusters().equals(source.skippedClusters()));
+                        && other.getSource().skippedClusters().equals(source.skippedClusters())
+                        && (source.hostRecords().isEmpty()
+                                || other.getSource().hostRecords().equals(source.hostRecords())));
     }
 }

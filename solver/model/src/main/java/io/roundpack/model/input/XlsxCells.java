@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import io.roundpack.model.Resource;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -11,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ final class XlsxCells {
     /** A spreadsheet shows 15 digits, and stores 4.1 as 4.0999999999999996. */
     private static final MathContext DISPLAY_PRECISION = new MathContext(15);
 
+    private static final Pattern DEFAULT_VALUE = Pattern.compile("\\s*(-?0+(\\.0*)?([eE][+-]?\\d+)?)?\\s*");
+
     /** Bounds the length of a number's plain notation. */
     private static final int MAX_EXPONENT = 400;
 
@@ -49,7 +53,14 @@ final class XlsxCells {
     private static final Pattern FORMAT_LITERAL = Pattern.compile("\"[^\"]*\"|\\[[^]]*]|[\\\\_*].|(?<=s)\\.0+");
     private static final Pattern DATE_FORMAT = Pattern.compile("(?i)(?=.*[dmyhs])[^0#?]*");
 
+    /** A comma after the last digit displays thousands, so the unit of such a format is not that of the value. */
+    private static final Pattern SCALING_COMMA = Pattern.compile(",(?![0#?])");
+
+    private static final Pattern DISPLAYED_TEXT = Pattern.compile("\"[^\"]*\"|(?:\\\\.){1,40}");
+    private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}/]*");
+
     private final SavedValues savedValues;
+    private final Map<String, String> unitsByFormat = new HashMap<>();
     private final Map<Integer, Format> formatsById = new HashMap<>();
 
     XlsxCells(SavedValues savedValues) {
@@ -60,6 +71,7 @@ final class XlsxCells {
         List<String> fields = new ArrayList<>(row.getCellCount());
         BitSet numericFields = new BitSet();
         Map<Integer, String> formulas = new HashMap<>();
+        Map<Integer, String> formatUnits = new HashMap<>();
         for (org.dhatim.fastexcel.reader.Cell cell : row) {
             if (cell == null) {
                 fields.add("");
@@ -79,6 +91,11 @@ final class XlsxCells {
                 fields.add((date.toLocalTime().equals(LocalTime.MIDNIGHT) ? date.toLocalDate() : date).toString());
             } else {
                 numericFields.set(fields.size());
+                String unit = unitsByFormat.computeIfAbsent(
+                        Strings.nullToEmpty(cell.getDataFormatString()), XlsxCells::findFormatUnit);
+                if (!unit.isEmpty()) {
+                    formatUnits.put(fields.size(), unit);
+                }
                 BigDecimal rounded = number.round(DISPLAY_PRECISION);
                 fields.add(
                         classifyFormat(cell) == Format.PERCENTAGE
@@ -86,16 +103,36 @@ final class XlsxCells {
                                 : Resource.formatNumber(rounded));
             }
         }
-        return new Row(rowNumber, fields, numericFields, formulas);
+        // A spreadsheet stores formatted empty cells, up to its last column.
+        int fieldCount = fields.size();
+        while (fieldCount > 0 && fields.get(fieldCount - 1).isEmpty()) {
+            fieldCount--;
+        }
+        return new Row(rowNumber, List.copyOf(fields.subList(0, fieldCount)), numericFields, formulas, formatUnits);
     }
 
     private boolean isCalculated(@Nullable String savedValue) {
         return savedValue != null
                 && switch (savedValues) {
                     case CALCULATED -> true;
-                    case SUPPLIED -> !savedValue.isEmpty() && !savedValue.equals("0");
+                    case SUPPLIED -> !DEFAULT_VALUE.matcher(savedValue).matches();
                     case STALE -> false;
                 };
+    }
+
+    /** Returns the one word that a number format displays beside the unscaled value, or an empty text. */
+    private static String findFormatUnit(String code) {
+        List<String> words = DISPLAYED_TEXT
+                .matcher(code)
+                .results()
+                .flatMap(text -> WORD.matcher(text.group().replace("\\", "")).results())
+                .map(MatchResult::group)
+                .distinct()
+                .toList();
+        boolean isScaled = SCALING_COMMA
+                .matcher(FORMAT_LITERAL.matcher(code).replaceAll(""))
+                .find();
+        return words.size() == 1 && !isScaled ? words.get(0) : "";
     }
 
     private static String unescapeText(String text) {

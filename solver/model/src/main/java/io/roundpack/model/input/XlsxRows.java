@@ -75,8 +75,14 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
         if (!best.isComplete()) {
             return best;
         }
-        XlsxRows source = (XlsxRows) best.source();
-        MergedCells mergedCells = new MergedCells(parts.listMergedRanges(source.sheet));
+        Sheet bestSheet = ((XlsxRows) best.source()).sheet;
+        WorkbookParts.SheetSettings settings = parts.readSettings(bestSheet);
+        XlsxRows source = new XlsxRows(
+                settings.hasPhoneticRuns()
+                        ? parts.convertToTransitional().listSheets().get(sheets.indexOf(bestSheet))
+                        : bestSheet,
+                new XlsxCells(settings.savedValues()));
+        MergedCells mergedCells = new MergedCells(settings.mergedRanges());
         List<Row> rows = new ArrayList<>();
         source.visitRows(row -> rows.add(mergedCells.fillRow(row)));
         return HeaderMatch.findHeader(new SheetRows(rows), requiredColumns).orElseThrow();

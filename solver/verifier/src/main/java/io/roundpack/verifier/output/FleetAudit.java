@@ -40,14 +40,10 @@ public final class FleetAudit {
         Set<String> hostNames = new HashSet<>();
         for (int cluster = 0; cluster < plans.size(); cluster++) {
             String name = index.clusterNames().get(cluster);
+            InputSource source = plans.get(cluster).getWorkload().getSource();
             checkCondition(
-                    plans.get(cluster)
-                            .getWorkload()
-                            .getSource()
-                            .equals(firstSource.withCluster(
-                                    name,
-                                    clusterCount,
-                                    plans.get(cluster).getWorkload().getSource().reservedHostNames())),
+                    source.equals(firstSource.withCluster(
+                            name, clusterCount, source.reservedHostNames(), source.hostRecords())),
                     "the run of cluster %s is not one of %d clusters of one input",
                     quoteText(name),
                     clusterCount);

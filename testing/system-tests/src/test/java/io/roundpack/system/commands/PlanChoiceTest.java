@@ -231,11 +231,11 @@ class PlanChoiceTest extends CommandTestBase {
         assertThat(readRows("next-hosts.csv"))
                 .containsExactly(
                         "name,state,cluster,memory,plan_action",
-                        "e1,on,east,,keep",
+                        "e1,on,east,512GiB,keep",
                         "'-e2,off,east,256GiB,power_off",
                         "e3,maintenance,east,,maintenance",
-                        "w1,on,west,,keep",
-                        "w2,on,west,,keep",
+                        "w1,on,west,512GiB,keep",
+                        "w2,on,west,512GiB,keep",
                         "n1,off,north,128GiB,unchanged");
 
         Path nextHosts = output.directory().resolve("next-hosts.csv");

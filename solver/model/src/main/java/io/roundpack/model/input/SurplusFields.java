@@ -1,0 +1,67 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Checks the CSV rows that end in empty fields beyond the last header. A trailing delimiter gives such a row, and so does an
+ * unquoted delimiter in a row whose last value is empty.
+ */
+final class SurplusFields {
+    private SurplusFields() {}
+
+    /** Refuses the rows that may be shifted. No row has an empty value under {@code requiredHeaders}. */
+    static void checkRows(Table table, List<String> requiredHeaders, InputErrors errors) {
+        if (table.getDelimiter() == RowSource.NO_DELIMITER) {
+            return;
+        }
+        Row header = table.getOriginalHeader();
+        List<Row> rows = table.getOriginalRows();
+        int headerWidth = header.fields().size();
+        int namedCount = countFields(header);
+        int requiredCount = requiredHeaders.stream()
+                .flatMap(name -> header.findColumns(name).stream())
+                .mapToInt(index -> index + 1)
+                .max()
+                .orElse(0);
+        int minWidth = rows.stream().mapToInt(row -> row.fields().size()).min().orElse(0);
+        boolean areAllShifted = minWidth > headerWidth
+                && namedCount > Math.max(1, requiredCount)
+                && table.listUnusedHeaders().contains(header.getField(namedCount - 1))
+                && rows.stream().allMatch(row -> continuesValue(header, row, namedCount - 1, table.getDelimiter()));
+        for (Row row : rows) {
+            int filledCount = countFields(row);
+            // A shift moves a value past the last required column. UnnamedColumns checks one that has no header there.
+            if (areAllShifted
+                    || (row.fields().size() > minWidth
+                            && filledCount > requiredCount
+                            && (filledCount <= namedCount || row.fields().size() > headerWidth))) {
+                errors.addError(new RowException(
+                        row.number(),
+                        "too many fields",
+                        quoteText(String.join(String.valueOf(table.getDelimiter()), row.fields())) + " has "
+                                + row.fields().size() + " fields, but the header has " + namedCount
+                                + ". A value that contains the delimiter must be quoted. If none does, give the header"
+                                + " and all rows the same number of delimiters."));
+            }
+        }
+    }
+
+    /** Returns the number of fields up to the last one that is not empty. */
+    private static int countFields(Row row) {
+        return IntStream.range(0, row.fields().size())
+                .filter(index -> !row.getField(index).isEmpty())
+                .reduce(0, (count, index) -> index + 1);
+    }
+
+    /** Returns whether a field may be the rest of the number or the list of groups before it. */
+    private static boolean continuesValue(Row header, Row row, int index, char delimiter) {
+        return RuleColumns.normalizeText(header.getField(index - 1)).matches(".*(affinity|group|tag|label).*")
+                ? !row.getField(index).isEmpty()
+                : delimiter == ','
+                        && NumberParser.isInteger(row.getField(index - 1))
+                        && NumberParser.isInteger(row.getField(index));
+    }
+}

@@ -1,0 +1,71 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import java.text.Normalizer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Gives all tags of one kind that name one group, and the columns that name it, the same group. */
+final class TagGroups {
+    /** A word such as A or 2 is part of a name, and no tag. */
+    private static final Pattern SHORT_WORD = Pattern.compile("(\\S{1,2}|\\d+)( .*)?");
+
+    private record Group(String spelling, String name) {}
+
+    private record Use(Cell cell, String suffix) {}
+
+    private final Set<String> columnGroups = new HashSet<>();
+    private final Map<String, Group> groupsByKey = new HashMap<>();
+    private final Map<String, Use> firstUses = new HashMap<>();
+    private final InputErrors errors;
+
+    /** {@code names} are the groups of this kind that other columns give. */
+    TagGroups(Iterable<String> names, InputErrors errors) {
+        this.errors = errors;
+        for (String name : names) {
+            if (columnGroups.add(name)) {
+                groupsByKey.putIfAbsent(LabelChecker.computeKey(name), new Group(name, name));
+            }
+        }
+    }
+
+    /** Returns the group of {@code tag}, which is in {@code cell}. It has the name of a column's group, or of its first tag. */
+    String findGroup(Cell cell, RuleTags.Tag tag) {
+        checkSuffix(cell, tag);
+        Group group = groupsByKey.computeIfAbsent(
+                LabelChecker.computeKey(columnGroups.contains(tag.text()) ? tag.text() : tag.argument()),
+                key -> new Group(tag.argument(), tag.text()));
+        if (!columnGroups.contains(tag.text())
+                && !Normalizer.normalize(group.spelling, Normalizer.Form.NFC)
+                        .equals(Normalizer.normalize(tag.argument(), Normalizer.Form.NFC))) {
+            errors.addError(cell.createError(
+                    "is ambiguous: another row spells its group differently",
+                    " (" + quoteText(group.spelling) + "). Use one spelling, or names that differ in more than case."));
+        }
+        return group.name;
+    }
+
+    /** A space may end a tag or be part of its name. That matters if other words follow the tag in another row. */
+    private void checkSuffix(Cell cell, RuleTags.Tag tag) {
+        Use use = new Use(cell, tag.suffix());
+        Use firstUse = firstUses.computeIfAbsent(tag.text(), key -> use);
+        if (!firstUse.suffix.equals(use.suffix) && (mayContinueName(firstUse, tag) || mayContinueName(use, tag))) {
+            errors.addError(cell.createError(
+                    "is ambiguous: the name of a group may have a space",
+                    " (after " + quoteText(tag.text()) + ", as in row " + firstUse.cell.row()
+                            + "). Write names without spaces and separate the tags with semicolons, or use a column"
+                            + " affinity_group or anti_affinity_group."));
+        }
+    }
+
+    private static boolean mayContinueName(Use use, RuleTags.Tag tag) {
+        return !use.suffix.isEmpty()
+                && (tag.text().contains("=")
+                        || LabelReader.LIST_SEPARATORS.matchesAnyOf(use.cell.text())
+                        || SHORT_WORD.matcher(use.suffix).matches());
+    }
+}

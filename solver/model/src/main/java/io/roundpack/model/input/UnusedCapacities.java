@@ -1,0 +1,216 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.input.OptionValues.normalizeName;
+
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.input.CapacityPolicy.Capacity;
+import java.math.BigDecimal;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+
+/**
+ * Refuses the unused columns of numbers in a hosts file that may be a capacity. A header that is not recognized counts as
+ * one wherever a capacity is missing.
+ */
+final class UnusedCapacities {
+    /** The resources that a column of both files is without an option. Matches normalized names. */
+    static final Pattern RESOURCE_NAME =
+            Pattern.compile("(max|local|ephemeral)?(disk|storage|iops|net(work)?|bandwidth|v?gpus?|pods|cpu|mem)");
+
+    static final Pattern IDENTIFIER = Pattern.compile("(?i:.*[ _]id|id|row|index)|.*[a-z]I[dD]");
+
+    private static final Pattern USAGE = Pattern.compile(
+            ".*(us(ed|age)|free|avail|alloc(?!atable)|active|consumed|reserv|util|commit|provision|swap|balloon|speed|slots|%).*");
+    /** The numbers that describe a host, and are no amount of a resource. */
+    private static final Pattern ATTRIBUTE = Pattern.compile(
+            ".*(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
+                    + "|cost|price|watt|power|weight|priority|rank|clock|temperature|vlan|port|nics|hbas|socket|numa|vms|vmcount"
+                    + "|address|ratio|load|percent|pct).*|age|ip|u|no|nr|number|#|tier|zone|site");
+
+    /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
+    private static final double MAX_SIZE_RATIO = 16;
+
+    private final List<List<Cell>> columns;
+    private final InputOptions options;
+    private final VmColumns vmColumns;
+    private final InputErrors errors;
+    private final Set<String> refusedHeaders = new HashSet<>();
+
+    /** {@code options} have the columns that are ignored in {@code table}, and a --host capacity for each planned resource. */
+    UnusedCapacities(Table table, InputOptions options, VmColumns vmColumns, InputErrors errors) {
+        this.options = options;
+        this.vmColumns = vmColumns;
+        this.errors = errors;
+        columns = table
+                .listUnusedColumns(header -> !RuleColumns.isIgnored(header, options.reading())
+                        && !IDENTIFIER.matcher(header).matches()
+                        && !USAGE.matcher(normalizeName(header)).matches()
+                        && !isUsage(table, header))
+                .stream()
+                .filter(UnusedCapacities::holdsQuantities)
+                .toList();
+    }
+
+    /** Proxmox has the capacities in maxcpu and maxmem, and the current usage in cpu and mem. */
+    static boolean isUsage(Table table, String name) {
+        return table.hasColumn("max" + name);
+    }
+
+    /** Returns whether at least half of the filled cells are quantities. */
+    static boolean holdsQuantities(List<Cell> cells) {
+        long quantityCount = cells.stream()
+                .filter(cell -> parseQuantity(cell.text()).isPresent())
+                .count();
+        return quantityCount > 0
+                && 2 * quantityCount
+                        >= cells.stream()
+                                .filter(cell -> !cell.text().isEmpty()
+                                        && (cell.text().equals("0") || !LabelChecker.isPlaceholder(cell.text())))
+                                .count();
+    }
+
+    /** Reads every mark before three digits as a separator of thousands, which suffices for the order of magnitude. */
+    private static Optional<Capacity> parseQuantity(String text) {
+        QuantityText parts = QuantityText.splitQuantity(text);
+        BigDecimal amount = NumberParser.parseOptionNumber(
+                parts.number().replaceAll("[., ](?=\\d{3}(?!\\d))", "").replace(',', '.'));
+        Unit unit = Unit.findUnit(parts.unit());
+        return amount == null || unit == null ? Optional.empty() : Optional.of(new Capacity(amount, unit));
+    }
+
+    /** Checks a resource for which the file has no column, so that a host that is smaller than {@code limit} would be overfilled. */
+    void checkMissingColumn(String name, Capacity limit) {
+        Optional<ResourceFamily> family = ResourceFamily.findByMention(name);
+        for (List<Cell> cells : columns) {
+            String header = cells.get(0).column();
+            boolean isCandidate = family.isPresent()
+                    ? mayBelongTo(family.get(), cells, limit.unit())
+                            && (ResourceFamily.findByMention(header).isPresent()
+                                    || !findUnit(cells).isNone()
+                                    || isBelow(cells, limit))
+                    : normalizeName(header).contains(normalizeName(name).replaceFirst("(?<=...)s$", ""))
+                            && ResourceFamily.findByMention(header).isEmpty();
+            if (isCandidate) {
+                refuseColumn(header, name);
+            }
+        }
+    }
+
+    /** Checks the columns that mention the family of a resource whose own column is in doubt. */
+    void checkSimilarColumns(String name) {
+        ResourceFamily.findByMention(name)
+                .ifPresent(family -> columns.stream()
+                        .filter(cells ->
+                                ResourceFamily.findByMention(cells.get(0).column())
+                                                .isPresent()
+                                        && mayBelongTo(family, cells, Unit.NONE))
+                        .forEach(cells -> refuseColumn(cells.get(0).column(), name)));
+    }
+
+    /**
+     * Checks the resources that are not planned, although the VM table has demands for them.
+     *
+     * @param hasHostOption whether the user chose resources with --host
+     */
+    void checkUnplannedResources(boolean hasHostOption) {
+        ColumnHeaders headers = new ColumnHeaders(options);
+        List<ResourceFamily> plannedFamilies = options.host().keySet().stream()
+                .flatMap(name -> Stream.of(name, headers.getHeader(name)))
+                .flatMap(text -> ResourceFamily.findByMention(text).stream())
+                .toList();
+        for (List<Cell> cells : columns) {
+            String header = cells.get(0).column();
+            String name = Header.parseHeader(header).name();
+            Optional<ResourceFamily> mentioned = ResourceFamily.findByMention(header);
+            boolean isNamed = mentioned.isPresent() || !findUnit(cells).isNone();
+            Predicate<String> isSameColumn = vmHeader -> !options.reading().rvtools()
+                    && !ATTRIBUTE.matcher(normalizeName(header)).matches()
+                    && mentioned.filter(plannedFamilies::contains).isEmpty()
+                    && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name));
+            Predicate<String> isSameFamily = vmHeader -> ResourceFamily.findByMention(vmHeader)
+                    .filter(family -> !plannedFamilies.contains(family)
+                            && !USAGE.matcher(normalizeName(vmHeader)).matches()
+                            && (family == ResourceFamily.STORAGE
+                                    ? mentioned.isPresent()
+                                            && !options.reading().rvtools()
+                                    : isNamed || !hasHostOption)
+                            && mayBelongTo(
+                                    family, cells, Header.parseHeader(vmHeader).unit()))
+                    .isPresent();
+            vmColumns.listOtherHeaders().stream()
+                    .filter(isSameColumn.or(isSameFamily))
+                    .filter(this::hasDemands)
+                    .findFirst()
+                    .ifPresent(vmHeader -> refuseResource(header, vmHeader));
+        }
+    }
+
+    private boolean hasDemands(String vmHeader) {
+        return vmColumns.readTexts(vmHeader).stream()
+                .flatMap(text -> parseQuantity(text).stream())
+                .anyMatch(quantity -> quantity.amount().signum() > 0);
+    }
+
+    /** Returns whether neither the header nor the unit of a column rules out that it is a capacity of {@code family}. */
+    private boolean mayBelongTo(ResourceFamily family, List<Cell> cells, Unit resourceUnit) {
+        String header = cells.get(0).column();
+        String key = normalizeName(header);
+        Unit unit = findUnit(cells);
+        Unit.Kind kind = resourceUnit.isNone() ? family.getUnitKind() : resourceUnit.kind();
+        if (unit.isNone() ? kind == Unit.Kind.FREQUENCY && !key.contains("hz") : unit.kind() != kind) {
+            return false;
+        }
+        Optional<ResourceFamily> mentioned = ResourceFamily.findByMention(header);
+        if (mentioned.isPresent()) {
+            return mentioned.get() == family
+                    && (kind == Unit.Kind.FREQUENCY || !key.contains("hz"))
+                    && (key.endsWith("persocket") || !ATTRIBUTE.matcher(key).matches());
+        }
+        // All columns of RVTools are known.
+        return !options.reading().rvtools()
+                && !ATTRIBUTE.matcher(key).matches()
+                && !key.matches(".*(gpu|vram|iops|net|bandwidth|pods).*");
+    }
+
+    private static Unit findUnit(List<Cell> cells) {
+        return cells.stream()
+                .flatMap(cell -> parseQuantity(cell.text()).stream())
+                .map(Capacity::unit)
+                .reduce(Header.parseHeader(cells.get(0).column()).unit(), Unit::orElse);
+    }
+
+    /** Returns whether a value, in the unit of {@code limit} or in an adjacent one, would make its host smaller. */
+    private static boolean isBelow(List<Cell> cells, Capacity limit) {
+        return cells.stream()
+                .flatMap(cell -> parseQuantity(cell.text()).stream())
+                .mapToDouble(quantity ->
+                        limit.amount().doubleValue() / quantity.amount().doubleValue())
+                .flatMap(ratio -> DoubleStream.of(ratio, ratio * 1024, ratio / 1024))
+                .anyMatch(ratio -> ratio > 1 && ratio <= MAX_SIZE_RATIO);
+    }
+
+    /** Refuses a column that may be the capacity of the planned resource {@code name}. */
+    void refuseColumn(String header, String name) {
+        if (refusedHeaders.add(header)) {
+            errors.addColumnError("the column " + quoteText(header) + " is not used, but may be a host's capacity. Pass"
+                    + " --hosts-column " + quoteText(name + "=" + header) + " if it is that of " + name + ", or else "
+                    + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
+        }
+    }
+
+    private void refuseResource(String header, String vmHeader) {
+        if (refusedHeaders.add(header)) {
+            errors.addColumnError("the column " + quoteText(header) + " is not used, but may be the capacity for the"
+                    + " column " + quoteText(vmHeader) + " of the VMs. Pass --hosts-column "
+                    + quoteText(Header.parseHeader(vmHeader).name() + "=" + header) + " to plan that resource, or else "
+                    + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
+        }
+    }
+}

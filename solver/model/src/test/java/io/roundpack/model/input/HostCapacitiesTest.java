@@ -1,0 +1,117 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.input.HostsFixture.describeSize;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.InputOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A capacity of the hosts file is planned in its own unit, or the file is refused. */
+class HostCapacitiesTest {
+    private static final String VMS = "name,cpu,memory / a,4,40";
+
+    private HostsFixture fixture;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new HostsFixture(directory);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,cpu,memory / a,4,40 => name,cores,mem_gb / h1,32,64 => => memory=mem_gb
+            name,cpu,memory / a,4,40 => Name,LogicalProcessorCount,MemoryCapacity / h1,8,256 => => cpu=LogicalProcessorCount
+            name,cpu,memory / a,4,40 => name,cores,Geheugen / h1,32,64 => => memory=Geheugen
+            name,cpu,RAM / a,4,40 => name,RAM / h1,64 => cpu=32 => RAM=RAM
+            name,cpu,vRAM_,MemoryGB / a,4,1,40 => name,Installed RAM / h1,64 => cpu=32 => MemoryGB=Installed RAM
+            name,cpu,gpu / a,4,1 => name,gpu / h1,0 / h2,4 => cpu=32 => gpu=gpu
+            name,cpu,disk / a,4,600 => name,cpu,local_gb / h1,32,1028 => => disk=local_gb
+            name,cpu,disk / a,4,600 => hypervisor_hostname,vcpus,local_gb / h1,32,1028 => cpu=32,disk=4000 => disk=local_gb
+            name,cpu,memory / a,4,40 => name,Geheugen / h1,256 / h2,64 => cpu=32,memory=256 => memory=Geheugen
+            name,cpu,memory / a,4,40 => name,Installed RAM / h1,64 / h2,n/a => cpu=32,memory=256 => memory=Installed RAM
+            name,cpu,gpu / a,4,1 => name,GPU count / h1,0 / h2,4 => cpu=32,gpu=4 => gpu=GPU count
+            name,cpu,memory / a,4,40 => name,CPU MHz / h1,2600 => cpu=64 => cpu=CPU MHz
+            name,disk / a,100 => name,disk_iops / h1,3000 => disk=4000 => disk=disk_iops
+            """)
+    void columnThatMayBeACapacityIsRefusedUntilAnOptionSettlesIt(
+            String vms, String hosts, @Nullable String host, String expectedMapping) throws IOException {
+        String header = expectedMapping.substring(expectedMapping.indexOf('=') + 1);
+
+        assertThatThrownBy(() -> fixture.readWorkload(vms, hosts, host))
+                .hasMessageContainingAll(
+                        "--hosts-column \"" + expectedMapping + "\"", "--hosts-ignore-column \"" + header + "\"");
+        assertThat(fixture.readWorkload(vms, hosts, host, reading -> reading.setHostsIgnoredColumns(List.of(header)))
+                        .getSource()
+                        .unusedHostColumns())
+                .contains(header);
+    }
+
+    @Test
+    void advisedMappingPlansTheResource() throws IOException {
+        assertThat(describeSize(fixture.readWorkload(
+                        "name,cpu,RAM / a,4,40",
+                        "name,RAM / h1,64",
+                        "cpu=32",
+                        reading -> reading.setHostsColumns(Map.of("RAM", "RAM")))))
+                .isEqualTo("cpu 32, RAM 64");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,cpu,memory / a,4,40 => name,CPU MHz,# Cores,memory / h1,2600,8,256 => cpu=64,memory=256 => cpu 8, memory 256
+            name,cpu / a,4cores => name,CPU (GHz),CPU (cores) / h1,2.6,8 => cpu=64cores => cpu 8 cores
+            name,cpu,memory / a,4,40 => name,CPU MHz,# Cores / h1,2600,8 => => cpu 8 cores
+            name,disk,disk_iops / a,100,4000 => name,disk_iops / h1,5000 => disk=4000,disk_iops=20000 => disk 4000, disk_iops 5000 IOPS
+            name,cpu / a,500 => name,CPU MHz / h1,41600 => cpu=80000 => cpu 41600
+            name,CPU (MHz) / a,500 => name,CPU MHz,# Cores / h1,41600,16 => => cpu 41600 MHz
+            name,cpu,memory / a,4,40 => name,rack,Year,Watts,Memory usage / h1,12,2021,200,64 => cpu=32,memory=256 => cpu 32, memory 256
+            name,cpu,memory,rack / a,4,40,3 => name,cpu,rack / h1,16,3 => cpu=32 => cpu 16
+            name,cpu,gpu / a,4,0 => name,gpu / h1,0 => cpu=32 => cpu 32
+            name,cpu,memory / a,4,4 => name,cpu,memory / h1,128,256 => cpu=8,memory=16 => cpu 8, memory 16
+            """)
+    void capacityComesFromTheColumnOfItsOwnQuantity(String vms, String hosts, @Nullable String host, String expected)
+            throws IOException {
+        assertThat(describeSize(fixture.readWorkload(vms, hosts, host))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,memory / a,300GiB => name,memory / h1,1TiB / h2,512 => memory=1TiB => row 3: memory "512" seems to have another unit
+            name,memory / a,30GiB => name,memory / h1,1TiB / h2,64 => memory=1TiB => row 3: memory "64" seems to have another unit
+            name,memory / a,30 => name,memory / h1,256 / h2,65536 => memory=256 => row 3: memory "65536" seems to have another unit
+            name,memory / a,30 => name,memory / h1,65536 => memory=1024 => row 2: memory "65536" seems to have another unit
+            name,memory / a,3GiB => name,Memory (GiB) / h1,65536 => memory=256GiB => "65536" seems to have another unit
+            name,network / a,0.5 => name,Network (Mbit/s) / h1,1000 / h2,25000 => network=25 => "1000" seems to have another unit
+            name,cpu / a,1 => name,cpu / h1,1930m => cpu=64 => "1930m" seems to have another unit
+            name,memory / a,40 => name,memory / h1,65536 => => --hosts-unit memory=UNIT and --unit memory=UNIT
+            """)
+    void capacityInADoubtfulUnitIsRefused(String vms, String hosts, @Nullable String host, String expectedMessage) {
+        assertThatThrownBy(() -> fixture.readWorkload(vms, hosts, host)).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void decimalMarkOfTheVmTableDoesNotEnlargeAHost() throws IOException {
+        InputOptions options = fixture.createOptions("name,Memory (GiB) / h1,63.875", null, reading -> reading)
+                .withDecimalMark(InputOptions.DecimalMark.COMMA);
+
+        assertThatThrownBy(() -> fixture.readFleet("name;memory (GiB) / a;1,024", options))
+                .hasMessageContaining("\"63.875\" is ambiguous");
+    }
+
+    @Test
+    void placeholderOfTheVmTableDoesNotEraseACapacityOfZero() {
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        VMS, "name,memory / h1,0", "memory=64", reading -> reading.setEmptyValues(List.of("0"))))
+                .hasMessageContaining("the smallest host has 0");
+    }
+}

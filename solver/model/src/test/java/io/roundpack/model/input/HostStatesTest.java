@@ -1,0 +1,104 @@
+package io.roundpack.model.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.Host;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No spelling of a cell and no option for the VM table makes a closed host usable. */
+class HostStatesTest {
+    private static final String VMS = "name,cpu,current_host / a,1,h1";
+
+    private HostsFixture fixture;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new HostsFixture(directory);
+    }
+
+    private static Host.State getSecondState(Workload workload) {
+        return workload.getInventory().get(1).state();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,cpu,current_host,Status / a,1,h1,Active / b,1,h1,Trial => name,Status / h1,connected / h2,maintenance => Status => MAINTENANCE
+            name,cpu,current_host,Powerstate / a,1,h1,poweredOff => name,PowerState / h1,PoweredOn / h2,Standby => Powerstate => OFF
+            name,cpu,current_host / a,1,h1 => name,Status / h1,leased / h2,retired => Status => ON
+            """)
+    void ignoredColumnIsThatOfTheVmTableIfItHasOne(String vms, String hosts, String header, Host.State expected)
+            throws IOException {
+        assertThat(getSecondState(fixture.readWorkload(
+                        vms, hosts, "cpu=8", reading -> reading.setIgnoredColumns(List.of(header)))))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void ignoredHostColumnStillCountsInTheVmTable() throws IOException {
+        String vms = "name,cpu,current_host,Status / a,1,h1,running / b,1,h1,stopped";
+        String hosts = "name,Status / h1,leased / h2,owned";
+
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        vms, hosts, "cpu=8", reading -> reading.setIgnoredColumns(List.of("Status"))))
+                .hasMessageContaining("--hosts-ignore-column");
+        Workload workload =
+                fixture.readWorkload(vms, hosts, "cpu=8", reading -> reading.setHostsIgnoredColumns(List.of("Status")));
+        assertThat(workload.getVms()).hasSize(1);
+        assertThat(InstanceJson.parseWorkload(InstanceJson.formatWorkload(workload)))
+                .isEqualTo(workload);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"x,y,1", "postgres,kafka,2"})
+    void clustersOfTheHostsAreIgnoredOnlyWithAColumnThatRepeatsThem(String first, String second, int expectedCount)
+            throws IOException {
+        assertThat(fixture.readFleet(
+                        "name,cpu,current_host,cluster / a,1,h1," + first + " / b,1,h2," + second,
+                        fixture.createOptions(
+                                "name,cluster / h1,x / h2,y",
+                                "cpu=8",
+                                reading -> reading.setIgnoredColumns(List.of("cluster")))))
+                .hasSize(expectedCount);
+    }
+
+    @Test
+    void placeholderOfTheVmTableDoesNotEraseAFlag() throws IOException {
+        assertThat(getSecondState(fixture.readWorkload(
+                        VMS,
+                        "name,schedulable / h1,TRUE / h2,FALSE",
+                        "cpu=8",
+                        reading -> reading.setEmptyValues(List.of("FALSE")))))
+                .isEqualTo(Host.State.MAINTENANCE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,# VMs / h1,1.0 / h2,12.0 => UNAVAILABLE
+            name;# VMs / h1;1 / h2;1,024 => UNAVAILABLE
+            vHostName,vHostVMs / h1,1 / h2,12 => UNAVAILABLE
+            name,NumVMs / h1,1 / h2,12 => UNAVAILABLE
+            name,Virtual Machines / h1,1 / h2,12 => UNAVAILABLE
+            name,# VMs / h1,1.0 / h2,0.0 => ON
+            name,# VMs,# VMs total / h1,1,1 / h2,0,3 => ON
+            name,Max VMs / h1,50 / h2,50 => ON
+            """)
+    void hostThatReportsUnlistedVmsIsClosed(String hosts, Host.State expected) throws IOException {
+        assertThat(getSecondState(fixture.readWorkload(VMS, hosts, "cpu=8"))).isEqualTo(expected);
+    }
+
+    @Test
+    void countThatIsNoNumberIsRefused() {
+        assertThatThrownBy(() -> fixture.readWorkload(VMS, "name,# VMs / h1,1 / h2,#N/A", "cpu=8"))
+                .hasMessageContaining("row 3: # VMs \"#N/A\" must be the host's number of VMs");
+    }
+}

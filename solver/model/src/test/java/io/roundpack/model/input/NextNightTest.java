@@ -1,0 +1,161 @@
+package io.roundpack.model.input;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.Host;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Plan;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** next-hosts.csv repeats what was read, and the same options read it back. */
+class NextNightTest {
+    private static final String VMS = "name,cpu,current_host / a,4,h1";
+
+    private HostsFixture fixture;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new HostsFixture(directory);
+    }
+
+    /** Replaces the hosts file by that of plans which are derived from instance.json and change nothing, and returns it. */
+    private String writeNextHosts(List<Workload> workloads) throws IOException {
+        return writePlans(workloads.stream()
+                .map(workload -> InstanceJson.parseWorkload(InstanceJson.formatWorkload(workload)))
+                .map(workload -> Plan.fromItemHosts(workload, workload.computeCurrentItemHosts()))
+                .toList());
+    }
+
+    private String writePlans(List<Plan> plans) throws IOException {
+        String text = new String(NextHostsCsv.formatHosts(plans), UTF_8);
+        fixture.writeFile("hosts.csv", text);
+        return text;
+    }
+
+    @Test
+    void hostWithoutAResourceGainsNoneAndNeitherDoesAnAddedOne() throws IOException {
+        Workload workload = fixture.readWorkload(
+                "name,cpu,gpu,current_host / a,4,0,h1 / b,4,0,h1", "name,cpu,gpu / h1,32,0 / h2,32,4", null);
+
+        assertThat(writePlans(List.of(new Plan(workload, List.of("h1", "new-1"))))
+                        .lines())
+                .containsExactly(
+                        "name,state,cpu,gpu,plan_action",
+                        "h1,on,32,0,keep",
+                        "new-1,on,32,0,add",
+                        "h2,off,32,4,power_off");
+    }
+
+    @Test
+    void closedHostKeepsItsSizeAndAnInvalidOneIsRefusedOnceItReturns() throws IOException {
+        InputOptions options = fixture.createOptions(
+                "name,state,cpu / h1,on,96 / h2,maintenance,16 / h3,disconnected,n/a", "cpu=64", reading -> reading);
+        String text = writeNextHosts(fixture.readFleet(VMS, options));
+
+        assertThat(text.lines())
+                .contains("h1,on,96,keep", "h2,maintenance,16,maintenance", "h3,disconnected,unknown,unchanged");
+        fixture.writeFile("hosts.csv", text.replace("h2,maintenance", "h2,on"));
+        assertThat(HostsFixture.describeSize(fixture.readFleet(VMS, options).get(0)))
+                .isEqualTo("cpu 16");
+        fixture.writeFile("hosts.csv", text.replace("disconnected", "on"));
+        assertThatThrownBy(() -> fixture.readFleet(VMS, options)).hasMessageContaining("\"unknown\"");
+    }
+
+    @Test
+    void hostThatExcludedRowsOverloadIsClosedOnlyWhileTheyDo() throws IOException {
+        InputOptions options = fixture.createOptions(
+                "name,cpu / h1,32 / h2,32", null, reading -> reading.setExclude(List.of("name=batch")));
+        writeNextHosts(fixture.readFleet(VMS + " / batch,34,h2", options));
+
+        assertThat(listStates(VMS + " / batch,34,h2", options)).containsExactly(Host.State.ON, Host.State.UNAVAILABLE);
+        assertThat(listStates(VMS + " / batch,2,h2", options)).containsOnly(Host.State.ON);
+    }
+
+    @Test
+    void hostThatReportsVmsIsClosedOnlyWhileTheTableLacksThem() throws IOException {
+        InputOptions options = fixture.createOptions("name,# VMs / h1,1 / h2,12", "cpu=8", reading -> reading);
+        writeNextHosts(fixture.readFleet(VMS, options));
+
+        assertThat(listStates(VMS, options)).containsExactly(Host.State.ON, Host.State.UNAVAILABLE);
+        assertThat(listStates(VMS + " / b,2,h2", options)).containsOnly(Host.State.ON);
+    }
+
+    @Test
+    void optionThatIgnoresAColumnOfTheFirstFileDoesNotIgnoreTheStates() throws IOException {
+        InputOptions options = fixture.createOptions(
+                "name,state,maintenance / h1,Texas,no / h2,Ohio,yes",
+                "cpu=8",
+                reading -> reading.setIgnoredColumns(List.of("state")));
+        writeNextHosts(fixture.readFleet(VMS, options));
+
+        assertThat(listStates(VMS, options)).containsExactly(Host.State.ON, Host.State.MAINTENANCE);
+    }
+
+    private List<Host.State> listStates(String vms, InputOptions options) throws IOException {
+        return fixture.readFleet(vms, options).get(0).getInventory().stream()
+                .map(Host::state)
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,cluster,QUALIFIER / a1,prod,east / b1,prod,west / t1,test,west",
+                "name / a1 / b1",
+            })
+    void filterOnAQualifiedClusterSelectsTheSameHosts(String hosts) throws IOException {
+        for (String qualifier : List.of("Datacenter", "VI SDK Server")) {
+            String vms = "name,cpu,current_host,cluster," + qualifier + " / a,1,a1,prod,east / b,2,b1,prod,west";
+            InputOptions options = fixture.createOptions(
+                    hosts.replace("QUALIFIER", qualifier),
+                    "cpu=8",
+                    reading -> reading.setInclude(List.of("cluster=prod")));
+            writeNextHosts(fixture.readFleet(vms, options));
+
+            assertThat(fixture.readFleet(vms, options))
+                    .extracting(workload -> workload.getSource().cluster() + workload.getCurrentHostNames())
+                    .containsExactly("east/prod[a1]", "west/prod[b1]");
+        }
+    }
+
+    @Test
+    void namesSurviveAnEncodingOption() throws IOException {
+        InputOptions options =
+                fixture.createOptions("name / h1", "cpu=8", reading -> reading.setEncoding("windows-1252"));
+        Path vms = Files.writeString(
+                fixture.directory().resolve("vms.csv"),
+                "name,cpu,current_host,cluster\na,1,h1,M\u00FCnchen\n",
+                ISO_8859_1);
+        writeNextHosts(WorkloadReader.readFleet(vms, options));
+
+        assertThat(WorkloadReader.readWorkload(vms, options).getSource().cluster())
+                .isEqualTo("M\u00FCnchen");
+    }
+
+    @Test
+    void runWithoutHostRecordsKeepsItsFile() throws IOException {
+        Workload workload = fixture.readWorkload(
+                VMS,
+                "name,state,cpu / h1,on,96 / h2,maintenance,16 / h3,off,32",
+                "cpu=64",
+                reading -> reading.setEncoding("windows-1252"));
+        String json =
+                new String(InstanceJson.formatWorkload(workload), UTF_8).replaceFirst(",\"host_records\":\\[.*?}]", "");
+
+        assertThat(writeNextHosts(List.of(InstanceJson.parseWorkload(json.getBytes(UTF_8)))))
+                .isEqualTo("name,state,cpu,plan_action\nh1,on,,keep\nh3,off,32,off\nh2,maintenance,,maintenance\n");
+    }
+}

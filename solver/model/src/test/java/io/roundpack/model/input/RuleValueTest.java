@@ -1,0 +1,160 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Vm;
+import io.roundpack.model.WorkloadFixture;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value in a column of pins or groups is understood or refused. In the tables, " / " separates the rows. */
+class RuleValueTest {
+    private static final String RVTOOLS_HEADER = "VM,CPUs,Host,Cluster rule(s),Cluster rule name(s) / ";
+
+    private static List<Vm> readVms(String rows, InputOptions options) {
+        return WorkloadFixture.readCsv(rows.replace(" / ", "\n"), options).getVms();
+    }
+
+    private static List<Vm> readVms(String rows) {
+        return readVms(rows, createOptions("cpu=8"));
+    }
+
+    private static List<Vm> readColumn(String header, String first, String second) {
+        return readVms("name,cpu,current_host,%s / a,1,h1,\"%s\" / b,2,h2,\"%s\"".formatted(header, first, second));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            Movable => yes => no (USB dongle) => forbids moving a VM
+            Movable => yes => never => forbids moving a VM
+            Migration allowed => yes => no, licence => forbids moving a VM
+            Do not move => no => #REF! => is no value, and may hide a rule
+            Do not move => no => ? => is no value, and may hide a rule
+            Server Group => '' => #N/A => is no value, and may hide a rule
+            FT State => notConfigured => #N/A => is no value, and may hide a rule
+            tags => web => #N/A => is no value, and may hide a rule
+            tags => web => env=prod;pinned=h7 => may be a placement rule
+            tags => web => env=prod;pinned_until_may => may be a placement rule
+            tags => web => movable=never => may be a placement rule
+            tags => web => live-migration=disabled => may be a placement rule
+            """)
+    void valueThatMayForbidAMoveIsRefused(String header, String first, String second, String expectedMessage) {
+        assertThatThrownBy(() -> readColumn(header, first, second)).hasMessageContainingAll("row 3", expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            tags => env=prod;pinned=yes => true
+            tags => env=prod Pinned:1 => true
+            tags => env=prod;pinned_host=h2 => true
+            tags => env=prod;pinned=no => false
+            Do not move => - => false
+            Migration => wave 2 => false
+            """)
+    void valueWithOneReadingIsAccepted(String header, String text, boolean expectedPin) {
+        assertThat(readColumn(header, "", text)).extracting(Vm::pinned).containsExactly(false, expectedPin);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            tags => anti_affinity_DB => anti_affinity_db => is ambiguous
+            anti_affinity_group => db => db\u200B => is ambiguous
+            anti_affinity_group => db-1 => db\u20131 => is ambiguous
+            anti_affinity_group => db => System.Object[] => is the type of a list
+            tags => anti_affinity_db => System.String[] => is the type of a list
+            anti_affinity_group => db => backup db => may list several groups
+            tags => affinity_group=App A => affinity_group=App B => may have a space
+            tags => anti_affinity_App A => anti_affinity_App B => may have a space
+            """)
+    void groupsThatMayBeOneOrTwoAreRefused(String header, String first, String second, String expectedMessage) {
+        assertThatThrownBy(() -> readColumn(header, first, second)).hasMessageContainingAll("row 3", expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,cpu,anti_affinity_group,tags / a,1,db, / b,2,,anti_affinity_db",
+                "name,cpu,tags / a,1,anti-affinity=db / b,2,anti_affinity_db",
+                "name,cpu,tags / a,1,anti_affinity_db prod / b,2,anti_affinity_db backup",
+                "name,cpu,tags / a,1,anti_affinity=App A / b,2,anti_affinity=App A",
+                "name,cpu,anti_affinity_group / a,1,db / b,2,backup\uFF1Bdb",
+                ",,Anti-affinity / Name,CPU,group / a,1,db / b,2,db",
+                ",,Anti / Name,CPU,affinity group / a,1,db / b,2,db"
+            })
+    void spellingsOfOneGroupKeepItsVmsApart(String rows) {
+        List<Vm> vms = readVms(rows);
+
+        assertThat(vms.get(0).antiAffinityGroups())
+                .hasSize(1)
+                .isSubsetOf(vms.get(1).antiAffinityGroups());
+    }
+
+    @Test
+    void upperHeaderRowCompletesARuleButATitleDoesNot() {
+        assertThat(readVms(",,,Do not / name,cpu,current_host,move / a,1,h1, / b,2,h2,yes"))
+                .extracting(Vm::pinned)
+                .containsExactly(false, true);
+        assertThatThrownBy(() -> readVms(",,Server / name,cpu,Group / a,1,db / b,2,db"))
+                .hasMessageContaining("\"Server Group\" is not used");
+        assertThat(readVms("Affinity report,, / name,cpu,owner / a,1,ann / b,2,bob"))
+                .hasSize(2);
+    }
+
+    @Test
+    void ruleNameWithACommaIsOneNameOnlyByOption() {
+        String rows = RVTOOLS_HEADER + "a,1,h1,Affinity,\"Shop, together\" / b,2,h2,Affinity,\"CRM, together\"";
+
+        assertThatThrownBy(() -> readVms(rows, createOptions("cpu=8", reading -> reading.setRvtools(true))))
+                .hasMessageContaining("--literal-value=\"Shop, together\"");
+        assertThat(readVms(
+                        rows,
+                        createOptions(
+                                "cpu=8",
+                                reading -> reading.setRvtools(true)
+                                        .setLiteralValues(List.of("Shop, together", "CRM, together")))))
+                .extracting(Vm::affinityGroup)
+                .containsExactly("Shop, together", "CRM, together");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,cpu,notes / a,1, / b,2,5, => row 3
+            name,cpu,anti_affinity_group,notes / a,1,front,dmz, / b,2,dmz, => row 2
+            name,cpu,notes / a,1,5, / b,2,5, => row 2
+            name,cpu,notes, / a,1, / b,2,5, => row 3
+            name,cpu, / a,1, / b,2,5 => row 3: "5" has no header
+            name,cpu,anti_affinity_group, / a,1,backup,db / b,2,db, => row 2: "db" has no header
+            name,cpu,current_host, / a,1,h1, / b,2,h2,do not move => "column 4" is not used
+            """)
+    void shiftedOrUnnamedFieldIsRefused(String rows, String expectedMessage) {
+        assertThatThrownBy(() -> readVms(rows)).hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,cpu / a,1, / b,2,",
+                "name,cpu,owner / a,1,ann, / b,2,bob,",
+                "name,cpu,owner / a,1,, / b,2,bob",
+                ",name,cpu / 0,a,1 / 1,b,2",
+                "name,cpu, / a,1,check the size / b,2,"
+            })
+    void trailingDelimiterIndexAndRemarkAreHarmless(String rows) {
+        assertThat(readVms(rows)).extracting(Vm::demands).containsExactly(List.of(1L), List.of(2L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"# later\n7 7 2 # databases", "# later\n7 7 2 databases", "# later\n7 # cpu\n7 # ram\n2 # count"
+            })
+    void vbpItemAfterACommentIsRefused(String text) {
+        assertThatThrownBy(() -> WorkloadFixture.readText(".vbp", "2\n10 10\n1\n6 6 1\n" + text, InputOptions.NONE))
+                .hasMessageContaining("follows the declared item types");
+    }
+}

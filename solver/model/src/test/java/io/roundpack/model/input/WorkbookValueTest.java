@@ -1,0 +1,113 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static io.roundpack.model.input.WorkbookFixture.editPart;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Vm;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cell of a workbook is read as a spreadsheet would display it, or refused. */
+class WorkbookValueTest {
+    private static final String SHEET_PART = "xl/worksheets/sheet1.xml";
+    private static final InputOptions OPTIONS = createOptions("disk=3072");
+
+    @TempDir
+    private Path directory;
+
+    private Path writeSheet(String rows) throws IOException {
+        Path file = WorkbookFixture.writeWorkbook(directory, Map.of("VMs", rows.replace(" / ", "\n")));
+        // The fixture and its library both escape the quotes of a number format.
+        editPart(file, "xl/styles.xml", "&amp;quot;", "&quot;");
+        return file;
+    }
+
+    private static List<Vm> readVms(Path file, InputOptions options) {
+        return WorkloadReader.readWorkload(file, options).getVms();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            0.0 => xl/workbook.xml => </workbook> => <calcPr fullCalcOnLoad="true"/></workbook>
+            0 => xl/worksheets/sheet1.xml => </sheetData> => </sheetData><sheetCalcPr fullCalcOnLoad="true"/>
+            """)
+    void savedZeroIsRefusedIfARecalculationIsRequested(String value, String part, String tag, String replacement)
+            throws IOException {
+        Path file = writeSheet("name;disk / a;=X1");
+        editPart(file, SHEET_PART, "<c r=\"B2\".*?</c>", "<c r=\"B2\"><f>X1</f><v>" + value + "</v></c>");
+        editPart(file, part, tag, replacement);
+
+        assertThatThrownBy(() -> readVms(file, OPTIONS)).hasMessageContaining("a formula that was not calculated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Do not move", "Movable", "tags", "FT State", "Template", "Zone", "Replicas", "licensed"})
+    void uncalculatedFormulaIsRefusedInAColumnOfRulesRolesOrFilters(String header) throws IOException {
+        Path file = writeSheet("name;disk;current_host;" + header + " / a;1;h1;=X1 / b;2;h2;=X2");
+        InputOptions options = createOptions(
+                "disk=8",
+                reading -> reading.setExclude(header.equals("licensed") ? List.of("licensed=yes") : List.of()));
+
+        assertThatThrownBy(() -> readVms(file, options)).hasMessageContaining("a formula that was not calculated");
+    }
+
+    @Test
+    void uncalculatedFormulaIsHarmlessInADescriptiveColumn() throws IOException {
+        assertThat(readVms(writeSheet("name;disk;cost / a;1;=X1"), OPTIONS)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name;disk / a;500~0 "GiB" / b;2~0.0 "TiB" => disk=3072
+            name;disk / a;500~0 "Go" / b;2~0.0 "To" => disk=3072
+            name;disk / a;500 / b;2~0.0\\ \\T\\B => disk=3072
+            name;disk (GiB) / a;500 / b;2~0.0 "TiB" => disk=3072GiB
+            """)
+    void numberFormatWithAnotherUnitIsRefused(String rows, String host) throws IOException {
+        Path file = writeSheet(rows);
+
+        assertThatThrownBy(() -> readVms(file, createOptions(host)))
+                .hasMessageContaining("a number format with another unit");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name;disk / a;500~0 "GB" / b;2~#,##0.0 "GB" => disk=3072
+            name;disk (GiB) / a;500 / b;2~0.0 "GB" => disk=3072GiB
+            name;disk (MiB) / a;500 / b;2~0.0, "GB" => disk=3072MiB
+            """)
+    void numberFormatThatAgreesWithItsColumnIsAccepted(String rows, String host) throws IOException {
+        assertThat(readVms(writeSheet(rows), createOptions(host)))
+                .extracting(Vm::demands)
+                .containsExactly(List.of(500L), List.of(2L));
+    }
+
+    @Test
+    void phoneticRunIsNoPartOfAName() throws IOException {
+        Path file = writeSheet("name;disk;anti_affinity_group / a;1;db / b;2;db");
+        editPart(
+                file,
+                SHEET_PART,
+                "<c r=\"C2\".*?</c>",
+                "<c r=\"C2\" t=\"inlineStr\"><is><t>db</t><rPh sb=\"0\" eb=\"2\"><t>deebee</t></rPh></is></c>");
+
+        assertThat(readVms(file, OPTIONS)).extracting(Vm::antiAffinityGroups).containsOnly(List.of("db"));
+    }
+
+    @Test
+    void secondColumnOfGroupsWithoutAHeaderIsRefused() throws IOException {
+        Path file = writeSheet("name;disk;anti_affinity_group / a;1;backup;db / b;2;db");
+
+        assertThatThrownBy(() -> readVms(file, OPTIONS)).hasMessageContaining("--ignore-column 'column 4'");
+    }
+}
