@@ -135,6 +135,7 @@ final class ReadOptionsMixin {
                 hostsFile == null ? null : hostsFile.toAbsolutePath().toString(),
                 hostsSheet,
                 InputOptionsMixin.parsePairs("--hosts-column", hostsColumns),
-                InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits), hostsIgnoredColumns);
+                InputOptionsMixin.parsePairs("--hosts-unit", hostsUnits),
+                hostsIgnoredColumns);
     }
 }

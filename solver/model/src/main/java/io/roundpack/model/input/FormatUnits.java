@@ -55,7 +55,7 @@ final class FormatUnits {
     private static boolean isSameUnit(String first, String second) {
         Unit firstUnit = Unit.findUnit(first);
         Unit secondUnit = Unit.findUnit(second);
-        return firstUnit == null || secondUnit == null
+        return (firstUnit == null || secondUnit == null)
                 ? first.equals(second)
                 : firstUnit.kind() == secondUnit.kind()
                         && firstUnit.binaryFactor().compareTo(secondUnit.binaryFactor()) == 0;

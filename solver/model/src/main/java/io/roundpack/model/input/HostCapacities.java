@@ -186,6 +186,8 @@ final class HostCapacities {
                 return;
             }
             pendingChecks.add(unused -> unused.checkMissingColumn(name, limit));
+        } else if (mappedHeaders.findValue(name) == null) {
+            pendingChecks.add(unused -> unused.checkUsableColumns(name));
         }
         CapacityColumn column = header == null
                 ? null

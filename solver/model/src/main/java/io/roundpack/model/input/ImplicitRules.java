@@ -131,6 +131,7 @@ final class ImplicitRules {
                 }
             }
         }
+        antiAffinityTags.checkLists(cells);
     }
 
     /** Returns whether the tag has a single reading. A tag that names a VM may be a group, or refer to that VM. */

@@ -25,6 +25,8 @@ final class LabelChecker {
 
     private static final Pattern UNKNOWN = Pattern.compile("(?i)\\?+|[(\\[]?(unknown|tbd|pending)[)\\]]?");
     private static final Pattern INVISIBLE_CHARACTERS = Pattern.compile("[\\p{Cf}\\uFE00-\\uFE0F]");
+    private static final Pattern INTEGER_WITH_FRACTION = Pattern.compile("^(\\d+)\\.0$");
+    private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'").or(CharMatcher.inRange('\u2018', '\u201F'));
     private static final CharMatcher DASHES =
             CharMatcher.inRange('\u2010', '\u2015').or(CharMatcher.is('\u2212'));
 
@@ -82,9 +84,10 @@ final class LabelChecker {
         String visible = INVISIBLE_CHARACTERS
                 .matcher(ESCAPED_LINE_BREAK.matcher(label).replaceAll(""))
                 .replaceAll("");
-        return CharMatcher.whitespace()
+        String key = CharMatcher.whitespace()
                 .trimAndCollapseFrom(DASHES.replaceFrom(Normalizer.normalize(visible, Normalizer.Form.NFKC), '-'), ' ')
                 .toLowerCase(Locale.ROOT);
+        return INTEGER_WITH_FRACTION.matcher(QUOTES.trimFrom(key)).replaceFirst("$1");
     }
 
     /** Returns whether {@code text} is known to stand for no value. */
@@ -122,8 +125,9 @@ final class LabelChecker {
         }
         if (!Normalizer.normalize(firstUse.text(), Normalizer.Form.NFC)
                 .equals(Normalizer.normalize(label, Normalizer.Form.NFC))) {
-            throw cell.createError("is ambiguous: row " + firstUse.row() + " spells it " + quoteText(firstUse.text())
-                    + ". Use one spelling, or names that differ in more than case, spacing and invisible characters.");
+            throw cell.createError(
+                    "is ambiguous: row " + firstUse.row() + " spells it " + quoteText(firstUse.text())
+                            + ". Use one spelling, or names that differ in more than case, spacing, quotes and invisible characters.");
         }
         return firstUse.text();
     }

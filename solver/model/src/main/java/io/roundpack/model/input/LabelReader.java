@@ -19,14 +19,14 @@ import java.util.regex.Pattern;
 /** Parses the columns that hold host, cluster or group names. */
 record LabelReader(ReadOptions options, InputErrors errors) {
     /** Includes the full-width and ideographic separators. */
-    static final CharMatcher LIST_SEPARATORS = CharMatcher.anyOf(",;|\n\r\uFF0C\uFF1B\uFF5C\u3001\uFF64");
+    static final CharMatcher LIST_SEPARATORS = CharMatcher.anyOf(",;|\n\r\uFF0C\uFF1B\uFF5C\u3001\uFF64\u060C\u061B");
 
     static final Splitter LIST_SPLITTER =
             Splitter.on(LIST_SEPARATORS).trimResults().omitEmptyStrings();
 
     /** These may separate names, or be part of one. */
     private static final Splitter WORD_SPLITTER =
-            Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf("/+&"))).omitEmptyStrings();
+            Splitter.on(CharMatcher.whitespace().or(CharMatcher.anyOf("/+&:"))).omitEmptyStrings();
 
     /** The name that a plan gives to an added host. */
     private static final Pattern NEW_HOST = Pattern.compile("new-\\d+");
@@ -98,7 +98,9 @@ record LabelReader(ReadOptions options, InputErrors errors) {
         // Splitting would leave a bracket on the first and the last name, and so separate them from their groups.
         boolean isBracketed = (text.startsWith("[") && text.endsWith("]"))
                 || (text.startsWith("{") && text.endsWith("}"))
-                || (text.startsWith("('") && text.endsWith(")"));
+                || ((text.startsWith("(") || text.startsWith("@("))
+                        && text.endsWith(")")
+                        && LIST_SEPARATORS.matchesAnyOf(text));
         if (isBracketed
                 && !LabelChecker.isPlaceholder(text)
                 && !options.literalValues().contains(text)) {

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -41,14 +42,14 @@ enum ResourceFamily {
     private final Unit.Kind unitKind;
     private final Pattern names;
     private final Pattern mentions;
-    private final List<String> hostHeaders;
+    private final ImmutableList<String> hostHeaders;
 
     ResourceFamily(String resourceName, Unit.Kind unitKind, String names, String mentions, List<String> hostHeaders) {
         this.resourceName = resourceName;
         this.unitKind = unitKind;
         this.names = Pattern.compile(names);
         this.mentions = Pattern.compile(mentions);
-        this.hostHeaders = hostHeaders;
+        this.hostHeaders = ImmutableList.copyOf(hostHeaders);
     }
 
     /** Returns the family of which {@code name} is a usual name. */

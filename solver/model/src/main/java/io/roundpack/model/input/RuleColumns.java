@@ -19,19 +19,22 @@ import java.util.regex.Pattern;
 final class RuleColumns {
     private static final Pattern NOTES_HEADER = Pattern.compile(".*(note|comment|remark)s?|.*(annotation|description)");
 
+    /** Symbols such as a check mark or an asterisk select a row, unlike a dash or an empty list. */
+    private static final Pattern MARK = Pattern.compile("[\\p{So}\\p{Co}\\uFE0F*!+#?\u221A\u00D7\u2022]+");
+
     /** A column with more values than this holds identifiers, dates or quantities, unless it holds notes. */
     private static final int MAX_SETTING_COUNT = 30;
 
     /** The kinds of column. {@code HEADER} and {@code VALUE} in a remedy stand for the offending cell's. */
     private enum Kind {
         PIN(
-                "(is)?pin(ned)?(to)?(host|node)?|(host|node)(pin(ned|ning)?|affinity|selector|group)|fixed(host|node)?"
+                "(is)?pin(ned)?(to)?(host|node)?|(host|node)(pin(ned|ning)?|affinity|selector|group)|(fixed|sticky)(host|node)?|(keep|stay|remain)on(host|node)"
                         + "|(required|dedicated|locked)(host|node)|locked|immovable|hostpci\\d*|.*passthr(u|ough)(devices?)?|(no|donot|dont)(move|migrate|migration|evict)|"
                         + RuleTags.PROTECTION,
                 "restricts a VM's host",
                 "--column 'pinned=HEADER' keeps the VMs with true, or with their current host's name, where they are"),
         MOBILITY(
-                "(is|can|allow)?(move|movable|moveable|migrate|migratable|migration)(allowed)?|" + RuleTags.MOBILITY,
+                RuleTags.MIGRATION + "|" + RuleTags.MOBILITY,
                 "forbids moving a VM",
                 "A column named pinned keeps a VM on its current host"),
         GROUP(
@@ -178,7 +181,7 @@ final class RuleColumns {
             if (LabelChecker.isEmpty(cell.text(), options)) {
                 continue;
             }
-            if (kind.get() == Kind.CLUSTER || kind.get() == Kind.POLICY
+            if ((kind.get() == Kind.CLUSTER || kind.get() == Kind.POLICY)
                     ? cell.text().equals(Cell.UNCALCULATED)
                     : LabelChecker.isFailure(cell.text())
                             || (kind.get() == Kind.PIN && LabelChecker.isUnknown(cell.text()))) {
@@ -237,7 +240,10 @@ final class RuleColumns {
     private static boolean affectsResult(Kind kind, Cell cell, String firstTextOfCluster) {
         String text = cell.text();
         return switch (kind) {
-            case PIN, GROUP -> Flags.isTrue(text) || !(Flags.isFalse(text) || LabelChecker.isPlaceholder(text));
+            case PIN, GROUP ->
+                Flags.isTrue(text)
+                        || MARK.matcher(text).matches()
+                        || !(Flags.isFalse(text) || LabelChecker.isPlaceholder(text));
             // A header such as Migration may also be about a project.
             case MOBILITY ->
                 normalizeText(cell.column()).matches(RuleTags.MOBILITY + "|.*allowed")

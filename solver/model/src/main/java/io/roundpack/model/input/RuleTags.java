@@ -14,10 +14,14 @@ import java.util.regex.Pattern;
 final class RuleTags {
     /** The normalized keys that keep a VM on its host if true, and those that do if false. */
     static final String PROTECTION =
-            ".*(donot|dont|never)(move|migrate|evict|disrupt|vmotion)|no(move|migrate|migration|vmotion)|immovable";
+            ".*(donot|dont|never)(move|migrate|evict|disrupt|vmotion)|no(move|migrate|migration|vmotion)|(is)?(im|un|non|not)(move?able|migratable)";
 
     static final String MOBILITY =
             ".*safetoevict|(is|live)?(move?able|migratable|evictable)|(can|allow)(move|migrate|migration)";
+
+    /** These keys may also be about a project, such as a move to another site. */
+    static final String MIGRATION =
+            "(is|can|allow)?(live)?(move|move?able|migrate|migratable|migration|vmotion)(allowed|enabled|possible|support(ed)?|capable|compatible)?";
 
     enum Kind {
         /** The argument is the required host, or empty for the current one. */
@@ -53,21 +57,28 @@ final class RuleTags {
 
     private static final Pattern PIN = Pattern.compile("(?i)plb_pin_(.+)|plb_ignore.*");
     private static final Pattern PIN_KEY = Pattern.compile("(is)?pinned(to)?(host|node)?");
-    /** These keys may also be about a project, such as a move to another site. */
-    private static final Pattern MIGRATION_KEY =
-            Pattern.compile("(live)?(move|migrate|migration|vmotion)(allowed|enabled)?");
+    /** A key with a prefix may also pin something else than the VM. */
+    private static final Pattern OTHER_PIN_KEY =
+            Pattern.compile("pinned.*|(?!.*(cpu|numa|core|version|image)).*(?<!un|not)pinned(to)?(host|node)?");
 
-    private static final Pattern PROHIBITION =
-            Pattern.compile("(?i)never|off|disabled|forbidden|denied|blocked|not.?(allowed|possible)");
+    private static final Pattern MIGRATION_KEY = Pattern.compile(MIGRATION);
+
+    /** The name of a group that splitting the tags would cut, at a separator in quotes, a bracket or an apostrophe. */
+    private static final Pattern CUT_NAME = Pattern.compile(
+            "(?i)affinity[\\w-]*+[\"']?\\s*+[=:]\\s*+(\"[^\",;|]*+[,;|]|'[^',;|]*+[,;|])|affinity[\\p{L}\\d_=:/.-]*+(?<=[\\p{L}\\d])(\\[|'\\p{L})");
+
+    private static final Pattern PROHIBITION = Pattern.compile(
+            "(?i)never|off|disabled|forbidden|denied|blocked|impossible|incompatible|unsupported|not.?(allowed|possible|supported|permitted)");
     private static final Pattern POLICY =
             Pattern.compile("(?i)soft|hard|required|preferred|strict|enabled?|on|host|zone|group");
     private static final Pattern RULE_PHRASE = Pattern.compile(
-            "(?i)(?<!(cpu|numa|core|session).?)affinity|\\b(do.?not|don.?t|must.not|never).?(allow.|be.)?(move|migrat|evict|disrupt|vmotion)"
+            "(?i)(?<!(cpu|numa|core|session).?)affinity|\\b(do.?not|don.?t|must.not|never|can.?not|can.t).?(allow.|be.)?(move|migrat|evict|disrupt|vmotion)"
+                    + "|\\b(not|non).(move?able|migratable)|\\bno.(vmotion|live.migration)|\\bpinned.(to|on).(?!cpu|core|numa|version)"
                     + "|safe.to.evict\\W+false|^pinned\\b|\\bplb_(pin|ignore)");
 
     /** Each rule contains one of these, which are far cheaper to find than a pattern. */
     private static final List<String> KEYWORDS =
-            List.of("affinity", "mov", "migrat", "evict", "disrupt", "vmotion", "pinned", "plb_");
+            List.of("affinity", "mov", "migrat", "evict", "disrupt", "vmotion", "pinned", "pin=", "pin:", "plb_");
 
     private RuleTags() {}
 
@@ -85,6 +96,9 @@ final class RuleTags {
             return List.of();
         }
         List<Tag> tags = new ArrayList<>();
+        if (CUT_NAME.matcher(text).find()) {
+            return List.of(new Tag(Kind.UNCLEAR, text, ""));
+        }
         List<String> otherWords = new ArrayList<>();
         for (String segment : SEGMENT_SPLITTER.split(ASSIGNMENT.matcher(text).replaceAll("="))) {
             List<String> words = WORD_SPLITTER.splitToList(segment);
@@ -114,6 +128,8 @@ final class RuleTags {
         Matcher pin = PIN.matcher(tag);
         if (key.matches(MOBILITY) ? isFalse : key.matches(PROTECTION) && !isFalse) {
             tags.add(new Tag(Kind.PIN, tag, ""));
+        } else if (key.equals("pin") && parts.size() > 1 && Flags.isTrue(value)) {
+            tags.add(new Tag(Kind.PIN, tag, ""));
         } else if (pin.matches()) {
             tags.add(new Tag(Kind.PIN, tag, pin.group(1) == null ? "" : pin.group(1)));
         } else if (PIN_KEY.matcher(key).matches() && !isFalse && !value.isEmpty()) {
@@ -131,7 +147,7 @@ final class RuleTags {
                                     .collect(joining(" "))));
         } else if ((key.matches(MOBILITY) && !Flags.isTrue(value))
                 || (MIGRATION_KEY.matcher(key).matches() && (isFalse || isProhibition(value)))
-                || (key.startsWith("pinned") && !isFalse)) {
+                || (OTHER_PIN_KEY.matcher(key).matches() && !isFalse)) {
             tags.add(new Tag(Kind.UNCLEAR, tag, ""));
         } else if (!isFalse) {
             otherWords.add(tag);
@@ -144,7 +160,7 @@ final class RuleTags {
     }
 
     private static boolean hasKeyword(String text) {
-        if (text.length() < "pinned".length()) {
+        if (text.length() < "pin=1".length()) {
             return false;
         }
         String lowerCase = Ascii.toLowerCase(text);

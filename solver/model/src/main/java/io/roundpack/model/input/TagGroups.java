@@ -2,9 +2,11 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.base.Splitter;
 import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -13,6 +15,10 @@ import java.util.regex.Pattern;
 final class TagGroups {
     /** A word such as A or 2 is part of a name, and no tag. */
     private static final Pattern SHORT_WORD = Pattern.compile("(\\S{1,2}|\\d+)( .*)?");
+
+    /** The words after the value of a tag, as in anti_affinity=web,db. */
+    private static final Pattern FURTHER_VALUES = Pattern.compile(
+            "(?i)anti[-_]?affinity[\\w-]*+\\s*+[=:]\\s*+[^\\s,;+=]++((?:\\s*+[,+]\\s*+[\\p{L}\\d_.-]++(?!\\s*+[=:])){1,100})");
 
     private record Group(String spelling, String name) {}
 
@@ -47,6 +53,27 @@ final class TagGroups {
                     " (" + quoteText(group.spelling) + "). Use one spelling, or names that differ in more than case."));
         }
         return group.name;
+    }
+
+    /** Refuses the cells in which the name of a group follows an anti-affinity tag, so that its value may be a list. */
+    void checkLists(List<Cell> cells) {
+        for (Cell cell : groupsByKey.isEmpty() ? List.<Cell>of() : cells) {
+            FURTHER_VALUES
+                    .matcher(cell.text())
+                    .results()
+                    .flatMap(match -> Splitter.onPattern("[,+]")
+                            .omitEmptyStrings()
+                            .trimResults()
+                            .splitToStream(match.group(1)))
+                    .filter(word -> groupsByKey.containsKey(LabelChecker.computeKey(word))
+                            && RuleTags.parseTags(cell.text()).stream()
+                                    .noneMatch(tag -> tag.argument().equals(word)))
+                    .findFirst()
+                    .ifPresent(word -> errors.addError(cell.createError(
+                            "may list several groups in one tag",
+                            " (" + quoteText(word)
+                                    + "). Give each group its own tag, and separate the tags with semicolons.")));
+        }
     }
 
     /** A space may end a tag or be part of its name. That matters if other words follow the tag in another row. */

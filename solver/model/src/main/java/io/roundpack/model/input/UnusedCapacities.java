@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.base.Splitter;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.CapacityPolicy.Capacity;
 import java.math.BigDecimal;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
@@ -27,12 +29,24 @@ final class UnusedCapacities {
     static final Pattern IDENTIFIER = Pattern.compile("(?i:.*[ _]id|id|row|index)|.*[a-z]I[dD]");
 
     private static final Pattern USAGE = Pattern.compile(
-            ".*(us(ed|age)|free|avail|alloc(?!atable)|active|consumed|reserv|util|commit|provision|swap|balloon|speed|slots|%).*");
+            ".*(us(ed|age)|free|availability|alloc(?!atable)|active(?!cores|cpus)|consumed|reserv|util|commit"
+                    + "|provision(?!able)|swap|balloon|speed|slots|%).*");
     /** The numbers that describe a host, and are no amount of a resource. */
     private static final Pattern ATTRIBUTE = Pattern.compile(
-            ".*(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
+            "(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
                     + "|cost|price|watt|power|weight|priority|rank|clock|temperature|vlan|port|nics|hbas|socket|numa|vms|vmcount"
-                    + "|address|ratio|load|percent|pct).*|age|ip|u|no|nr|number|#|tier|zone|site");
+                    + "|address|ratio|load|percent|pct)s?");
+
+    private static final Pattern SHORT_ATTRIBUTE = Pattern.compile("age|ip|u|no|nr|number|#|tier|zone|site");
+    private static final Splitter WORD_SPLITTER =
+            Splitter.onPattern("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll}{2})");
+
+    /** The part of a capacity that VMs may use. */
+    private static final Pattern USABLE = Pattern.compile("allocatable|usable|effective|schedulable");
+
+    /** A quantity in a description, such as "64 GB DDR4" or "2 x 16". */
+    private static final Pattern DESCRIBED_QUANTITY =
+            Pattern.compile("(?:\\d+ ?[x*\u00D7] ?)?(\\d[\\d.,]*+ ?\\p{L}*)(?:[,;]? .*)?");
 
     /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
     private static final double MAX_SIZE_RATIO = 16;
@@ -76,8 +90,24 @@ final class UnusedCapacities {
                                 .count();
     }
 
-    /** Reads every mark before three digits as a separator of thousands, which suffices for the order of magnitude. */
+    /** Returns whether a word of {@code header} starts with an attribute, or the header ends with one. "Reported" has no port. */
+    private static boolean isAttribute(String header) {
+        String key = normalizeName(header);
+        return SHORT_ATTRIBUTE.matcher(key).matches()
+                || ATTRIBUTE.matcher(key).results().anyMatch(match -> match.end() == key.length())
+                || WORD_SPLITTER
+                        .splitToStream(header)
+                        .anyMatch(word -> ATTRIBUTE.matcher(normalizeName(word)).lookingAt());
+    }
+
     private static Optional<Capacity> parseQuantity(String text) {
+        Matcher description = DESCRIBED_QUANTITY.matcher(text);
+        return parseWholeText(text)
+                .or(() -> description.matches() ? parseWholeText(description.group(1)) : Optional.empty());
+    }
+
+    /** Reads every mark before three digits as a separator of thousands, which suffices for the order of magnitude. */
+    private static Optional<Capacity> parseWholeText(String text) {
         QuantityText parts = QuantityText.splitQuantity(text);
         BigDecimal amount = NumberParser.parseOptionNumber(
                 parts.number().replaceAll("[., ](?=\\d{3}(?!\\d))", "").replace(',', '.'));
@@ -114,6 +144,19 @@ final class UnusedCapacities {
                         .forEach(cells -> refuseColumn(cells.get(0).column(), name)));
     }
 
+    /** Checks the columns that may give a lower capacity than the one that was read for a resource. */
+    void checkUsableColumns(String name) {
+        for (List<Cell> cells : columns) {
+            String header = cells.get(0).column();
+            Optional<ResourceFamily> family = ResourceFamily.findByMention(header);
+            if (USABLE.matcher(normalizeName(header)).find()
+                    && family.equals(ResourceFamily.findByMention(name))
+                    && (family.isPresent() || normalizeName(header).contains(normalizeName(name)))) {
+                refuseColumn(header, name);
+            }
+        }
+    }
+
     /**
      * Checks the resources that are not planned, although the VM table has demands for them.
      *
@@ -131,7 +174,7 @@ final class UnusedCapacities {
             Optional<ResourceFamily> mentioned = ResourceFamily.findByMention(header);
             boolean isNamed = mentioned.isPresent() || !findUnit(cells).isNone();
             Predicate<String> isSameColumn = vmHeader -> !options.reading().rvtools()
-                    && !ATTRIBUTE.matcher(normalizeName(header)).matches()
+                    && !isAttribute(header)
                     && mentioned.filter(plannedFamilies::contains).isEmpty()
                     && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name));
             Predicate<String> isSameFamily = vmHeader -> ResourceFamily.findByMention(vmHeader)
@@ -171,11 +214,11 @@ final class UnusedCapacities {
         if (mentioned.isPresent()) {
             return mentioned.get() == family
                     && (kind == Unit.Kind.FREQUENCY || !key.contains("hz"))
-                    && (key.endsWith("persocket") || !ATTRIBUTE.matcher(key).matches());
+                    && (key.endsWith("persocket") || !isAttribute(header));
         }
         // All columns of RVTools are known.
         return !options.reading().rvtools()
-                && !ATTRIBUTE.matcher(key).matches()
+                && !isAttribute(header)
                 && !key.matches(".*(gpu|vram|iops|net|bandwidth|pods).*");
     }
 

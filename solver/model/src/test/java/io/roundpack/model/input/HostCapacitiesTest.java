@@ -41,6 +41,12 @@ class HostCapacitiesTest {
             name,cpu,memory / a,4,40 => name,Installed RAM / h1,64 / h2,n/a => cpu=32,memory=256 => memory=Installed RAM
             name,cpu,gpu / a,4,1 => name,GPU count / h1,0 / h2,4 => cpu=32,gpu=4 => gpu=GPU count
             name,cpu,memory / a,4,40 => name,CPU MHz / h1,2600 => cpu=64 => cpu=CPU MHz
+            name,memory / a,40 => name,Reported memory / h1,64 => memory=256 => memory=Reported memory
+            name,memory / a,40 => name,Memory configuration / h1,64 => memory=256 => memory=Memory configuration
+            name,memory / a,40 => name,Available memory / h1,64 => memory=256 => memory=Available memory
+            name,memory / a,40 => name,Installed RAM / h1,64 GB DDR4 => memory=256 => memory=Installed RAM
+            name,cpu / a,4 => name,Processors / h1,2 x 4 => cpu=64 => cpu=Processors
+            name,memory / a,40 => name,memory,Allocatable memory / h1,64,56 => => memory=Allocatable memory
             name,disk / a,100 => name,disk_iops / h1,3000 => disk=4000 => disk=disk_iops
             """)
     void columnThatMayBeACapacityIsRefusedUntilAnOptionSettlesIt(
@@ -76,6 +82,8 @@ class HostCapacitiesTest {
             name,CPU (MHz) / a,500 => name,CPU MHz,# Cores / h1,41600,16 => => cpu 41600 MHz
             name,cpu,memory / a,4,40 => name,rack,Year,Watts,Memory usage / h1,12,2021,200,64 => cpu=32,memory=256 => cpu 32, memory 256
             name,cpu,memory,rack / a,4,40,3 => name,cpu,rack / h1,16,3 => cpu=32 => cpu 16
+            name,cpu / a,4 => name,CPULoad,boottime,CPU,Processor / h1,12,20,16,2 x Xeon 6130 => cpu=32 => cpu 16
+            name,cpu / a,4 => name,cpuload,PowerDraw,Processor,Bought / h1,12,20,2 x Xeon 6130,12/04/2021 => cpu=32 => cpu 32
             name,cpu,gpu / a,4,0 => name,gpu / h1,0 => cpu=32 => cpu 32
             name,cpu,memory / a,4,4 => name,cpu,memory / h1,128,256 => cpu=8,memory=16 => cpu 8, memory 16
             """)

@@ -36,6 +36,13 @@ class RuleValueTest {
             Migration allowed => yes => no, licence => forbids moving a VM
             Do not move => no => #REF! => is no value, and may hide a rule
             Do not move => no => ? => is no value, and may hide a rule
+            Do not move => '' => \u2713 => restricts a VM's host
+            Keep on host => '' => x => restricts a VM's host
+            vMotion => enabled => disabled => forbids moving a VM
+            Live migration => supported => not supported => forbids moving a VM
+            notes => '' => cannot be migrated => may be a placement rule
+            notes => '' => dongle, pinned to h2 => may be a placement rule
+            tags => web => env=prod;example.com/pinned=true => may be a placement rule
             Server Group => '' => #N/A => is no value, and may hide a rule
             FT State => notConfigured => #N/A => is no value, and may hide a rule
             tags => web => #N/A => is no value, and may hide a rule
@@ -53,6 +60,10 @@ class RuleValueTest {
             tags => env=prod;pinned=yes => true
             tags => env=prod Pinned:1 => true
             tags => env=prod;pinned_host=h2 => true
+            tags => env=prod;pin=true => true
+            tags => env=prod;non-migratable => true
+            tags => cpu-pinned;unpinned;pin=1234 => false
+            vMotion => enabled => false
             tags => env=prod;pinned=no => false
             Do not move => - => false
             Migration => wave 2 => false
@@ -69,6 +80,13 @@ class RuleValueTest {
             anti_affinity_group => db => System.Object[] => is the type of a list
             tags => anti_affinity_db => System.String[] => is the type of a list
             anti_affinity_group => db => backup db => may list several groups
+            anti_affinity_group => 1 => 1.0 => is ambiguous
+            anti_affinity_group => db => \u201Cdb\u201D => is ambiguous
+            anti_affinity_group => db => (web,db) => is a list in brackets
+            tags => anti_affinity=db => anti_affinity=web,db => may list several groups
+            tags => affinity_group=app => affinity_group=app[2] => may be a placement rule
+            tags => affinity_group=Bob => affinity_group=Bob's shop => may be a placement rule
+            tags => affinity_group=Shop => affinity_group='Shop, west' => may be a placement rule
             tags => affinity_group=App A => affinity_group=App B => may have a space
             tags => anti_affinity_App A => anti_affinity_App B => may have a space
             """)
@@ -82,6 +100,7 @@ class RuleValueTest {
                 "name,cpu,anti_affinity_group,tags / a,1,db, / b,2,,anti_affinity_db",
                 "name,cpu,tags / a,1,anti-affinity=db / b,2,anti_affinity_db",
                 "name,cpu,tags / a,1,anti_affinity_db prod / b,2,anti_affinity_db backup",
+                "name,cpu,tags / a,1,\"anti_affinity=db,db\" / b,2,\"{'anti_affinity': 'db', 'env': 'prod'}\"",
                 "name,cpu,tags / a,1,anti_affinity=App A / b,2,anti_affinity=App A",
                 "name,cpu,anti_affinity_group / a,1,db / b,2,backup\uFF1Bdb",
                 ",,Anti-affinity / Name,CPU,group / a,1,db / b,2,db",
