@@ -104,6 +104,9 @@ def check_placement(instance, rows):
         for dimension, resource in enumerate(instance["resources"]):
             load, capacity = sum(vm["demands"][dimension] for vm in vms), compute_capacity(resource)
             check_condition(load <= capacity, f"host {host!r} is overloaded: {resource['name']} {load} > {capacity}")
+            exact_load = sum(vm["exact_demands"][dimension] for vm in vms if "exact_demands" in vm)
+            message = f"host {host!r} is overloaded: the exact demands for {resource['name']} exceed its capacity"
+            check_condition(exact_load <= compute_usable_quantity(resource), message)
         for group, count in Counter(group for vm in vms for group in vm["anti_affinity_groups"]).items():
             check_condition(count == 1, f"host {host!r} holds {count} VMs of anti-affinity group {group!r}")
     return len(vms_by_host)
@@ -403,6 +406,28 @@ def check_result(result, host_count, is_complete=True):
     check_condition(gap >= 0, f"result.json: lower_bound ({result['lower_bound']}) exceeds hosts ({host_count})")
 
 
+def has_unused_room(instance):
+    """Returns whether some host has more room than the planned size, for which alone the bounds hold."""
+    resources, unplanned_vms = instance["resources"], instance.get("unplanned_vms", [])
+    free_reserves = {host: [resource.get("agent_demand", 0) for resource in resources]
+                     for host, state in list_host_states(instance).items() if state == "on"}
+    for vm in unplanned_vms:
+        if vm["kind"] == "agent" and vm["host"] in free_reserves:
+            free_reserves[vm["host"]] = [left - demand for left, demand in zip(free_reserves[vm["host"]], vm["demands"])]
+    sizes = [pair for host in instance.get("hosts", []) for pair in zip(host.get("capacities", []), resources)]
+    return (
+        any(capacity > resource["host_capacity"] for capacity, resource in sizes)
+        or any(max(reserves) > 0 for reserves in free_reserves.values())
+        or any(vm["kind"] == "immovable" and any(vm["demands"]) for vm in unplanned_vms)
+    )
+
+
+def check_caveat(result, is_required):
+    check_condition("bound_caveat" in result or not is_required, "result.json lacks bound_caveat, but the hosts differ")
+    if is_required:
+        print("The hosts differ, so the bounds hold only for the smallest usable capacity.")
+
+
 def check_run(directory):
     instance, result = read_json(directory / "instance.json"), read_json(directory / "result.json")
     rows, certificate = read_rows(directory / "placement.csv"), read_json(directory / "root-prices.json")
@@ -410,6 +435,7 @@ def check_run(directory):
     check_result(result, host_count)
     print(f"The placement of {len(rows)} VMs on {host_count} hosts is feasible.")
     check_plan(directory, instance, result, rows)
+    check_caveat(result, has_unused_room(instance))
     check_condition(result.get("proof_check") != "failed", "result.json records a failed proof check")
     if instance["source"].get("rounded_resources"):
         print("The next bound is for demands that were rounded up. `roundpack verify` checks that for the exact ones.")
@@ -458,6 +484,7 @@ def check_fleet(directory):
     result = read_json(directory / "result.json")
     check_condition(result["lower_bound"] == bound, f"result.json: lower_bound is not the clusters' sum ({bound})")
     check_result(result, len(cluster_by_host), is_complete=not refused_names)
+    check_caveat(result, any(has_unused_room(read_json(path / "instance.json")) for path in clusters.values()))
     for name in refused_names:
         print(f"Cluster {name!r} was refused, and has no plan.")
     print(f"The {len(clusters)} clusters share no host. In all: {len(cluster_by_host)} hosts, bound {bound}.")

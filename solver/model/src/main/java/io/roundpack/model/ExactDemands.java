@@ -2,14 +2,18 @@ package io.roundpack.model;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Lower estimates of the demands in the input file. A placement must fit the demands that were rounded up, but a bound
@@ -65,18 +69,19 @@ public final class ExactDemands {
 
     /**
      * Rounds the demands down if all are at or just below multiples of one fraction 1/q, such as thirds, and every set
-     * that then fits {@code resource} also fits exactly.
+     * that then fits the usable capacity or the load limit of one of {@code sizes} also fits it exactly.
      *
-     * <p>Let S be the scale and C the usable quantity. A demand is at most m/q and becomes the integer r, with the error
+     * <p>Let S be the scale and C such a quantity. A demand is at most m/q and becomes the integer r, with the error
      * e = m S - q r >= 0. The m of a set that exceeds C sum to at least M = floor(C q) + 1, so q times the sum of its r
      * is at least M S minus all errors. If that is above q floor(C S), the set also exceeds the scaled capacity.
      *
-     * @param quantities returns the exact demand of a VM, in the unit of {@code resource}
+     * @param sizes the resource at each size that a host has; not empty
+     * @param quantities returns the exact demand of a VM, in the resource's unit
      */
     public static void fitFractions(
-            List<Vm> vms, int dimension, Resource resource, Function<Vm, BigDecimal> quantities) {
+            List<Vm> vms, int dimension, List<Resource> sizes, Function<Vm, BigDecimal> quantities) {
         for (int denominator = 2; denominator <= MAX_DENOMINATOR; denominator++) {
-            List<Vm> lowered = lowerDemands(vms, dimension, resource, quantities, denominator);
+            List<Vm> lowered = lowerDemands(vms, dimension, sizes, quantities, denominator);
             if (!lowered.isEmpty()) {
                 Collections.copy(vms, lowered);
                 return;
@@ -86,15 +91,19 @@ public final class ExactDemands {
 
     /** Returns no VMs unless {@code denominator} meets the conditions of {@link #fitFractions}. */
     private static List<Vm> lowerDemands(
-            List<Vm> vms, int dimension, Resource resource, Function<Vm, BigDecimal> quantities, int denominator) {
+            List<Vm> vms, int dimension, List<Resource> sizes, Function<Vm, BigDecimal> quantities, int denominator) {
         BigInteger divisor = BigInteger.valueOf(denominator);
         BigDecimal factor = new BigDecimal(divisor);
-        BigDecimal usableQuantity = resource.computeUsableQuantity();
-        BigInteger margin = resource.withScale(divisor)
-                .scaleQuantity(usableQuantity)
-                .add(BigInteger.ONE)
-                .multiply(resource.scale())
-                .subtract(resource.scaleQuantity(usableQuantity).multiply(divisor));
+        Resource resource = sizes.get(0);
+        BigInteger margin = sizes.stream()
+                .flatMap(size -> Stream.of(size.computeUsableQuantity(), size.computeLimitQuantity()))
+                .map(limit -> resource.withScale(divisor)
+                        .scaleQuantity(limit)
+                        .add(BigInteger.ONE)
+                        .multiply(resource.scale())
+                        .subtract(resource.scaleQuantity(limit).multiply(divisor)))
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
         List<Vm> lowered = new ArrayList<>();
         for (Vm vm : vms) {
             BigDecimal exactNumerator = quantities.apply(vm).multiply(factor);
@@ -104,7 +113,10 @@ public final class ExactDemands {
                     .divide(divisor)
                     .min(BigInteger.valueOf(vm.demands().get(dimension)));
             margin = margin.subtract(scaledNumerator.subtract(demand.multiply(divisor)));
-            if (margin.signum() <= 0 || numerator.subtract(exactNumerator).compareTo(MAX_NUMERATOR_ERROR) > 0) {
+            // fitItems relies on a scaled demand of 0 being exact.
+            if (margin.signum() <= 0
+                    || demand.signum() < numerator.signum()
+                    || numerator.subtract(exactNumerator).compareTo(MAX_NUMERATOR_ERROR) > 0) {
                 return List.of();
             }
             lowered.add(vm.withDemand(dimension, demand.longValueExact()));
@@ -147,6 +159,34 @@ public final class ExactDemands {
     public static boolean fitsExactly(List<Vm> vms, Resource resource, Function<Vm, BigDecimal> quantities) {
         BigDecimal total = vms.stream().map(quantities).reduce(BigDecimal.ZERO, BigDecimal::add);
         return total.compareTo(resource.computeUsableQuantity()) <= 0;
+    }
+
+    /**
+     * Checks each host's load by {@link Vm#exactDemands}, which does not depend on any argument about rounding.
+     *
+     * @throws BadInputException if a load exceeds the usable capacity
+     */
+    static void checkLoads(Workload workload, List<String> hostByVm) {
+        ListMultimap<String, Vm> vmsByHost = LinkedListMultimap.create();
+        for (int vmIndex = 0; vmIndex < hostByVm.size(); vmIndex++) {
+            Vm vm = workload.getVms().get(vmIndex);
+            if (!vm.exactDemands().isEmpty()) {
+                vmsByHost.put(hostByVm.get(vmIndex), vm);
+            }
+        }
+        List<Resource> resources = workload.getResources();
+        for (String host : vmsByHost.keySet()) {
+            IntStream.range(0, resources.size()).forEach(dimension -> {
+                Resource resource = resources.get(dimension);
+                if (!fitsExactly(
+                        vmsByHost.get(host), resource, vm -> vm.exactDemands().get(dimension))) {
+                    throw new BadInputException("host " + BadInputException.quoteText(host)
+                            + " is overloaded: the exact demands for " + resource.name()
+                            + " exceed the usable capacity ("
+                            + resource.formatQuantity(resource.computeUsableQuantity()) + ").");
+                }
+            });
+        }
     }
 
     private static int getMaxError(Workload workload, int dimension) {

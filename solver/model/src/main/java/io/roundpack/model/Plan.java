@@ -56,6 +56,7 @@ public final class Plan {
         placement.findViolation(workload.getInstance()).ifPresent(violation -> {
             throw new BadInputException(describeViolation(violation));
         });
+        ExactDemands.checkLoads(workload, hostByVm);
     }
 
     /** Names the hosts of a solution with {@link #createHostNames}. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row that names a host of the workload, but is not part of the placement.
  *
- * @param demands what it takes from its host, in each resource's unit
+ * @param demands what it takes from its host, in each resource's unit. An immovable row has them only if it fits its
+ *     host, but not the planned size.
  * @param pinned whether it is a stopped VM that may get no other host
  */
 public record UnplannedVm(

@@ -1,5 +1,6 @@
 package io.roundpack.model;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param antiAffinityGroups VMs with a value in common must not share a host
  * @param currentHost null for a VM that is not running yet
  * @param pinned whether the VM must stay on {@code currentHost}
+ * @param exactDemands the input's quantities, in each resource's unit, if any of {@code demands} is rounded; else empty
  */
 public record Vm(
         String name,
@@ -21,8 +23,10 @@ public record Vm(
         @Nullable String affinityGroup,
         List<String> antiAffinityGroups,
         @Nullable String currentHost,
-        boolean pinned) {
+        boolean pinned,
+        List<BigDecimal> exactDemands) {
     public Vm {
+        exactDemands = exactDemands.stream().map(Resource::normalizeQuantity).toList();
         demands = List.copyOf(demands);
         antiAffinityGroups = List.copyOf(antiAffinityGroups);
         for (long demand : demands) {
@@ -33,6 +37,18 @@ public record Vm(
         if (pinned && currentHost == null) {
             throw BadInputException.forRow(row, "a pinned VM must have a current_host.");
         }
+    }
+
+    /** Creates a VM whose {@code demands} are exact. */
+    public Vm(
+            String name,
+            int row,
+            List<Long> demands,
+            @Nullable String affinityGroup,
+            List<String> antiAffinityGroups,
+            @Nullable String currentHost,
+            boolean pinned) {
+        this(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, pinned, List.of());
     }
 
     /** Creates a VM that is not pinned. */
@@ -54,10 +70,14 @@ public record Vm(
     Vm withDemand(int dimension, long demand) {
         List<Long> newDemands = new ArrayList<>(demands);
         newDemands.set(dimension, demand);
-        return new Vm(name, row, newDemands, affinityGroup, antiAffinityGroups, currentHost, pinned);
+        return new Vm(name, row, newDemands, affinityGroup, antiAffinityGroups, currentHost, pinned, exactDemands);
     }
 
     public Vm withPin() {
-        return new Vm(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, true);
+        return new Vm(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, true, exactDemands);
+    }
+
+    public Vm withExactDemands(List<BigDecimal> quantities) {
+        return new Vm(name, row, demands, affinityGroup, antiAffinityGroups, currentHost, pinned, quantities);
     }
 }

@@ -198,6 +198,11 @@ public final class Workload {
                                         .compareTo(resource.agentDemand())
                                 < 0;
             }
+            // An immovable row has demands only if it fits its host, which was closed for the planned size alone.
+            for (UnplannedVm vm : unplannedVms) {
+                hasLargerHost |= vm.kind() == UnplannedVm.Kind.IMMOVABLE
+                        && vm.demands().get(dimension).signum() > 0;
+            }
             if (hasLargerHost) {
                 sizes.add(resource.name() + " " + resource.formatQuantity(resource.computeUsableQuantity()));
             }

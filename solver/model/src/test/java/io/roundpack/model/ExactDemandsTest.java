@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Joiner;
+import io.roundpack.model.files.InstanceJson;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -78,6 +80,46 @@ class ExactDemandsTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.5", "0.25", "0.01"})
+    void fractionBelowTheScaleDoesNotJoinAFullHost(String demand) {
+        String capacity = "999999999.999999999999999";
+        Workload workload = readCsv("name,disk\nlarge," + capacity + "\nsmall," + demand, "disk=" + capacity);
+
+        assertThat(workload.getInstance().getDemand(1, 0)).isPositive();
+    }
+
+    /** Three thirds fit the scaled limit if they are rounded down, but not the exact one. */
+    @Test
+    void fractionsStayRoundedUpIfTheyCouldExceedTheLoadLimit() {
+        Workload workload = readCsv("name,cpu\na,%1$s\nb,%1$s\nc,%1$s".formatted(THIRD), "cpu=9.99999999");
+        Resource resource = workload.getResources().get(0);
+        Resource withHeadroom = new Resource(
+                "cpu", "", resource.scale(), resource.hostCapacity(), BigDecimal.ONE, new BigDecimal("0.5"));
+        Resource smaller = resource.withHostCapacity(BigDecimal.valueOf(5));
+
+        for (List<Resource> sizes : List.of(List.of(withHeadroom), List.of(smaller, resource))) {
+            List<Vm> vms = new ArrayList<>(workload.getVms());
+            ExactDemands.fitFractions(vms, 0, sizes, vm -> new BigDecimal(THIRD));
+
+            assertThat(Workload.sumDemands(vms, 0)).isGreaterThan(resource.computeLoadLimit());
+        }
+    }
+
+    @Test
+    void planIsCheckedAgainstTheExactDemands() {
+        Workload rounded = readCsv("name,cpu\na,6.%1$s\nb,4.%1$s".formatted("0".repeat(26) + "1"), "cpu=10");
+        Workload understated = new Workload(
+                rounded.getSource(),
+                rounded.getResources(),
+                rounded.getVms().stream().map(vm -> vm.withDemand(0, 1)).toList());
+
+        assertThat(InstanceJson.parseWorkload(InstanceJson.formatWorkload(rounded)))
+                .isEqualTo(rounded);
+        assertThatThrownBy(() -> new Plan(understated, List.of("h1", "h1")))
+                .hasMessageContaining("the exact demands for cpu exceed");
     }
 
     @Test

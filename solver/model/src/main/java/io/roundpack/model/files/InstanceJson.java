@@ -144,6 +144,7 @@ public final class InstanceJson {
         fields.put("name", vm.name());
         fields.put("row", vm.row());
         fields.put("demands", vm.demands());
+        putUnlessDefault(fields, "exact_demands", vm.exactDemands());
         fields.put("affinity_group", vm.affinityGroup());
         fields.put("anti_affinity_groups", vm.antiAffinityGroups());
         fields.put("current_host", vm.currentHost());
@@ -161,7 +162,8 @@ public final class InstanceJson {
                 fields.findText("affinity_group"),
                 fields.getList("anti_affinity_groups", String.class),
                 fields.findText("current_host"),
-                fields.isTrue("pinned"));
+                fields.isTrue("pinned"),
+                fields.findNumbers("exact_demands"));
     }
 
     static Map<String, Object> formatHost(Host host) {

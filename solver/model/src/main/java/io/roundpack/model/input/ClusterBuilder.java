@@ -17,11 +17,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the host size that one cluster is planned for, and builds its workload. */
@@ -51,9 +53,13 @@ final class ClusterBuilder {
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
             if (column.isRounded()) {
-                ExactDemands.fitFractions(vms, dimension, resources.get(dimension), column::parseQuantity);
+                ExactDemands.fitFractions(
+                        vms, dimension, listSizes(resources.get(dimension), dimension), column::parseQuantity);
                 ExactDemands.fitItems(vms, dimension, resources.get(dimension), column::parseQuantity);
             }
+        }
+        if (columns.stream().anyMatch(ResourceColumn::isRounded)) {
+            vms.replaceAll(vm -> vm.withExactDemands(parseQuantities(vm)));
         }
         checkDemands(resources);
         return new Workload(
@@ -66,7 +72,7 @@ final class ClusterBuilder {
                 unplannedVms);
     }
 
-    /** Closes and returns the hosts whose excluded rows alone exceed the planned size. */
+    /** Closes and returns the hosts whose excluded rows alone exceed their own size, and then the planned size. */
     private Set<String> removeFilledHosts(RowRoles roles) {
         Map<String, List<Vm>> excludedVms = new LinkedHashMap<>();
         for (Vm vm : vms) {
@@ -76,21 +82,75 @@ final class ClusterBuilder {
                         .add(vm);
             }
         }
+        Set<String> overloadedHosts = findOverloadedHosts(excludedVms);
+        closeHosts(overloadedHosts);
         List<Resource> resources = selectResources();
         excludedVms
-                .values()
-                .removeIf(hostVms -> IntStream.range(0, resources.size())
-                        .allMatch(dimension -> ExactDemands.fitsExactly(
-                                hostVms, resources.get(dimension), columns.get(dimension)::parseQuantity)));
+                .entrySet()
+                .removeIf(entry -> !overloadedHosts.contains(entry.getKey()) && fitsHost(entry.getValue(), resources));
+        closeHosts(excludedVms.keySet());
+        // Workload.describeHostSizes recognizes a host that is not overloaded by the demands of its rows.
         List<BigDecimal> noDemands = Collections.nCopies(columns.size(), BigDecimal.ZERO);
-        excludedVms.forEach((host, hostVms) -> hostVms.forEach(vm ->
-                unplannedVms.add(new UnplannedVm(vm.name(), vm.row(), UnplannedVm.Kind.IMMOVABLE, host, noDemands))));
+        excludedVms.forEach((host, hostVms) -> hostVms.forEach(vm -> unplannedVms.add(new UnplannedVm(
+                vm.name(),
+                vm.row(),
+                UnplannedVm.Kind.IMMOVABLE,
+                host,
+                overloadedHosts.contains(host) ? noDemands : parseQuantities(vm)))));
         unplannedVms.sort(Comparator.comparingInt(UnplannedVm::row));
         vms.removeIf(vm -> roles.isExcluded(vm.row()) && excludedVms.containsKey(vm.currentHost()));
-        inventory.replaceAll(
-                host -> excludedVms.containsKey(host.name()) ? host.withState(Host.State.UNAVAILABLE) : host);
         checkAffinityGroups(Iterables.concat(excludedVms.values()));
         return excludedVms.keySet();
+    }
+
+    /** Returns the hosts whose VMs of {@code vmsByHost} exceed their own size, less their own agents. */
+    private Set<String> findOverloadedHosts(Map<String, List<Vm>> vmsByHost) {
+        Map<String, List<BigDecimal>> capacitiesByHost = new HashMap<>();
+        inventory.forEach(host -> capacitiesByHost.put(host.name(), host.capacities()));
+        Set<String> hosts = new HashSet<>();
+        for (int dimension = 0; dimension < columns.size(); dimension++) {
+            ResourceColumn column = columns.get(dimension);
+            Map<String, BigDecimal> agentDemands = UnplannedVm.sumAgentDemands(unplannedVms, dimension);
+            for (Map.Entry<String, List<Vm>> entry : vmsByHost.entrySet()) {
+                List<BigDecimal> capacities = capacitiesByHost.getOrDefault(entry.getKey(), List.of());
+                Resource resource =
+                        column.resource().withAgentDemand(agentDemands.getOrDefault(entry.getKey(), BigDecimal.ZERO));
+                if (!ExactDemands.fitsExactly(
+                        entry.getValue(),
+                        capacities.isEmpty() ? resource : resource.withHostCapacity(capacities.get(dimension)),
+                        column::parseQuantity)) {
+                    hosts.add(entry.getKey());
+                }
+            }
+        }
+        return hosts;
+    }
+
+    private boolean fitsHost(List<Vm> hostVms, List<Resource> resources) {
+        return IntStream.range(0, resources.size())
+                .allMatch(dimension -> ExactDemands.fitsExactly(
+                        hostVms, resources.get(dimension), columns.get(dimension)::parseQuantity));
+    }
+
+    private void closeHosts(Set<String> names) {
+        inventory.replaceAll(host -> names.contains(host.name()) ? host.withState(Host.State.UNAVAILABLE) : host);
+    }
+
+    private List<BigDecimal> parseQuantities(Vm vm) {
+        return columns.stream().map(column -> column.parseQuantity(vm)).toList();
+    }
+
+    /** Returns the resource at the planned size, and then at the real size of each host that accepts VMs. */
+    private List<Resource> listSizes(Resource resource, int dimension) {
+        return Stream.concat(
+                        Stream.of(resource),
+                        inventory.stream()
+                                .filter(host ->
+                                        host.acceptsVms() && !host.capacities().isEmpty())
+                                .map(host -> resource.withHostCapacity(
+                                        host.capacities().get(dimension))))
+                .distinct()
+                .toList();
     }
 
     /** No VM of the placement can join or stay with one of {@code immovableVms}. */

@@ -74,6 +74,11 @@ final class ColumnHeaders {
         return columns.stream().filter(column -> host.findValue(column) != null).toList();
     }
 
+    boolean isStorage(String resource) {
+        return StorageResource.isStorage(
+                resource, getHeader(resource), requireNonNullElse(host.findValue(resource), ""));
+    }
+
     /** Returns whether a table may lack names, which no option asks for. */
     boolean allowsMissingNames() {
         return !reading.rvtools() && !isMapped(NAME);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -25,6 +26,7 @@ final class UnlabelledTotals {
 
     private static final double MAX_SECTION_BITS = 4;
     private static final double EMPTY_CELL_BITS = 5;
+    private static final double CAPTION_BITS = 6;
     private static final double SEVERAL_SECTIONS_BITS = 2;
 
     /** Bounds the cost of a table that repeats one pattern. */
@@ -54,10 +56,12 @@ final class UnlabelledTotals {
     private final List<Column> columns = new ArrayList<>();
     private final List<Row> rows;
     private final int rowCount;
+    private final int nameColumn;
 
     /** {@code demands} has one list for each of {@code resources}, with an entry for each of {@code rows}. */
-    private UnlabelledTotals(List<Row> rows, List<ResourceColumn> resources, List<List<Long>> demands) {
+    private UnlabelledTotals(List<Row> rows, int nameColumn, List<ResourceColumn> resources, List<List<Long>> demands) {
         this.rows = rows;
+        this.nameColumn = nameColumn;
         rowCount = rows.size();
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             long[] values = Longs.toArray(demands.get(dimension));
@@ -87,22 +91,33 @@ final class UnlabelledTotals {
      */
     static Set<Integer> findRows(Table table, Table allRows, ColumnHeaders headers, List<ResourceColumn> resources) {
         Set<Integer> rowNumbers = new HashSet<>();
-        addRows(table.getRows(), resources, Lists.transform(resources, ResourceColumn::demands), rowNumbers);
+        int nameColumn = table.getColumnIndex(headers.getHeader(ColumnHeaders.NAME));
+        addRows(
+                table.getRows(),
+                nameColumn,
+                resources,
+                Lists.transform(resources, ResourceColumn::demands),
+                rowNumbers);
         if (allRows.getRows().size() > table.getRows().size()) {
             List<List<Long>> demands = resources.stream()
                     .map(resource -> resource.extendDemands(allRows.readColumn(
                             headers.getHeader(resource.resource().name()), "")))
                     .toList();
-            addRows(allRows.getRows(), resources, demands, rowNumbers);
+            addRows(allRows.getRows(), nameColumn, resources, demands, rowNumbers);
         }
         return rowNumbers;
     }
 
     private static void addRows(
-            List<Row> rows, List<ResourceColumn> resources, List<List<Long>> demands, Set<Integer> rowNumbers) {
+            List<Row> rows,
+            int nameColumn,
+            List<ResourceColumn> resources,
+            List<List<Long>> demands,
+            Set<Integer> rowNumbers) {
         for (UnlabelledTotals totals : List.of(
-                new UnlabelledTotals(rows, resources, demands),
-                new UnlabelledTotals(Lists.reverse(rows), resources, Lists.transform(demands, Lists::reverse)))) {
+                new UnlabelledTotals(rows, nameColumn, resources, demands),
+                new UnlabelledTotals(
+                        Lists.reverse(rows), nameColumn, resources, Lists.transform(demands, Lists::reverse)))) {
             totals.listSummaries()
                     .forEach(row -> rowNumbers.add(totals.rows.get(row).number()));
         }
@@ -176,9 +191,10 @@ final class UnlabelledTotals {
         return true;
     }
 
-    /** A sum is unlikely if it is no catalog size, has many terms, or lacks a cell that its terms have. */
+    /** A sum is unlikely if it is no catalog size, has many terms, lacks a cell that its terms have, or has a caption. */
     private double weighSum(int row, int start) {
-        double bits = Math.min(row - start - 3, MAX_SECTION_BITS) + weighEmptyCells(row, start);
+        double bits =
+                Math.min(row - start - 3, MAX_SECTION_BITS) + weighEmptyCells(row, start) + weighCaption(row, start);
         for (Column column : columns) {
             long stepCount = column.demands[row] / column.step;
             boolean isCatalogSize = stepCount == 0
@@ -204,6 +220,15 @@ final class UnlabelledTotals {
             }
         }
         return bits == 0 ? 0 : bits + weighEmptyCells(row, 0);
+    }
+
+    /** Several words below names of one word are a caption, in any language. */
+    private double weighCaption(int row, int start) {
+        Predicate<Row> hasSeveralWords = other -> other.getField(nameColumn).contains(" ");
+        return hasSeveralWords.test(rows.get(row))
+                        && rows.subList(start, row).stream().noneMatch(hasSeveralWords)
+                ? CAPTION_BITS
+                : 0;
     }
 
     private double weighEmptyCells(int row, int start) {

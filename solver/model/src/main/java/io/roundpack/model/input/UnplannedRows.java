@@ -21,7 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +30,6 @@ import org.jspecify.annotations.Nullable;
  * planned host stays in the table, and so does a pinned one that is stopped on a host that is on.
  */
 final class UnplannedRows {
-    private static final Pattern STORAGE_NAME = Pattern.compile(
-            "(?!.*(iops|read|write)).*(disk|storage|(provisioned|used)space|datastore|ssd|hdd|nvme|volume|festplatte|disque|disco).*",
-            Pattern.CASE_INSENSITIVE);
-
-    /** An export has several rows for one VM that differ in such a column, or in a time. */
-    private static final Pattern RECORD_HEADER = Pattern.compile(
-            "(disk|nic|adapter|partition|snapshot|stat|statistic|metric|percentile)(name|id|key|label)?");
-
     private final ColumnHeaders headers;
     private final ReadOptions options;
     private final InputErrors errors;
@@ -77,7 +68,7 @@ final class UnplannedRows {
         names = allRows.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
         Optional<List<Cell>> hostCells = headers.readOptionalColumn(allRows, ColumnHeaders.CURRENT_HOST);
         findPlannedHosts(hostCells, inventory);
-        Set<Integer> repeatedRows = findRepeatedRows();
+        Set<Integer> repeatedRows = RepeatedRows.findRows(allRows, headers, hostKeys, roles, options);
         Set<Integer> removedRows = new HashSet<>(repeatedRows);
         Set<Integer> relevantNumbers = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {
@@ -162,7 +153,7 @@ final class UnplannedRows {
         removedRows.removeAll(rows);
         rows.forEach(row -> roles.markRow(row, Role.PINNED));
         for (String resource : headers.listResources()) {
-            boolean isStorage = STORAGE_NAME.matcher(resource).matches();
+            boolean isStorage = headers.isStorage(resource);
             table.replaceCells(
                     headers.getHeader(resource),
                     cell -> rows.contains(cell.row()) && (!isStorage || isMissing(cell.text())),
@@ -208,42 +199,6 @@ final class UnplannedRows {
                 .forEach(unavailableKeys::add);
         plannedHosts.replaceAll(
                 (key, host) -> unavailableKeys.contains(key) ? host.withState(Host.State.UNAVAILABLE) : host);
-    }
-
-    /** Returns the rows that are another record of a selected VM, such as an older sample. Other namesakes are VMs. */
-    private Set<Integer> findRepeatedRows() {
-        Set<Integer> otherRecords = new HashSet<>();
-        for (RowFilter filter : RowFilter.parseFilters(options)) {
-            List<Cell> cells = allRows.readFilterColumn(filter.header());
-            if (filter.getRole() == Role.EXCLUDED
-                    && !cells.isEmpty()
-                    && (VmNames.holdsSampleTimes(cells)
-                            || RECORD_HEADER
-                                    .matcher(RuleColumns.normalizeText(filter.header()))
-                                    .matches())) {
-                cells.stream()
-                        .filter(cell -> filter.marksRow(cell.text()))
-                        .forEach(cell -> otherRecords.add(cell.row()));
-            }
-        }
-        if (otherRecords.isEmpty()) {
-            return otherRecords;
-        }
-        List<Cell> namespaces =
-                headers.readOptionalColumn(allRows, ColumnHeaders.NAMESPACE).orElse(names);
-        Map<Integer, List<String>> identities = new HashMap<>();
-        Set<List<String>> selectedIdentities = new HashSet<>();
-        for (int index = 0; index < names.size(); index++) {
-            int row = names.get(index).row();
-            List<String> identity =
-                    List.of(names.get(index).text(), namespaces.get(index).text(), hostKeys.get(index));
-            identities.put(row, identity);
-            if (!otherRecords.contains(row) && roles.isRunning(row)) {
-                selectedIdentities.add(identity);
-            }
-        }
-        otherRecords.removeIf(row -> !selectedIdentities.contains(identities.get(row)));
-        return otherRecords;
     }
 
     private @Nullable Kind findKind(int row, @Nullable Host host) {
@@ -339,7 +294,7 @@ final class UnplannedRows {
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
             String name = column.resource().name();
-            boolean isStorage = STORAGE_NAME.matcher(name).matches();
+            boolean isStorage = headers.isStorage(name);
             List<Cell> cells = rows.readColumn(headers.getHeader(name), name);
             for (int index = 0; index < cells.size(); index++) {
                 Kind kind = rowVms.get(index).kind();

@@ -25,7 +25,7 @@ final class VmNames {
     private static final Pattern NAME_HEADER = Pattern.compile(".*(name|id)|vm|server|item");
 
     private static final Pattern SERIAL = Pattern.compile(
-            "(?<=-)[b-df-hj-np-tv-xz24-9]{5}$|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\d+([.-]\\d+)*");
+            "(?<=-)[b-df-hj-np-tv-xz24-9]{5}$|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|\\d++(?:[.-]\\d++)*+");
 
     private record ClusterName(Optional<String> cluster, String name) {}
 

@@ -1,0 +1,93 @@
+package io.roundpack.model.input;
+
+import static java.util.Objects.requireNonNull;
+
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.input.RowRoles.Role;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the excluded rows that are another record of a selected VM, such as an older sample. A filter's header alone
+ * does not show that, and a namesake that is dropped loses its demand, so the data must agree.
+ */
+final class RepeatedRows {
+    /** An export has a row for each device of a VM, and each repeats the VM's size. */
+    private static final Pattern DEVICE_HEADER =
+            Pattern.compile("(disk|nic|adapter|partition|snapshot)(name|id|key|label)?");
+
+    private static final Pattern DEVICE_RESOURCE = Pattern.compile("(?i)disk|iops|net|bandwidth|throughput");
+
+    /** An export has a row for each statistic, or for each time, of most VMs. */
+    private static final Pattern STATISTIC_HEADER =
+            Pattern.compile("(stat|statistic|metric|percentile)(name|id|key|label)?");
+
+    private record Identity(String name, String namespace, String hostKey) {}
+
+    private RepeatedRows() {}
+
+    /** Returns the numbers of such rows. {@code hostKeys} has the host of each row of {@code table}. */
+    static Set<Integer> findRows(
+            Table table, ColumnHeaders headers, List<String> hostKeys, RowRoles roles, ReadOptions options) {
+        Set<Integer> candidateRows = new HashSet<>();
+        Set<Integer> deviceRows = new HashSet<>();
+        for (RowFilter filter : RowFilter.parseFilters(options)) {
+            List<Cell> cells = table.readFilterColumn(filter.header());
+            String key = RuleColumns.normalizeText(filter.header());
+            boolean namesDevice = DEVICE_HEADER.matcher(key).matches();
+            if (filter.getRole() == Role.EXCLUDED
+                    && !cells.isEmpty()
+                    && (namesDevice || STATISTIC_HEADER.matcher(key).matches() || VmNames.holdsSampleTimes(cells))) {
+                List<Integer> rows = cells.stream()
+                        .filter(cell -> filter.marksRow(cell.text()))
+                        .map(Cell::row)
+                        .toList();
+                candidateRows.addAll(rows);
+                deviceRows.addAll(namesDevice ? rows : List.of());
+            }
+        }
+        if (candidateRows.isEmpty()) {
+            return Set.of();
+        }
+        List<Cell> names = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
+        List<Cell> namespaces =
+                headers.readOptionalColumn(table, ColumnHeaders.NAMESPACE).orElse(names);
+        Map<Identity, Integer> selectedIndexes = new HashMap<>();
+        Map<Integer, Identity> candidates = new HashMap<>();
+        for (int index = 0; index < names.size(); index++) {
+            int row = names.get(index).row();
+            Identity identity =
+                    new Identity(names.get(index).text(), namespaces.get(index).text(), hostKeys.get(index));
+            if (candidateRows.contains(row)) {
+                candidates.put(index, identity);
+            } else if (roles.isRunning(row)) {
+                selectedIndexes.put(identity, index);
+            }
+        }
+        candidates.values().retainAll(selectedIndexes.keySet());
+        boolean repeatsMostVms = 2 * Set.copyOf(candidates.values()).size() > selectedIndexes.size();
+        Set<Integer> repeatedRows = new HashSet<>();
+        candidates.forEach((index, identity) -> {
+            Row row = table.getRows().get(index);
+            Row selectedRow = table.getRows().get(requireNonNull(selectedIndexes.get(identity)));
+            if (repeatsMostVms
+                    || (deviceRows.contains(row.number()) && repeatsSize(row, selectedRow, table, headers))) {
+                repeatedRows.add(row.number());
+            }
+        });
+        return repeatedRows;
+    }
+
+    /** Storage and traffic belong to the device. */
+    private static boolean repeatsSize(Row row, Row other, Table table, ColumnHeaders headers) {
+        return headers.listResources().stream()
+                .filter(resource -> !headers.isStorage(resource)
+                        && !DEVICE_RESOURCE.matcher(resource).find())
+                .map(resource -> table.getColumnIndex(headers.getHeader(resource)))
+                .allMatch(column -> row.getField(column).equals(other.getField(column)));
+    }
+}

@@ -1,0 +1,45 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A stopped VM keeps its storage, and uses none of its rates. */
+class StorageResourceTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @CsvSource({
+        "disk_speed, '', 0",
+        "DiskThroughput, '', 0",
+        "storage_bandwidth, '', 0",
+        "disk_mbps, '', 0",
+        "disk_mb_s, '', 0",
+        "disk_io, '', 0",
+        "disk, MiB/s, 0",
+        "ssd, IOPS, 0",
+        "disk_space, '', 5",
+        "DiskGB, '', 5",
+        "high_speed_disk, '', 5",
+        "ssd_highspeed, GiB, 5",
+        "provisioned_storage, '', 5"
+    })
+    void stoppedVmUsesOnlyStorage(String resource, String unit, int expectedDemand) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("vms.csv"),
+                "name,%1$s,current_host,state\na,1%2$s,h1,running\ns,5%2$s,h1,stopped".formatted(resource, unit));
+        Workload workload = WorkloadReader.readWorkloads(file, createOptions(resource + "=10" + unit))
+                .get(0);
+
+        assertThat(workload.getUnplannedVms().get(0).demands()).containsExactly(BigDecimal.valueOf(expectedDemand));
+    }
+}

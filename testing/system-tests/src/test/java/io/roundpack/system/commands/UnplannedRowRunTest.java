@@ -1,0 +1,110 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.system.harness.Distribution;
+import io.roundpack.verifier.ledger.LedgerAudit;
+import io.roundpack.verifier.output.AuditedOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Whole runs with excluded rows, stopped rows and rounded demands, and what both checkers make of their files. */
+class UnplannedRowRunTest extends CommandTestBase {
+    private void solveRows(String rows, String... options) throws IOException {
+        Files.writeString(harness.resolvePath("vms.csv"), rows);
+        harness.runCommand("solve", "vms.csv", "--workers=1", "--output", output, List.of(options));
+        harness.startStandaloneChecker(output).expectExit(0);
+    }
+
+    /** Applies the standalone checker, and the verifier if {@code includesVerifier}, to a file with one replacement. */
+    private void assertEditIsRejected(
+            String fileName, String text, String replacement, String expectedMessage, boolean includesVerifier)
+            throws IOException {
+        Path file = output.directory().resolve(fileName);
+        String original = Files.readString(file);
+        assertThat(original).contains(text);
+        Files.writeString(file, original.replace(text, replacement));
+        assertThat(harness.startStandaloneChecker(output).expectExit(1).readStderr())
+                .contains(expectedMessage);
+        if (includesVerifier) {
+            assertThatThrownBy(() -> AuditedOutput.auditFiles(
+                            output.directory(),
+                            LedgerAudit.auditRun(DirectoryRunStore.openReadOnly(
+                                    output.directory().resolve("store")))))
+                    .hasMessageContaining(expectedMessage);
+        }
+        Files.writeString(file, original);
+    }
+
+    /** The shell writes the value's bytes, so that the test does not depend on its own locale. */
+    @Test
+    void filterMatchesUnderALocaleThatIsNotInstalled() throws IOException {
+        Files.writeString(
+                harness.resolvePath("vms.csv"),
+                "name,cpu,current_host,customer\na,1,h1,Acme\nb,1,h1,Acme\nc,1,h2,Acme\nd,1,h2,M\u00FCller\ne,1,h1,Acme\n");
+
+        harness.startProcess(
+                        List.of(
+                                "bash",
+                                "-c",
+                                "unset LC_ALL LC_CTYPE; LANG=xx_XX.UTF-8 exec \"$@\" --exclude=$'customer=M\\303\\274ller'",
+                                "bash",
+                                "env",
+                                "JAVA_HOME=" + System.getProperty("java.home"),
+                                Distribution.findInstallation()
+                                        .resolve("bin/roundpack")
+                                        .toString()),
+                        "solve",
+                        "vms.csv",
+                        "--host=cpu=10",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(0);
+
+        assertThat(output.directory().resolve("placement.csv")).content().contains("d,h2");
+    }
+
+    @Test
+    void bothCheckersTestTheGroupsOfAStoppedVmAndItsStorageOnASpare() throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,maintenance\nh3,on\n");
+        solveRows("""
+                name,cpu,disk,current_host,state,anti_affinity_group
+                a,1,10,h1,running,g
+                s,1,5,h2,stopped,g
+                t,1,80,h2,stopped,
+                u,1,30,h3,stopped,
+                """, "--host=cpu=10,disk=100", "--hosts=hosts.csv", "--spare-hosts=1");
+
+        assertEditIsRejected("unplanned.csv", "s,stopped,h2,relocate,h3", "s,stopped,h2,relocate,h1", "violates", true);
+        assertEditIsRejected(
+                "unplanned.csv", "s,stopped,h2,relocate,h3", "s,stopped,h2,relocate,", "has no to_host", true);
+        assertEditIsRejected(
+                "unplanned.csv", "t,stopped,h2,relocate,h1", "t,stopped,h2,relocate,h3", "no storage left", true);
+    }
+
+    @Test
+    void standaloneCheckerRequiresTheCaveatOfAClosedHostAndSumsTheExactDemands() throws IOException {
+        solveRows("""
+                name,cpu,current_host
+                vCLS-1,1,h1
+                vCLS-2,3,h2
+                x,8,h1
+                a,1.500000000000000000000000001,h1
+                b,5,h2
+                """, "--host=cpu=10", "--exclude=name=x");
+
+        assertEditIsRejected("result.json", "bound_caveat", "note", "lacks bound_caveat", false);
+        assertEditIsRejected(
+                "instance.json",
+                "1.500000000000000000000000001",
+                "2.000000000000000000000000001",
+                "the exact demands",
+                true);
+    }
+}
