@@ -32,6 +32,9 @@ final class CapacityColumn {
     /** Above this multiple of --host, the reading in the next smaller unit is within {@link #MAX_SIZE_RATIO} too. */
     private static final double MAX_UNAMBIGUOUS_RATIO = 10;
 
+    /** Above this multiple of --host, the reading in the next smaller unit is the closer one. */
+    private static final double MAX_CLOSEST_RATIO = 32;
+
     private static final BigDecimal TERABYTE = BigDecimal.TEN.pow(12);
 
     /** Stands for an invalid cell of a host that accepts no VMs. No other host may have it. */
@@ -202,7 +205,11 @@ final class CapacityColumn {
         if (quantity.unit.isNone() || limit.unit().isNone()) {
             boolean hasSmallerReading = amount.compareTo(BigDecimal.valueOf(1000)) >= 0
                     || limit.unit().factor().compareTo(TERABYTE) >= 0;
-            return ratio > (hasSmallerReading ? MAX_UNAMBIGUOUS_RATIO : MAX_SIZE_RATIO);
+            if (hasSmallerReading) {
+                return ratio > MAX_UNAMBIGUOUS_RATIO;
+            }
+            boolean isCpu = ResourceFamily.findByMention(name).equals(Optional.of(ResourceFamily.CPU));
+            return ratio > (isCpu ? MAX_SIZE_RATIO : MAX_CLOSEST_RATIO);
         }
         // Only the header gives the unit.
         return ratio > MAX_SIZE_RATIO

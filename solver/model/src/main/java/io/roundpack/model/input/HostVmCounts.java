@@ -7,7 +7,9 @@ import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads how many VMs each host of a hosts file reports. */
 final class HostVmCounts {
@@ -17,6 +19,13 @@ final class HostVmCounts {
     private static final Pattern OTHER_HEADER = Pattern.compile(
             "(#|num(ber)?(of)?|no\\.?of|anzahl|running|active|poweredon|total|guest){0,4}(vms|v(irtual)?machines|guests|vm(?=count))"
                     + "(count|running|poweredon|total)?|(#|num(ber)?(of)?|running)(vm|instances|pods)|instancecount");
+    /** Any other header that mentions VMs, unless it is about a limit, a ratio, a resource or the stopped ones. */
+    private static final Pattern MENTIONING_HEADER = Pattern.compile(
+            "(?!.*(max|limit|capacity|allowed|free|remain|slots|fit|support|licen|per|ratio|avg|average|%|cpu|core|mem|ram|disk"
+                    + "|storage|size|off|stopped|suspended|template|agent|system))"
+                    + ".*(vms|virtualmachines|guests|instances|vm(count|anzahl)).*");
+
+    private static final Pattern RUNNING = Pattern.compile("running|poweredon|active");
     private static final Pattern COUNT = Pattern.compile("\\d[\\d.,' ]*");
 
     private HostVmCounts() {}
@@ -35,8 +44,8 @@ final class HostVmCounts {
                 } else if (states.get(index) != Host.State.UNAVAILABLE
                         && states.get(index) != Host.State.OFF
                         && !LabelChecker.isEmpty(cell.text(), options)) {
-                    errors.addError(cell.createError("must be the host's number of VMs. Pass --empty-value with the"
-                            + " text if it means none, or " + IgnoredHostColumns.OPTION
+                    errors.addError(cell.createError("must be the host's number of VMs. Write 0 if it has none,"
+                            + " or pass " + IgnoredHostColumns.OPTION
                             + " with the header if the column is no such number."));
                 }
             }
@@ -46,16 +55,23 @@ final class HostVmCounts {
 
     /** Beside a count of the running VMs, a total also has the stopped ones, which an export may omit. */
     private static List<String> listHeaders(Table table, ReadOptions options) {
-        List<String> headers =
-                PREFERRED_HEADERS.stream().filter(table::hasColumn).limit(1).toList();
-        if (headers.isEmpty() || RuleColumns.isIgnored(headers.get(0), options)) {
-            headers = table.listUnusedHeaders().stream()
-                    .filter(header ->
-                            OTHER_HEADER.matcher(normalizeName(header)).matches())
-                    .toList();
-        }
-        return headers.stream()
-                .filter(header -> !RuleColumns.isIgnored(header, options))
-                .toList();
+        Optional<String> preferredHeader = PREFERRED_HEADERS.stream()
+                .filter(header -> table.hasColumn(header) && !RuleColumns.isIgnored(header, options))
+                .findFirst();
+        Stream<String> otherHeaders = table
+                .listUnusedColumns(header -> !RuleColumns.isIgnored(header, options)
+                        && (preferredHeader.isEmpty()
+                                || (RUNNING.matcher(normalizeName(header)).find()
+                                        && !normalizeName(header).equals(normalizeName(preferredHeader.get())))))
+                .stream()
+                .filter(HostVmCounts::holdsCounts)
+                .map(cells -> cells.get(0).column());
+        return Stream.concat(preferredHeader.stream(), otherHeaders).toList();
+    }
+
+    private static boolean holdsCounts(List<Cell> cells) {
+        String key = normalizeName(cells.get(0).column());
+        return OTHER_HEADER.matcher(key).matches()
+                || (MENTIONING_HEADER.matcher(key).matches() && UnusedCapacities.holdsQuantities(cells));
     }
 }

@@ -62,6 +62,7 @@ record HostsFile(
             "name-label");
     static final List<String> CLUSTER_HEADERS = List.of("cluster", "Cluster Name", "Parent Cluster", "Parent");
 
+    private static final Pattern NO_VALUE = Pattern.compile("(?i)\\p{Pd}*|none");
     private static final BigDecimal MIN_UNIT_RATIO = BigDecimal.valueOf(1000);
 
     /** Other sheets of an export, such as that of the snapshots, also have columns Name, Host and State. */
@@ -126,8 +127,8 @@ record HostsFile(
         }
         String nameHeader =
                 nameHeaders.stream().filter(table::hasColumn).findFirst().orElse("host");
-        InputOptions options =
-                IgnoredHostColumns.selectColumns(table, nameHeader, vmOptions, new VmColumns(vmFile, vmOptions));
+        VmColumns vmColumns = new VmColumns(vmFile, vmOptions);
+        InputOptions options = IgnoredHostColumns.selectColumns(table, nameHeader, vmOptions, vmColumns);
         ReadOptions reading = options.reading();
         String clusterHeader = findClusterHeader(table, mappedHeaders, options);
         removeSummaries(table, nameHeader, reading);
@@ -148,9 +149,11 @@ record HostsFile(
                 names,
                 reading,
                 errors);
-        List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, reading, errors);
-        HostCapacities capacities = new HostCapacities(table, options, states, vmFile, vmOptions, errors);
-        List<String> vmCounts = HostVmCounts.readCounts(table, states, reading, errors);
+        ReadOptions strictReading = removeVmEmptyValues(reading, vmColumns);
+        List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, strictReading, errors);
+        HostCapacities capacities =
+                new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
+        List<String> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
         capacities.checkUnusedColumns();
         HostHints.checkColumns(table, states, reading, errors);
         RuleColumns.checkHostColumns(
@@ -177,6 +180,18 @@ record HostsFile(
                     vmCounts.get(index)));
         }
         return new HostsFile(entries, capacities.getCompletedOptions(), table.listUnusedHeaders(), allNames, records);
+    }
+
+    /**
+     * An empty state means on, and an empty capacity that of --host. So an --empty-value that may be meant for the VM table
+     * applies to them only if it says that there is no value, and not that it is unknown.
+     */
+    private static ReadOptions removeVmEmptyValues(ReadOptions reading, VmColumns vmColumns) {
+        return reading.toBuilder()
+                .setEmptyValues(reading.emptyValues().stream()
+                        .filter(text -> NO_VALUE.matcher(text).matches() || !vmColumns.mayContainText(text))
+                        .toList())
+                .build();
     }
 
     /**

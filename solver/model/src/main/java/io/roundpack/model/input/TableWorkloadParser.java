@@ -124,7 +124,13 @@ final class TableWorkloadParser {
                         .toList(),
                 reading,
                 errors);
-        SurplusFields.checkRows(table, headers.listRequiredHeaders(), errors);
+        SurplusFields.checkRows(
+                table,
+                Stream.concat(Stream.of(ColumnHeaders.NAME), headers.listResources().stream())
+                        .filter(name -> !OptionValues.containsName(reading.blankAsZero(), name))
+                        .map(headers::getHeader)
+                        .toList(),
+                errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns, nameCells, rules);
         if (!errors.isEmpty()) {
             // Alone, such a row refuses only its cluster.

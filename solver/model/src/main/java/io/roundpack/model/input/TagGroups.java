@@ -39,6 +39,15 @@ final class TagGroups {
         }
     }
 
+    /** Returns the same text for all names that a group gets, which depend on the first row that has it. */
+    static String computeNameKey(String name) {
+        return LabelChecker.computeKey(RuleTags.parseTags(name).stream()
+                .filter(tag -> tag.text().equals(name) && !tag.argument().isEmpty())
+                .map(RuleTags.Tag::argument)
+                .findFirst()
+                .orElse(name));
+    }
+
     /** Returns the group of {@code tag}, which is in {@code cell}. It has the name of a column's group, or of its first tag. */
     String findGroup(Cell cell, RuleTags.Tag tag) {
         checkSuffix(cell, tag);

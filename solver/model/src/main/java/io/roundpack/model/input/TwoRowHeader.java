@@ -5,12 +5,16 @@ import static io.roundpack.model.input.OptionValues.containsName;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Two adjacent rows as one header: headings above their columns' names, or names above their units. */
 record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> requiredColumns) {
     private static final CharMatcher BRACKETS = CharMatcher.anyOf("()[]");
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+
+    /** Describes the values of a column, as "(optional)" and "Y/N" do. */
+    private static final Pattern REMARK = Pattern.compile("\\(.*\\)|\\[.*]|\\p{L}+ ?/ ?\\p{L}+");
 
     /** Returns the joined header. Below a complete header that it does not continue, a row is data, or the header below a title. */
     Row joinRows() {
@@ -57,6 +61,13 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
         if (lowerText.isEmpty() || (isSymbol(lowerText) && !lower.isComplete())) {
             return upperText;
         }
+        if (index > 0
+                && REMARK.matcher(lowerText).matches()
+                && !isUnit(lowerText)
+                && statesRule(upperText)
+                && !completesRule(index, heading)) {
+            return upperText;
+        }
         if (!isRepeated(index) && completesRule(index, heading)) {
             return heading + " " + lowerText;
         }
@@ -97,6 +108,12 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
                 && (ImplicitRules.isRuleHeader(joined)
                         || (RuleColumns.isRuleHeader(joined) && !RuleColumns.isRuleHeader(lowerText))
                         || (HostStates.isStateHeader(joined) && !HostStates.isStateHeader(lowerText)));
+    }
+
+    private static boolean statesRule(String header) {
+        return ColumnHeaders.isSpecialColumn(header)
+                || RuleColumns.isRuleHeader(header)
+                || HostStates.isStateHeader(header);
     }
 
     private boolean isKnown(String header) {

@@ -282,10 +282,7 @@ final class UnplannedRows {
     List<UnplannedVm> readVms(
             List<ResourceColumn> columns, List<Cell> placedNames, List<RuleReader.RowRules> placedRules) {
         for (int index = 0; index < placedNames.size(); index++) {
-            String group = placedRules.get(index).affinityGroup();
-            if (group != null) {
-                rules.addPlacedGroup(placedNames.get(index).row(), group);
-            }
+            rules.addPlacedGroups(placedNames.get(index).row(), placedRules.get(index));
         }
         Table rows = allRows.selectRows(vms::containsKey);
         List<UnplannedVm> rowVms = List.copyOf(vms.values());
@@ -327,7 +324,7 @@ final class UnplannedRows {
                         vm.host(),
                         demands.get(index),
                         hasRules ? rules.getAffinityGroup(vm.row()) : null,
-                        hasRules ? rules.getRules(vm.row()).antiAffinityGroups() : List.of(),
+                        hasRules ? rules.getAntiAffinityGroups(vm.row()) : List.of(),
                         vm.kind() == Kind.STOPPED && isPinned(vm.row())));
             }
         }

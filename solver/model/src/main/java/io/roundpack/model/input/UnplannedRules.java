@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.roundpack.model.ReadOptions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ final class UnplannedRules {
     private final List<Clusters.Location> locations;
     private final List<RuleReader.RowRules> rules;
     private final Map<GroupKey, String> placedGroupNames = new HashMap<>();
+    private final Set<String> placedAntiAffinityGroups = new HashSet<>();
+    private final Map<String, String> placedAntiAffinityGroupsByKey = new HashMap<>();
 
     /**
      * Reads {@code table}.
@@ -49,12 +53,28 @@ final class UnplannedRules {
         return rules.get(requireNonNull(indexByRow.get(row)));
     }
 
-    /** Records the affinity group of a placed row. Merged rules may get another name without the unplanned rows. */
-    void addPlacedGroup(int row, String name) {
+    /** Records the groups of a placed row. Tags and merged rules may get another name without the unplanned rows. */
+    void addPlacedGroups(int row, RuleReader.RowRules placedRules) {
         String group = getRules(row).affinityGroup();
-        if (group != null) {
-            placedGroupNames.putIfAbsent(new GroupKey(getLocation(row).formatKey(), group), name);
+        if (group != null && placedRules.affinityGroup() != null) {
+            placedGroupNames.putIfAbsent(
+                    new GroupKey(getLocation(row).formatKey(), group), placedRules.affinityGroup());
         }
+        for (String name : placedRules.antiAffinityGroups()) {
+            if (placedAntiAffinityGroups.add(name)) {
+                placedAntiAffinityGroupsByKey.putIfAbsent(TagGroups.computeNameKey(name), name);
+            }
+        }
+    }
+
+    /** Returns the anti-affinity groups of a row, by the names that their placed members have. */
+    List<String> getAntiAffinityGroups(int row) {
+        return getRules(row).antiAffinityGroups().stream()
+                .map(name -> placedAntiAffinityGroups.contains(name)
+                        ? name
+                        : placedAntiAffinityGroupsByKey.getOrDefault(TagGroups.computeNameKey(name), name))
+                .distinct()
+                .toList();
     }
 
     /** Returns the affinity group of a row, by the name that its placed members have. */

@@ -30,7 +30,7 @@ final class UnusedCapacities {
 
     private static final Pattern USAGE = Pattern.compile(
             ".*(us(ed|age)|free|availability|alloc(?!atable)|active(?!cores|cpus)|consumed|reserv|util|commit"
-                    + "|provision(?!able)|swap|balloon|speed|slots|%).*");
+                    + "|provision(?!able)|swap|balloon|(?<!nic|link|net|network)speed|slots|%).*");
     /** The numbers that describe a host, and are no amount of a resource. */
     private static final Pattern ATTRIBUTE = Pattern.compile(
             "(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
@@ -40,6 +40,16 @@ final class UnusedCapacities {
     private static final Pattern SHORT_ATTRIBUTE = Pattern.compile("age|ip|u|no|nr|number|#|tier|zone|site");
     private static final Splitter WORD_SPLITTER =
             Splitter.onPattern("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll}{2})");
+
+    /** The headers that mention one resource which has no {@link ResourceFamily}. They match normalized text. */
+    private static final List<Pattern> OTHER_RESOURCES = Stream.of(
+                    "(?!.*(mem|ram)).*(gpu|accelerator).*",
+                    "vram.*|.*gpu.*(mem|ram).*",
+                    "(?!.*(disk|storage))(.*(network|bandwidth|uplink)|net|nic|link).*",
+                    ".*iops.*",
+                    ".*pods.*")
+            .map(Pattern::compile)
+            .toList();
 
     /** The part of a capacity that VMs may use. */
     private static final Pattern USABLE = Pattern.compile("allocatable|usable|effective|schedulable");
@@ -125,8 +135,10 @@ final class UnusedCapacities {
                             && (ResourceFamily.findByMention(header).isPresent()
                                     || !findUnit(cells).isNone()
                                     || isBelow(cells, limit))
-                    : normalizeName(header).contains(normalizeName(name).replaceFirst("(?<=...)s$", ""))
-                            && ResourceFamily.findByMention(header).isEmpty();
+                    : mentionsSameResource(header, name)
+                            || (normalizeName(header)
+                                            .contains(normalizeName(name).replaceFirst("(?<=...)s$", ""))
+                                    && ResourceFamily.findByMention(header).isEmpty());
             if (isCandidate) {
                 refuseColumn(header, name);
             }
@@ -187,12 +199,24 @@ final class UnusedCapacities {
                             && mayBelongTo(
                                     family, cells, Header.parseHeader(vmHeader).unit()))
                     .isPresent();
+            Predicate<String> isSameResource = vmHeader -> !options.reading().rvtools()
+                    && mentionsSameResource(header, vmHeader)
+                    && !isAttribute(vmHeader)
+                    && options.host().keySet().stream().noneMatch(planned -> mentionsSameResource(header, planned));
             vmColumns.listOtherHeaders().stream()
-                    .filter(isSameColumn.or(isSameFamily))
+                    .filter(isSameColumn.or(isSameFamily).or(isSameResource))
                     .filter(this::hasDemands)
                     .findFirst()
                     .ifPresent(vmHeader -> refuseResource(header, vmHeader));
         }
+    }
+
+    private static boolean mentionsSameResource(String header, String name) {
+        return !isAttribute(header)
+                && OTHER_RESOURCES.stream()
+                        .anyMatch(pattern ->
+                                pattern.matcher(normalizeName(header)).matches()
+                                        && pattern.matcher(normalizeName(name)).matches());
     }
 
     private boolean hasDemands(String vmHeader) {

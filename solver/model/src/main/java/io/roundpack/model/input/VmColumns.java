@@ -60,6 +60,17 @@ final class VmColumns {
                 && !OptionValues.containsName(new ColumnHeaders(options).listRequiredHeaders(), name);
     }
 
+    /** Returns whether a row may contain {@code text}, as a field or as an entry of a list. */
+    boolean mayContainText(String text) {
+        return header.get().isEmpty()
+                || rows.get().stream()
+                        .flatMap(row -> row.fields().stream())
+                        .anyMatch(field -> field.equals(text)
+                                || LabelReader.LIST_SPLITTER
+                                        .splitToStream(field)
+                                        .anyMatch(text::equals));
+    }
+
     /** Returns the text of each row in the first column that matches {@code name}, or empty texts if none does. */
     List<String> readTexts(String name) {
         Optional<Integer> index =

@@ -47,6 +47,11 @@ class HostCapacitiesTest {
             name,memory / a,40 => name,Installed RAM / h1,64 GB DDR4 => memory=256 => memory=Installed RAM
             name,cpu / a,4 => name,Processors / h1,2 x 4 => cpu=64 => cpu=Processors
             name,memory / a,40 => name,memory,Allocatable memory / h1,64,56 => => memory=Allocatable memory
+            name,cpu,gpu / a,4,1 => name,cpu,GPUs / h1,8,0 / h2,8,4 => => gpu=GPUs
+            name,cpu,gpus / a,4,1 => name,nvidia.com/gpu / h1,0 / h2,4 => cpu=8 => gpus=nvidia.com/gpu
+            name,cpu,iops / a,4,900 => name,cpu,Max IOPS / h1,8,1000 => => iops=Max IOPS
+            name,network / a,0.5 => name,NIC speed / h1,1 / h2,25 => network=25 => network=NIC speed
+            name,network / a,0.5 => name,Uplink (Gbit/s) / h1,1 / h2,25 => network=25 => network=Uplink (Gbit/s)
             name,disk / a,100 => name,disk_iops / h1,3000 => disk=4000 => disk=disk_iops
             """)
     void columnThatMayBeACapacityIsRefusedUntilAnOptionSettlesIt(
@@ -84,6 +89,7 @@ class HostCapacitiesTest {
             name,cpu,memory,rack / a,4,40,3 => name,cpu,rack / h1,16,3 => cpu=32 => cpu 16
             name,cpu / a,4 => name,CPULoad,boottime,CPU,Processor / h1,12,20,16,2 x Xeon 6130 => cpu=32 => cpu 16
             name,cpu / a,4 => name,cpuload,PowerDraw,Processor,Bought / h1,12,20,2 x Xeon 6130,12/04/2021 => cpu=32 => cpu 32
+            name,network / a,1 => name,# NICs,Network usage / h1,2,3 => network=25 => network 25
             name,cpu,gpu / a,4,0 => name,gpu / h1,0 => cpu=32 => cpu 32
             name,cpu,memory / a,4,4 => name,cpu,memory / h1,128,256 => cpu=8,memory=16 => cpu 8, memory 16
             """)
@@ -100,6 +106,7 @@ class HostCapacitiesTest {
             name,memory / a,30 => name,memory / h1,65536 => memory=1024 => row 2: memory "65536" seems to have another unit
             name,memory / a,3GiB => name,Memory (GiB) / h1,65536 => memory=256GiB => "65536" seems to have another unit
             name,network / a,0.5 => name,Network (Mbit/s) / h1,1000 / h2,25000 => network=25 => "1000" seems to have another unit
+            name,disk / a,0.4 => name,disk / h1,8 / h2,500 => disk=8 => row 3: disk "500" seems to have another unit
             name,cpu / a,1 => name,cpu / h1,1930m => cpu=64 => "1930m" seems to have another unit
             name,memory / a,40 => name,memory / h1,65536 => => --hosts-unit memory=UNIT and --unit memory=UNIT
             """)

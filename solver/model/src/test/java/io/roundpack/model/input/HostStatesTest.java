@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.Host;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.InstanceJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,12 +90,29 @@ class HostStatesTest {
             vHostName,vHostVMs / h1,1 / h2,12 => UNAVAILABLE
             name,NumVMs / h1,1 / h2,12 => UNAVAILABLE
             name,Virtual Machines / h1,1 / h2,12 => UNAVAILABLE
+            name,Hosted VMs / h1,1 / h2,12 => UNAVAILABLE
+            name,Summary|Number of Running VMs / h1,1 / h2,12 => UNAVAILABLE
+            name,# VMs,Running VMs / h1,1,1 / h2,,12 => UNAVAILABLE
+            name,Stopped VMs,VMs per core,Memory of VMs / h1,1,1,1 / h2,3,3,3 => ON
             name,# VMs / h1,1.0 / h2,0.0 => ON
             name,# VMs,# VMs total / h1,1,1 / h2,0,3 => ON
             name,Max VMs / h1,50 / h2,50 => ON
             """)
     void hostThatReportsUnlistedVmsIsClosed(String hosts, Host.State expected) throws IOException {
         assertThat(getSecondState(fixture.readWorkload(VMS, hosts, "cpu=8"))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Status,up", "maintenance,no", "cpu,4", "# VMs,1"})
+    void emptyValueOfTheVmTableDoesNotHideAFactOfAHost(String header, String value) throws IOException {
+        String hosts = "name," + header + " / h1," + value + " / h2,#N/A";
+        UnaryOperator<ReadOptions.Builder> settings = reading -> reading.setEmptyValues(List.of("#N/A"));
+
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        "name,cpu,current_host,affinity_group / a,1,h1,#N/A", hosts, "cpu=8", settings))
+                .hasMessageContainingAll("hosts.csv", "row 3", "#N/A");
+        assertThat(getSecondState(fixture.readWorkload(VMS, hosts, "cpu=8", settings)))
+                .isEqualTo(Host.State.ON);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Vm;
+import io.roundpack.model.Workload;
 import io.roundpack.model.WorkloadFixture;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,36 @@ class RuleValueTest {
                 .hasMessageContaining("\"Server Group\" is not used");
         assertThat(readVms("Affinity report,, / name,cpu,owner / a,1,ann / b,2,bob"))
                 .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(yes/no)", "Y/N", "[x]"})
+    void remarkBelowAHeaderDoesNotReplaceIt(String remark) {
+        assertThat(readVms(",,,Pinned / name,cpu,current_host," + remark + " / a,1,h1, / b,2,h2,yes"))
+                .extracting(Vm::pinned)
+                .containsExactly(false, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"db,", ",anti-affinity=db"})
+    void stoppedVmSharesAGroupThatItSpellsDifferently(String rule) {
+        Workload workload = WorkloadFixture.readCsv(
+                "name,cpu,current_host,state,anti_affinity_group,tags\ns,1,h1,stopped," + rule
+                        + "\na,1,h1,running,,\nb,2,h2,running,,anti_affinity_db",
+                "cpu=8");
+
+        assertThat(workload.getUnplannedVms().get(0).antiAffinityGroups())
+                .hasSize(1)
+                .isEqualTo(workload.getVms().get(1).antiAffinityGroups());
+    }
+
+    @Test
+    void shiftIntoAnOptionalDemandIsRefused() {
+        InputOptions options =
+                createOptions("memory=65536,disk=900", reading -> reading.setBlankAsZero(List.of("disk")));
+
+        assertThatThrownBy(() -> readVms("name,memory,disk / a,49,152, / b,512,", options))
+                .hasMessageContaining("row 2");
     }
 
     @Test
