@@ -46,5 +46,6 @@ run's random id, and every release serves it.
 ## Cost
 
 One file, and new optional fields in the log and the protocol; the format version is unchanged. A start without ids takes one more probe interval.
-A copy from before the upgrade whose runs have all been deleted cannot be told from a foreign one, and has to be emptied.
+A copy from before the upgrade whose runs are all forgotten cannot be told from a foreign one, and has to be emptied
+([bug-old-directories-outvote-the-current-one.md](bug-old-directories-outvote-the-current-one.md)).
 A master that still runs 0.3.0 or earlier does not check its own directory.

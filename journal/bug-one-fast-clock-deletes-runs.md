@@ -16,7 +16,7 @@ The log records one skew per master, so a constant offset cancels out. The clust
 the restarting masters reach, and not before the last time in the log. That is the last time and not the highest, since an earlier release's clock could go back.
 A log without these skews uses the old one for every master.
 
-A single master has no second wall clock. Within one boot it uses the machine's uptime. Across a reboot the outage counts for deadlines,
+A single master has no second wall clock. Within one boot the machine's uptime is its second clock ([bug-uptime-of-another-container.md](bug-uptime-of-another-container.md)). Across a reboot the outage counts for deadlines,
 which cost no data, and the log moves each run's time of closing by the same amount. The master answers no call before that entry is applied.
 Counting such an outage up to a limit was rejected: any limit deletes runs early under a shorter retention.
 

@@ -128,7 +128,7 @@ public final class BlobIndex implements BlobReader {
             Object storage = source;
             try {
                 PackLocation location = source.locatePack(indexedPack.id);
-                storage = location.file();
+                storage = "pack " + indexedPack.id + " of " + location.file();
                 ByteString content = location.parseContent((pack, packBytes) -> {
                     PackIndex.Entry entry = PackIndex.readEntry(pack, entryIndex);
                     return pack.readRange(entry.offset(), entry.length());
@@ -156,7 +156,7 @@ public final class BlobIndex implements BlobReader {
             try {
                 indexPack(id);
             } catch (IOException e) {
-                errors.add(e.getMessage());
+                errors.add("pack " + id + ": " + e.getMessage());
             }
         }
         return errors;

@@ -43,14 +43,28 @@ public final class Pack {
 
     /** Checks the index and every blob of {@code content}, which came from the file or peer {@code source}. */
     public static Pack verifyContent(PackId id, ByteString content, Object source) throws IOException {
-        PackIndex.RangeReader reader = (offset, length) -> {
-            PackIndex.checkRange(offset, length, content.size(), source);
-            return content.substring((int) offset, (int) (offset + length));
-        };
+        PackIndex.RangeReader reader = createReader(content, source);
         for (PackIndex.Entry entry : PackIndex.readEntries(id, reader, source)) {
             Blob.verifyContent(entry.blobId(), reader.readRange(entry.offset(), entry.length()), source);
         }
         return new Pack(id, content);
+    }
+
+    public ByteString readBlob(BlobId blobId) throws IOException {
+        PackIndex.RangeReader reader = createReader(content, id);
+        for (PackIndex.Entry entry : PackIndex.readEntries(id, reader, id)) {
+            if (entry.blobId().equals(blobId)) {
+                return reader.readRange(entry.offset(), entry.length());
+            }
+        }
+        throw BlobUnavailableException.forMissingBlob(blobId, "pack " + id);
+    }
+
+    private static PackIndex.RangeReader createReader(ByteString content, Object source) {
+        return (offset, length) -> {
+            PackIndex.checkRange(offset, length, content.size(), source);
+            return content.substring((int) offset, (int) (offset + length));
+        };
     }
 
     private static Pack buildPack(long epoch, List<Blob> sortedBlobs) {

@@ -3,6 +3,7 @@ package io.roundpack.store.replicated;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.Commit;
 import io.roundpack.store.CommitRules;
@@ -30,6 +31,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state: a deterministic function of the commands in the log. Thread-safe. */
@@ -109,6 +111,16 @@ final class CatalogState {
         return run.getClosedMillis() == 0 ? run.getDeadlineMillis() : run.getClosedMillis();
     }
 
+    /** Returns the ids of the runs that {@code entry} would create. */
+    static List<String> listCreatedRunIds(Command entry) {
+        return Stream.concat(Stream.of(entry), entry.getBatch().getCommandsList().stream())
+                .flatMap(command -> Stream.of(
+                        command.getCreateRun().getRunId(),
+                        command.getReserveRun().getRunId()))
+                .filter(runId -> !runId.isEmpty())
+                .toList();
+    }
+
     /** Returns one outcome for each command of {@code entry}. */
     synchronized List<Outcome> applyEntry(long logIndex, Command entry) {
         List<Command> commands = List.of(entry);
@@ -166,6 +178,11 @@ final class CatalogState {
     /** Finds no reservation. */
     synchronized Optional<RunHeader> findHeader(String runId) {
         return Optional.ofNullable(runsById.get(runId)).map(Run::header).filter(RunHeader::hasSubmission);
+    }
+
+    /** Includes the runs that have a tombstone. */
+    synchronized Set<String> listKnownRunIds() {
+        return Set.copyOf(Sets.union(runsById.keySet(), deletedRunIds));
     }
 
     synchronized boolean hasTombstone(String runId) {

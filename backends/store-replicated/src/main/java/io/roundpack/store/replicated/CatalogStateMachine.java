@@ -1,7 +1,5 @@
 package io.roundpack.store.replicated;
 
-import com.google.common.io.MoreFiles;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
@@ -15,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,6 +44,7 @@ final class CatalogStateMachine extends BaseStateMachine {
 
     private final CatalogState state = new CatalogState();
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+    private final LogStorage logStorage;
     private final Consumer<Throwable> logFailureHandler;
     private final int snapshotInterval;
     private volatile @Nullable RaftStorageDirectory directory;
@@ -61,13 +61,18 @@ final class CatalogStateMachine extends BaseStateMachine {
     /** A durable snapshot that Ratis does not know yet. It checks the transfer of a snapshot against the MD5 hash. */
     private record NewSnapshot(Path file, TermIndex lastEntry, MD5Hash hash) {}
 
-    CatalogStateMachine(int snapshotInterval, Consumer<Throwable> logFailureHandler) {
+    CatalogStateMachine(LogStorage logStorage, int snapshotInterval, Consumer<Throwable> logFailureHandler) {
+        this.logStorage = logStorage;
         this.snapshotInterval = snapshotInterval;
         this.logFailureHandler = logFailureHandler;
     }
 
     CatalogState getState() {
         return state;
+    }
+
+    Optional<SingleFileSnapshotInfo> findSnapshot() {
+        return Optional.ofNullable(snapshots.getLatestSnapshot());
     }
 
     @Override
@@ -79,6 +84,19 @@ final class CatalogStateMachine extends BaseStateMachine {
         snapshots.init(storage);
         directory = storage.getStorageDir();
         reinitialize();
+        // Ratis has locked the storage, and loads the log next.
+        logStorage.prepareLog(getSnapshotIndex());
+    }
+
+    /** Ratis calls this method for each fsync of the log, and acknowledges no entry before it completes. */
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            logStorage.syncChangedDirectories();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /**
@@ -87,11 +105,8 @@ final class CatalogStateMachine extends BaseStateMachine {
      */
     @Override
     public void pause() {
-        Path receiveDirectory = Objects.requireNonNull(directory).getTmpDir().toPath();
         try {
-            for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(receiveDirectory)) {
-                AtomicFiles.syncPath(path);
-            }
+            logStorage.syncReceivedFiles();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -116,11 +131,13 @@ final class CatalogStateMachine extends BaseStateMachine {
         try {
             Command command = Command.parseFrom(
                     entry.getStateMachineLogEntry().getLogData().toByteArray());
+            logStorage.recordAppliedEntry(TermIndex.valueOf(entry));
             Reply reply = new Reply(state.applyEntry(entry.getIndex(), command));
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             return CompletableFuture.completedFuture(reply);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException("Cannot parse log entry " + entry.getIndex(), e);
+        } catch (IOException e) {
+            logFailureHandler.accept(e);
+            throw new UncheckedIOException("Cannot apply log entry " + entry.getIndex(), e);
         }
     }
 

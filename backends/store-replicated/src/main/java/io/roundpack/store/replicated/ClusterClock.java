@@ -139,15 +139,16 @@ final class ClusterClock {
                 .map(uptime -> uptime.millis() + record.getUptimeSkewMillis())
                 // A container can have the boot id of its host and an uptime of its own.
                 .filter(millis -> millis + SKEW_TOLERANCE_MILLIS >= minMillis);
-        if (uptimeMillis.isPresent()) {
-            return Math.max(minMillis, uptimeMillis.get());
-        }
         List<Long> estimates = new ArrayList<>();
         readWallOffsets()
                 .forEach((index, wallOffset) -> estimates.add(monotonicMillis
                         + wallOffset
                         + record.getSkewMillisByMasterOrDefault(index, history.medianSkewMillis())));
         long millis = Math.max(minMillis, computeLowerMedian(estimates));
+        if (uptimeMillis.isPresent()) {
+            // Either clock may be wrong, so an outage counts as far as both show it.
+            return Math.max(minMillis, Math.min(millis, uptimeMillis.get()));
+        }
         if (estimates.size() == 1) {
             unconfirmedOutageMillis = millis - history.lastMillis().orElse(millis);
         }

@@ -18,7 +18,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.jspecify.annotations.Nullable;
 
 /** The layout of a master's data directory, which one process holds locked. */
 final class DataDirectory implements Closeable {
@@ -29,7 +28,6 @@ final class DataDirectory implements Closeable {
     private final Path root;
     private final long reservedBytes;
     private final FileChannel lockChannel;
-    private @Nullable TermIndex writtenEntry;
 
     DataDirectory(ReplicaOptions options) throws IOException {
         root = options.dataDirectory();
@@ -95,14 +93,11 @@ final class DataDirectory implements Closeable {
 
     /** Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. */
     void writeAppliedEntry(TermIndex entry) throws IOException {
-        if (!entry.equals(writtenEntry)) {
-            AppliedEntry message = AppliedEntry.newBuilder()
-                    .setTerm(entry.getTerm())
-                    .setIndex(entry.getIndex())
-                    .build();
-            AtomicFiles.writeFile(root.resolve("applied"), ChecksummedFiles.encodeMessage(message));
-            writtenEntry = entry;
-        }
+        AppliedEntry message = AppliedEntry.newBuilder()
+                .setTerm(entry.getTerm())
+                .setIndex(entry.getIndex())
+                .build();
+        AtomicFiles.writeFile(root.resolve("applied"), ChecksummedFiles.encodeMessage(message));
     }
 
     Optional<TermIndex> readAppliedEntry() throws IOException {
@@ -134,6 +129,8 @@ final class DataDirectory implements Closeable {
     /** Renames an unreadable log, so that the master rejoins with an empty one, and returns its new path. */
     Path quarantineLog() throws IOException {
         Path target = Files.createTempDirectory(root, "raft-damaged-");
+        // It may have been deleted under the running master.
+        AtomicFiles.createDirectories(getRaftDirectory());
         return Files.move(getRaftDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
     }
 

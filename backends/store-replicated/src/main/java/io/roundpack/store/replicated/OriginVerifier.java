@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Verifies that a starting master's data directory belongs to the same cluster as that of another master, and so to the
- * majority. The evidence is the cluster id. If one of the two has none, as after an upgrade, it is a run that both store.
+ * majority. The evidence is the cluster id. If one of the two has none, as after an upgrade, it is a run that both know.
  * One thread calls {@link #verifyOrigin}. See journal/bug-directory-of-another-cluster.md.
  */
 final class OriginVerifier {
@@ -25,7 +25,10 @@ final class OriginVerifier {
     /** What one peer's reply says about this directory. */
     private enum Evidence {
         SAME_CLUSTER,
+        /** The peer has an id, and this directory has another, or predates ids and shares no run with the peer. */
         OTHER_CLUSTER,
+        /** The peer has no id. It may be a copy of this cluster so old that none of its runs is remembered. */
+        NO_COMMON_RUN,
         /** The peer's log is empty. */
         EMPTY_PEER,
         /** The peer has packs, and this master has none to compare. */
@@ -74,7 +77,7 @@ final class OriginVerifier {
         if (settled) {
             setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
         } else {
-            compareWithPeers(node.describeLog());
+            compareWithPeers(node);
         }
         Set<String> peerIds = listVerifiedPeerIds();
         if (identity.isVerified() && identity.getClusterId().isEmpty() && peerIds.size() == 1) {
@@ -98,11 +101,12 @@ final class OriginVerifier {
                 : Optional.of(UUID.randomUUID().toString());
     }
 
-    private void compareWithPeers(LogState ownLog) throws IOException {
+    private void compareWithPeers(RaftNode node) throws IOException {
+        LogState ownLog = node.describeLog();
         List<Evidence> evidence = new ArrayList<>();
         boolean onlyOtherMemberIsEmpty = false;
         for (Peer peer : peers) {
-            Evidence peerEvidence = compareWithPeer(peer, ownLog);
+            Evidence peerEvidence = compareWithPeer(peer, node, ownLog);
             if (peerEvidence == Evidence.SAME_CLUSTER) {
                 settled = true;
                 setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
@@ -123,6 +127,11 @@ final class OriginVerifier {
                     DirectoryOrigin.ORIGIN_UNVERIFIED,
                     "The data directories of this master and of " + peers.get(evidence.indexOf(Evidence.OTHER_CLUSTER))
                             + " are from different clusters");
+        } else if (evidence.contains(Evidence.NO_COMMON_RUN)) {
+            setOrigin(
+                    DirectoryOrigin.ORIGIN_UNVERIFIED,
+                    "The data directories of this master and of " + peers.get(evidence.indexOf(Evidence.NO_COMMON_RUN))
+                            + " have no run in common. Move away the one that is from another cluster or is an old copy");
         } else if (identity.getClusterId().isEmpty() && listVerifiedPeerIds().size() > 1) {
             setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, "The other two masters are in different clusters");
         } else if (isEmpty(ownLog)
@@ -138,7 +147,7 @@ final class OriginVerifier {
         }
     }
 
-    private Evidence compareWithPeer(Peer peer, LogState ownLog) throws IOException {
+    private Evidence compareWithPeer(Peer peer, RaftNode node, LogState ownLog) throws IOException {
         ProbeReply reply = peer.getLastProbe().map(Peer.Probe::unfilteredReply).orElse(null);
         if (reply == null) {
             return Evidence.NONE;
@@ -160,8 +169,12 @@ final class OriginVerifier {
         if (isEmpty(reply.getLog())) {
             return Evidence.EMPTY_PEER;
         }
+        // The packs of a deleted run are gone, but its id is remembered.
+        if (!earlierRelease && !Collections.disjoint(node.listKnownRunIds(), peer.listKnownRunIds())) {
+            return Evidence.SAME_CLUSTER;
+        }
         if (store.holdsPacks()) {
-            return Evidence.OTHER_CLUSTER;
+            return reply.getClusterId().isEmpty() ? Evidence.NO_COMMON_RUN : Evidence.OTHER_CLUSTER;
         }
         // Two masters without packs have no run to lose. An earlier release does not say whether it has any.
         return (earlierRelease ? clusterId.isEmpty() : !reply.getHoldsPacks())

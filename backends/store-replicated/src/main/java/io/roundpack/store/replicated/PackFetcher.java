@@ -1,12 +1,14 @@
 package io.roundpack.store.replicated;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
 import io.roundpack.store.replicated.proto.PackContent;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +28,7 @@ final class PackFetcher {
     private final PackStore store;
     private final PackReplicator replicator;
     private final List<Peer> peers;
+    private final Consumer<IOException> writeFailureHandler;
     private final AtomicLong fetchedPackCount = new AtomicLong();
 
     /**
@@ -40,7 +44,9 @@ final class PackFetcher {
         }
     }
 
-    PackFetcher(PackStore store, PackReplicator replicator, List<Peer> peers) {
+    PackFetcher(
+            PackStore store, PackReplicator replicator, List<Peer> peers, Consumer<IOException> writeFailureHandler) {
+        this.writeFailureHandler = writeFailureHandler;
         this.store = store;
         this.replicator = replicator;
         this.peers = peers;
@@ -50,8 +56,26 @@ final class PackFetcher {
         return fetchedPackCount.get();
     }
 
-    /** Reads a blob, and first restores its pack if the local copy is missing or damaged. */
+    /** Reads a blob from another master if the local copy is missing or damaged, even if this one cannot store its pack. */
     ByteString readBlob(long runNumber, BlobId id) throws IOException {
+        List<RunPack> receivedPacks = new ArrayList<>();
+        try {
+            return restoreBlob(runNumber, id, receivedPacks::add);
+        } catch (IOException e) {
+            if (receivedPacks.isEmpty() || e instanceof InterruptedIOException) {
+                throw e;
+            }
+            return receivedPacks.get(0).pack().readBlob(id);
+        }
+    }
+
+    /** Returns once this master holds an intact copy of the blob. */
+    void restoreBlob(long runNumber, BlobId id) throws IOException {
+        restoreBlob(runNumber, id, pack -> {});
+    }
+
+    @CanIgnoreReturnValue
+    private ByteString restoreBlob(long runNumber, BlobId id, Consumer<RunPack> packObserver) throws IOException {
         try {
             return store.getBlobs(runNumber).readBlob(id);
         } catch (BlobUnavailableException e) {
@@ -59,7 +83,7 @@ final class PackFetcher {
                     .setRunNumber(runNumber)
                     .setBlobId(id.bytes())
                     .build();
-            Result result = restorePacks(List.of(request));
+            Result result = restorePacks(List.of(request), packObserver);
             if (!result.remaining().isEmpty()) {
                 store.getBlobs(runNumber).findPacks(id).forEach(packId -> store.checkPack(runNumber, packId));
                 throw result.errorByPeer().isEmpty() ? e : new IOException(e + "; " + result.describeErrors(), e);
@@ -74,6 +98,10 @@ final class PackFetcher {
      * this master cannot store one.
      */
     Result restorePacks(List<FetchPackRequest> requests) throws IOException {
+        return restorePacks(requests, pack -> {});
+    }
+
+    private Result restorePacks(List<FetchPackRequest> requests, Consumer<RunPack> packObserver) throws IOException {
         // Responsive peers come first: a call to a silent one takes the whole timeout.
         List<Peer> orderedPeers = new ArrayList<>();
         peers.forEach(peer -> orderedPeers.add(peer.isResponsive() ? 0 : orderedPeers.size(), peer));
@@ -95,19 +123,31 @@ final class PackFetcher {
                     unanswered.add(request);
                     continue;
                 }
+                packObserver.accept(pack.get());
                 Future<Boolean> write = replicator.writeLocally(pack.get());
                 writes.add(write);
                 if (pack.get().getByteCount() > request.getMaxBytes()) {
-                    Waiting.awaitResult(write);
+                    awaitWrite(write);
                 }
             }
             remaining = unanswered;
         }
         for (Future<Boolean> write : writes) {
-            Waiting.awaitResult(write);
+            awaitWrite(write);
             fetchedPackCount.incrementAndGet();
         }
         return new Result(remaining, remaining.isEmpty() ? Map.of() : errorByPeer);
+    }
+
+    private void awaitWrite(Future<Boolean> write) throws IOException {
+        try {
+            Waiting.awaitResult(write);
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            writeFailureHandler.accept(e);
+            throw e;
+        }
     }
 
     /** @param mayRepeat whether to request a large pack again. Each call to a failing peer could take its whole timeout */

@@ -22,6 +22,8 @@ import io.grpc.stub.ClientCalls;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.ListKnownRunsRequest;
+import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
@@ -139,6 +141,15 @@ final class Peer implements AutoCloseable {
 
     boolean isResponsive() {
         return findRecentReply().isPresent();
+    }
+
+    /** Returns the term below which the peer followed no leader at its last probe; zero if that is unknown. */
+    long getVerifiedTerm() {
+        return getLastProbe()
+                .map(probe -> probe.reply().getLog())
+                .filter(LogState::getTermVerified)
+                .map(LogState::getTerm)
+                .orElse(0L);
     }
 
     /** Returns whether the peer has reported no log for so long that it should be excluded from the quorum. */
@@ -262,6 +273,12 @@ final class Peer implements AutoCloseable {
                             return Optional.empty();
                         },
                         MoreExecutors.directExecutor());
+    }
+
+    List<String> listKnownRunIds() throws IOException {
+        return Waiting.awaitResult(
+                        trackTransfer(createPackStub().listKnownRuns(ListKnownRunsRequest.getDefaultInstance())))
+                .getRunIdsList();
     }
 
     @Override

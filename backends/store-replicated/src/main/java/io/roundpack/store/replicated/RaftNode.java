@@ -15,11 +15,13 @@ import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -27,6 +29,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -42,6 +49,8 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One lifetime of this master's Ratis server. After a storage failure the replica closes it and starts another. */
@@ -53,6 +62,8 @@ final class RaftNode implements Closeable {
     private final boolean trustDisk;
     private final RecoveryGuard guard;
     private final boolean mayCreateCluster;
+    private final LogStorage storage;
+    private final LogScrubber scrubber;
     private final CatalogStateMachine stateMachine;
     private final RaftTransport transport;
     private final RaftServer server;
@@ -61,18 +72,21 @@ final class RaftNode implements Closeable {
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private final Object snapshotTransferLock = new Object();
+    private volatile boolean readmitting;
 
     /** Loads the log and starts the server. */
-    RaftNode(ReplicaOptions options, DataDirectory directory, List<Peer> peers, int snapshotInterval)
+    RaftNode(ReplicaOptions options, DataDirectory directory, FileSyncer syncer, List<Peer> peers, int snapshotInterval)
             throws IOException {
         masterIndex = options.masterIndex();
         masterCount = options.getMasterCount();
         guard = new RecoveryGuard(/* trustDisk= */ peers.isEmpty());
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
-        stateMachine = new CatalogStateMachine(snapshotInterval, this::recordFailure);
+        storage = new LogStorage(directory, syncer, /* isSingleMaster= */ peers.isEmpty());
+        stateMachine = new CatalogStateMachine(storage, snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
         HostAndPort address = options.masterAddresses().get(options.masterIndex());
-        transport = new RaftTransport(address, peers, guard);
+        transport = new RaftTransport(address, peers, guard, storage);
         parameters.put(RaftTransport.PARAMETER_KEY, transport, RaftTransport.class);
         Path raftDirectory = directory.getRaftDirectory();
         AtomicFiles.createDirectories(raftDirectory);
@@ -84,15 +98,16 @@ final class RaftNode implements Closeable {
                 .setProperties(RaftSettings.createProperties(raftDirectory, options.getMasterCount(), snapshotInterval))
                 .setParameters(parameters)
                 .build();
+        TermIndex appliedEntry = storage.getAppliedEntry();
         try {
             server.start();
             division = server.getDivision(RaftSettings.GROUP_ID);
-            checkLogIsComplete(
-                    division.getRaftLog(), directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG));
+            checkLogIsComplete(division.getRaftLog(), appliedEntry);
         } catch (IOException | RuntimeException e) {
             server.close();
             throw new IOException("Cannot load the log in " + raftDirectory + ": " + Throwables.getRootCause(e), e);
         }
+        scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog());
         // An empty log has forgotten everything, and two of them would create a new cluster.
         trustDisk = options.startMode() == StartMode.TRUST_DISK && describeLog().getLastEntryIndex() >= 0;
     }
@@ -107,6 +122,14 @@ final class RaftNode implements Closeable {
 
     RecoveryGuard getGuard() {
         return guard;
+    }
+
+    LogScrubber getScrubber() {
+        return scrubber;
+    }
+
+    long getCurrentTerm() {
+        return division.getInfo().getCurrentTerm();
     }
 
     CatalogState getState() {
@@ -151,10 +174,7 @@ final class RaftNode implements Closeable {
                 .forEach(log::setExcludedIndex);
         log.setChangingMembers(!members.getPreviousPeers().isEmpty()
                 || members.getCurrentPeers().stream().anyMatch(RaftSettings::isProvisional));
-        TermIndex lastEntry =
-                Objects.requireNonNullElse(division.getRaftLog().getLastEntryTermIndex(), RecoveryGuard.EMPTY_LOG);
-        // The log is empty after a snapshot has replaced it.
-        lastEntry = Comparators.max(lastEntry, getLastApplied());
+        TermIndex lastEntry = getLastEntry();
         OptionalLong termBound = guard.findTermBound();
         return log.setTerm(Math.max(division.getInfo().getCurrentTerm(), termBound.orElse(0)))
                 .setTermVerified(termBound.isPresent())
@@ -163,6 +183,7 @@ final class RaftNode implements Closeable {
                 .setCaughtUp(guard.isCaughtUp())
                 .setLeader(findLeaderTerm().isPresent())
                 .setMayCreateCluster(mayCreateCluster)
+                .setDamaged(scrubber.findDamage().isPresent())
                 .build();
     }
 
@@ -189,35 +210,89 @@ final class RaftNode implements Closeable {
     }
 
     /**
-     * Returns whether this log excludes a master whose own log is newer and has it as a member. That log holds every
-     * commit of this one, and Ratis would refuse the vote that the peer may need.
-     *
-     * <p>No vote is needed while a peer leads. This log then passes through past exclusions as it catches up, and
-     * replacing it would stall its readmission.
+     * Ratis starts no election timer on a master whose log ends within its readmission, until a leader has called it. If
+     * that log is the newest, no other can win. So this master sends itself an empty heartbeat.
      */
-    boolean hasObsoleteMembers(List<Peer> peers) {
-        List<ProbeReply> replies = listRepliesSinceStart(peers);
-        if (replies.stream().anyMatch(reply -> reply.getLog().getLeader())) {
-            return false;
+    void enableElections(List<Peer> peers) throws IOException {
+        if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+                && isCurrentMember(server.getId())
+                && guard.findTermBound().isPresent()
+                && listRepliesSinceStart(peers).stream()
+                        .noneMatch(reply -> reply.getLog().getLeader())) {
+            server.appendEntries(AppendEntriesRequestProto.newBuilder()
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(RaftPeerId.valueOf("no-leader").toByteString())
+                            .setReplyId(server.getId().toByteString())
+                            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftSettings.GROUP_ID)))
+                    .setLeaderTerm(getCurrentTerm())
+                    .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                    .build());
         }
-        LogState ownLog = describeLog();
-        return replies.stream()
-                .anyMatch(reply -> Membership.excludesMaster(ownLog, reply.getMasterIndex())
-                        && !Membership.excludesMaster(reply.getLog(), reply.getMasterIndex())
-                        && RecoveryGuard.isNewer(reply.getLog(), ownLog));
+    }
+
+    /** Returns the ids of the runs, deleted or not, that the snapshot or the log names. They need not be committed. */
+    Set<String> listKnownRunIds() throws IOException {
+        Set<String> runIds = new HashSet<>();
+        RaftLog log = division.getRaftLog();
+        for (long index = getLastApplied().getIndex() + 1; index < log.getNextIndex(); index++) {
+            LogEntryProto entry = Objects.requireNonNullElse(log.get(index), LogEntryProto.getDefaultInstance());
+            runIds.addAll(CatalogState.listCreatedRunIds(Command.parseFrom(
+                    entry.getStateMachineLogEntry().getLogData().toByteArray())));
+        }
+        runIds.addAll(getState().listKnownRunIds());
+        return runIds;
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.checkVote(request);
         RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
-        if (division.getRaftConf().getPeer(candidateId) == null) {
-            // Ratis would tell it to shut down, which delays its readmission.
-            throw new IOException(candidateId + " is excluded from the quorum");
+        RequestVoteReplyProto reply =
+                server.requestVote(isCurrentMember(candidateId) ? request : delegateVote(request));
+        if (!request.getPreVote()) {
+            storage.syncDirectories();
         }
-        RequestVoteReplyProto reply = server.requestVote(request);
         // Ratis ignores the vote of an empty log, without which two members could never replace a lost disk. The guard
         // has made the stricter check, unless the disk is trusted.
         return trustDisk ? reply : reply.toBuilder().clearLastEntry().build();
+    }
+
+    /**
+     * Ratis refuses every vote for a candidate outside its configuration, although one with a newer log may have been
+     * readmitted. So Ratis is asked to vote for this master, in a term in which this master is no candidate. See
+     * journal/bug-intact-log-discarded.md.
+     */
+    private RequestVoteRequestProto delegateVote(RequestVoteRequestProto request) throws IOException {
+        long term = request.getCandidateTerm();
+        // The term is read after the reservation, so no vote request of this master's in that term can have left.
+        if (TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(getLastEntry()) <= 0
+                || !(request.getPreVote() || (guard.reserveVote(term) && term > getCurrentTerm()))) {
+            throw new IOException(
+                    request.getServerRequest().getRequestorId().toStringUtf8() + " is excluded from the quorum");
+        }
+        return request.toBuilder()
+                .setServerRequest(request.getServerRequest().toBuilder()
+                        .setRequestorId(server.getId().toByteString()))
+                .build();
+    }
+
+    InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        guard.checkLeader(request.getLeaderTerm());
+        synchronized (snapshotTransferLock) {
+            if (request.getSnapshotChunk().getRequestIndex() == 0) {
+                storage.deleteReceivedFiles();
+            }
+            InstallSnapshotReplyProto reply = server.installSnapshot(request);
+            if (request.getSnapshotChunk().getDone()) {
+                storage.syncDirectories();
+            }
+            return reply;
+        }
+    }
+
+    /** Returns whether this leader sends {@code peer} no entries, although it is a member or is being readmitted. */
+    boolean lacksAppender(Peer peer) {
+        return (readmitting || division.getRaftConf().getPeer(RaftSettings.getPeerId(peer.getMasterIndex())) != null)
+                && !transport.hasRunningAppender(peer);
     }
 
     /**
@@ -231,11 +306,16 @@ final class RaftNode implements Closeable {
                 RaftSettings.GROUP_ID,
                 callCount.incrementAndGet(),
                 RaftSettings.createMembers(masterCount, excludedIndex, provisional));
-        awaitReply(server.setConfigurationAsync(request), () -> {
-            if (findLeaderTerm().isEmpty()) {
-                throw new NotLeaderException("This master is not the leader");
-            }
-        });
+        readmitting = excludedIndex.isEmpty();
+        try {
+            awaitReply(server.setConfigurationAsync(request), () -> {
+                if (findLeaderTerm().isEmpty()) {
+                    throw new NotLeaderException("This master is not the leader");
+                }
+            });
+        } finally {
+            readmitting = false;
+        }
     }
 
     /** Returns once {@code entry} is on a majority of the masters and applied here, or {@code check} ends the wait. */
@@ -288,6 +368,19 @@ final class RaftNode implements Closeable {
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    /** A joint configuration counts by its new side. */
+    private boolean isCurrentMember(RaftPeerId id) {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(member -> member.getId().equals(id));
+    }
+
+    private TermIndex getLastEntry() {
+        TermIndex lastEntry =
+                Objects.requireNonNullElse(division.getRaftLog().getLastEntryTermIndex(), RecoveryGuard.EMPTY_LOG);
+        // The log is empty after a snapshot has replaced it.
+        return Comparators.max(lastEntry, getLastApplied());
     }
 
     /** A probe from before this node's start says nothing about its disk. */

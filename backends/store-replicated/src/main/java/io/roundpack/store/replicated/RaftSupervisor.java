@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,22 +20,32 @@ final class RaftSupervisor implements Closeable {
     /** Long enough for the other masters to elect a leader with a healthy disk. */
     private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(3);
 
+    /** A log that cannot even be opened may be intact, as when the process has no file descriptor left. */
+    private static final long ACCESS_TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+    private static final String LOADING = "Loading the log";
+    private static final String RELOADING = "Reloading the log to wait for a readmission to the quorum";
+
     private final ReplicaOptions options;
     private final DataDirectory directory;
+    private final FileSyncer syncer;
     private final ClusterIdentity identity;
     private final List<Peer> peers;
     private final int snapshotInterval;
     private volatile @Nullable RaftNode node;
-    private volatile String failure = "The log is not loaded yet";
+    private volatile String failure = LOADING;
     private long nextStartNanos = System.nanoTime();
+    private OptionalLong firstLoadFailureNanos = OptionalLong.empty();
     private boolean closed;
 
     RaftSupervisor(
             ReplicaOptions options,
             DataDirectory directory,
+            FileSyncer syncer,
             ClusterIdentity identity,
             List<Peer> peers,
             int snapshotInterval) {
+        this.syncer = syncer;
         this.identity = identity;
         this.options = options;
         this.directory = directory;
@@ -50,10 +62,28 @@ final class RaftSupervisor implements Closeable {
         return failure;
     }
 
+    /** Returns whether {@link #findNode} is empty for another reason than a failure. */
+    boolean isLoading() {
+        return Set.of(LOADING, RELOADING).contains(failure);
+    }
+
     Leadership getLeadership() throws NotLeaderException {
         RaftNode current = findNode().orElseThrow(() -> new NotLeaderException(failure));
         long term = current.findLeaderTerm().orElseThrow(() -> new NotLeaderException("This master is not the leader"));
         return new Leadership(current, term);
+    }
+
+    /** A leader that cannot store packs gives way if the other two can. Otherwise it still serves reads and deletions. */
+    void handlePackWriteFailure(IOException error) {
+        boolean peersCanCommit = !peers.isEmpty()
+                && peers.stream()
+                        .allMatch(peer -> peer.findRecentReply()
+                                .filter(reply -> reply.getLog().getCaughtUp()
+                                        && reply.getDiskProblem().isEmpty())
+                                .isPresent());
+        findNode()
+                .filter(current -> peersCanCommit && current.isElected())
+                .ifPresent(current -> current.recordFailure(error));
     }
 
     /** Starts the first node. Only a single master fails here: one of three can be repaired by the others. */
@@ -75,22 +105,23 @@ final class RaftSupervisor implements Closeable {
                 return;
             }
             Optional<String> nodeFailure = current.findFailure();
+            Optional<LogScrubber.Damage> damage = current.getScrubber().findDamage();
             if (nodeFailure.isPresent()) {
                 if (current.hasStoppedForExclusion()) {
-                    failure = "Reloading the log to wait for a readmission to the quorum";
+                    failure = RELOADING;
                 } else {
                     recordFailure("The storage in " + directory + " has failed: " + nodeFailure.get());
                 }
                 node = null;
                 current.close();
-            } else if (!current.getGuard().isCaughtUp() && identity.isVerified()) {
-                if (current.hasObsoleteMembers(peers)) {
-                    node = null;
-                    current.close();
-                    replaceLog("The log in " + directory + " has obsolete members");
-                } else {
+            } else if (damage.isPresent() && shouldReplaceRunningLog(damage.get())) {
+                closeNode(current);
+                replaceLog(damage.get().description());
+            } else {
+                if (!current.getGuard().isCaughtUp() && identity.isVerified()) {
                     current.observePeers(peers);
                 }
+                current.enableElections(peers);
             }
         } catch (IOException e) {
             recordFailure(String.valueOf(e.getMessage()));
@@ -103,8 +134,7 @@ final class RaftSupervisor implements Closeable {
         if (current == null || !canRestoreLog()) {
             return false;
         }
-        node = null;
-        current.close();
+        closeNode(current);
         replaceLog("The log in " + directory + " has neither an id nor a run in common with the other masters");
         return true;
     }
@@ -123,32 +153,58 @@ final class RaftSupervisor implements Closeable {
     private void startNode() throws IOException {
         directory.checkWritable();
         try {
-            node = new RaftNode(options, directory, peers, snapshotInterval);
+            node = new RaftNode(options, directory, syncer, peers, snapshotInterval);
         } catch (IOException e) {
-            if (!canRestoreLog()) {
+            long sinceNanos = firstLoadFailureNanos.orElse(System.nanoTime());
+            firstLoadFailureNanos = OptionalLong.of(sinceNanos);
+            boolean isUnusable = LogStorage.showsDamage(e) || System.nanoTime() - sinceNanos > ACCESS_TIMEOUT_NANOS;
+            if (!isUnusable || !canRestoreLog()) {
                 throw e;
             }
             replaceLog(String.valueOf(e.getMessage()));
         }
+        firstLoadFailureNanos = OptionalLong.empty();
+    }
+
+    private void closeNode(RaftNode current) throws IOException {
+        failure = LOADING;
+        node = null;
+        current.close();
+    }
+
+    /** The memory of a running master is intact, so it gives that up only if it can be restored, and one at a time. */
+    private boolean shouldReplaceRunningLog(LogScrubber.Damage damage) {
+        List<ProbeReply> replies = listRepliesWithLog();
+        return damage.isConfirmed()
+                && canRestoreLog()
+                && replies.stream()
+                        .map(ProbeReply::getLog)
+                        .anyMatch(log -> log.getCaughtUp() && log.getLastEntryIndex() >= damage.committedIndex())
+                && replies.stream()
+                        .noneMatch(
+                                reply -> reply.getLog().getDamaged() && reply.getMasterIndex() < options.masterIndex());
     }
 
     private void replaceLog(String problem) throws IOException {
         Path target = directory.quarantineLog();
         LOGGER.warn("{}. Moved it to {}; restoring the log from the other masters", problem, target);
-        node = new RaftNode(options, directory, peers, snapshotInterval);
+        node = new RaftNode(options, directory, syncer, peers, snapshotInterval);
     }
 
     /** Returns whether every other member of the quorum has a log. */
     private boolean canRestoreLog() {
-        List<ProbeReply> replies = peers.stream()
-                .flatMap(peer -> peer.getLastProbe().stream())
-                .map(Peer.Probe::reply)
-                .filter(reply -> reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0)
-                .toList();
+        List<ProbeReply> replies = listRepliesWithLog();
         return replies.size() == 2
                 || replies.stream()
                         .anyMatch(reply ->
                                 Membership.holdsOnly(reply.getLog(), options.masterIndex(), reply.getMasterIndex()));
+    }
+
+    private List<ProbeReply> listRepliesWithLog() {
+        return peers.stream()
+                .flatMap(peer -> peer.findRecentReply().stream())
+                .filter(reply -> reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0)
+                .toList();
     }
 
     private void recordFailure(String message) {

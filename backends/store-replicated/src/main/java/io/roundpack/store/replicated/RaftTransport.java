@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -44,6 +45,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     private final Map<RaftPeerId, Peer> peers;
     private final RecoveryGuard guard;
+    private final LogStorage storage;
     private final HostAndPort address;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
 
@@ -60,7 +62,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
     }
 
-    RaftTransport(HostAndPort address, List<Peer> peers, RecoveryGuard guard) {
+    RaftTransport(HostAndPort address, List<Peer> peers, RecoveryGuard guard, LogStorage storage) {
+        this.storage = storage;
         this.address = address;
         this.peers = Maps.uniqueIndex(peers, peer -> RaftSettings.getPeerId(peer.getMasterIndex()));
         this.guard = guard;
@@ -69,6 +72,19 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.checkCandidacy(request);
+        long highestTerm =
+                peers.values().stream().mapToLong(Peer::getVerifiedTerm).max().orElse(0);
+        if (highestTerm > request.getCandidateTerm()) {
+            // The rejection that Raft prescribes. A guard would fail the call, from which Ratis learns no term.
+            return RequestVoteReplyProto.newBuilder()
+                    .setServerReply(RaftRpcReplyProto.newBuilder()
+                            .setReplyId(request.getServerRequest().getReplyId()))
+                    .setTerm(highestTerm)
+                    .build();
+        }
+        if (!request.getPreVote()) {
+            storage.syncDirectories();
+        }
         return RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())
                 .callRaft(ReplicationGrpc.getRequestVoteMethod(), request.toByteArray(), () -> {}));
     }
@@ -176,6 +192,17 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         if (appender != null) {
             appender.getFollower().updateLastRpcResponseTime();
         }
+    }
+
+    /** Makes a leader of a lower term a follower in {@code term}. */
+    void stepDown(long term) {
+        // Ratis ignores the term of a master that is being readmitted, but not that of the other follower.
+        appenders.values().forEach(appender -> appender.getLeaderState().onFollowerTerm(appender.getFollower(), term));
+    }
+
+    boolean hasRunningAppender(Peer peer) {
+        LogAppender appender = appenders.get(RaftSettings.getPeerId(peer.getMasterIndex()));
+        return appender != null && appender.isRunning();
     }
 
     private LogAppender getAppender(Peer peer) {

@@ -32,6 +32,10 @@ final class RecoveryGuard {
 
     private boolean peersFormQuorum;
     private boolean caughtUp;
+
+    /** The highest term in which this master may have given its own vote to a candidate outside its configuration. */
+    private long delegatedTerm;
+
     private String problem = "Waiting for the other masters";
 
     /** @param trustDisk whether to assume that the disk has forgotten nothing */
@@ -87,10 +91,20 @@ final class RecoveryGuard {
     /** Guards a vote request that this master sends, and in which it votes for itself. */
     synchronized void checkCandidacy(RequestVoteRequestProto request) throws IOException {
         checkVote(request);
+        if (!request.getPreVote() && request.getCandidateTerm() <= delegatedTerm) {
+            throw new IOException("This master has reserved its vote in term " + delegatedTerm + " for another");
+        }
         TermIndex ownEntry = TermIndex.valueOf(request.getCandidateLastEntry());
         if (!caughtUp && livePeerEntries.stream().anyMatch(entry -> entry.compareTo(ownEntry) >= 0)) {
             throw new IOException("A restarted master leaves the election to one that already holds the blobs");
         }
+    }
+
+    /** Ends this master's own candidacy up to {@code term}. Returns false if the term's vote was reserved before. */
+    synchronized boolean reserveVote(long term) {
+        boolean isFirst = term > delegatedTerm;
+        delegatedTerm = Math.max(delegatedTerm, term);
+        return isFirst;
     }
 
     /** Guards a vote request that this master receives. */

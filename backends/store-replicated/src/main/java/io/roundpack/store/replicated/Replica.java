@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.BindableService;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.LogState;
@@ -73,6 +74,7 @@ public final class Replica implements Closeable {
             InstantSource wallClock,
             Supplier<Optional<Uptime>> uptimeClock,
             Predicate<HostAndPort> isListening,
+            FileSyncer syncer,
             int snapshotInterval)
             throws IOException {
         this.options = options;
@@ -89,13 +91,13 @@ public final class Replica implements Closeable {
                 .filter(index -> index != options.masterIndex())
                 .mapToObj(index -> new Peer(options, index, credentials, isListening, clock, identity))
                 .toList();
-        supervisor = new RaftSupervisor(options, directory, identity, peers, snapshotInterval);
+        supervisor = new RaftSupervisor(options, directory, syncer, identity, peers, snapshotInterval);
         originVerifier = new OriginVerifier(options, identity, supervisor, store, peers);
         lagMonitor = new LagMonitor(peers);
         catalogLog = new CatalogLog(supervisor, peers, threads);
         membership = new Membership(peers);
         replicator = new PackReplicator(directory, store, peers, threads);
-        fetcher = new PackFetcher(store, replicator, peers);
+        fetcher = new PackFetcher(store, replicator, peers, supervisor::handlePackWriteFailure);
         maintenance = new PackMaintenance(store, fetcher);
     }
 
@@ -107,6 +109,7 @@ public final class Replica implements Closeable {
                 InstantSource.system(),
                 Uptime::readUptime,
                 Peer::acceptsConnection,
+                AtomicFiles::syncPath,
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
@@ -136,6 +139,15 @@ public final class Replica implements Closeable {
                     .ifPresent(node ->
                             lagMonitor.observeProgress(node.getLastApplied().getIndex()));
             return PROBE_INTERVAL;
+        });
+        LeaderWatchdog watchdog = new LeaderWatchdog(peers);
+        startLoop("check the leader", () -> {
+            supervisor.findNode().ifPresent(watchdog::checkLeader);
+            return PROBE_INTERVAL;
+        });
+        startLoop("scrub the log", () -> {
+            Optional<RaftNode> node = supervisor.findNode();
+            return node.isPresent() ? node.get().getScrubber().scrubLog() : MAINTENANCE_INTERVAL;
         });
         startLoop("announce leadership", () -> announceLeadership(listener));
         startLoop("change the members", this::updateMembers);
@@ -168,7 +180,7 @@ public final class Replica implements Closeable {
         List<String> problems = new ArrayList<>();
         spaceProblem.ifPresent(problems::add);
         if (node == null) {
-            role = Role.FAILED;
+            role = supervisor.isLoading() && spaceProblem.isEmpty() ? Role.RECOVERING : Role.FAILED;
             problems.add(supervisor.getFailure());
         } else if (!log.getCaughtUp()) {
             role = Role.RECOVERING;
@@ -186,6 +198,9 @@ public final class Replica implements Closeable {
                     problems.add("No contact with " + peer);
                 }
             }
+        }
+        if (node != null) {
+            node.getScrubber().findDamage().ifPresent(damage -> problems.add(damage.description()));
         }
         if (!identity.isVerified()) {
             // The members in its log may be those of another cluster.
@@ -253,7 +268,7 @@ public final class Replica implements Closeable {
         if (node == null || !node.getGuard().isLogComplete(node.getLastApplied())) {
             return POLL_INTERVAL;
         }
-        // A single master has no bound from a peer. During its replay it would record an applied entry that is too low.
+        // A single master has no bound from a peer. Its log is complete once it has replayed all of it.
         if (peers.isEmpty() && !node.isLeaderReady()) {
             return POLL_INTERVAL;
         }
@@ -266,18 +281,15 @@ public final class Replica implements Closeable {
             }
             throw e;
         }
-        if (peers.isEmpty()) {
-            if (!node.getGuard().isCaughtUp()) {
-                // No call may read the age of a run before the log says how much of the outage is confirmed.
-                Command record = clock.createRecordCommand(node.getState().getClockHistory());
-                var unused = node.appendEntry(addClusterId(node, record), () -> {
-                    if (!node.isLeaderReady()) {
-                        throw new NotLeaderException("The log is closed");
-                    }
-                });
-                clock.markRecorded();
-            }
-            directory.writeAppliedEntry(node.getLastApplied());
+        if (peers.isEmpty() && !node.getGuard().isCaughtUp()) {
+            // No call may read the age of a run before the log says how much of the outage is confirmed.
+            Command record = clock.createRecordCommand(node.getState().getClockHistory());
+            var unused = node.appendEntry(addClusterId(node, record), () -> {
+                if (!node.isLeaderReady()) {
+                    throw new NotLeaderException("The log is closed");
+                }
+            });
+            clock.markRecorded();
         }
         if (!node.getGuard().isCaughtUp()) {
             node.getGuard().markCaughtUp();

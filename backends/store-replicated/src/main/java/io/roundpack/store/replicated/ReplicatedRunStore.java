@@ -140,9 +140,11 @@ final class ReplicatedRunStore implements RunStore {
         try {
             return index.selectPacks(epoch, commit, blobIds, retainedPacks, replicatedPacks::contains);
         } catch (WriteRejectedException rejection) {
-            // The commit may name a blob of an earlier round that this master lacks. A read restores it.
+            // The commit may name a blob of an earlier round that this master lacks.
             try {
-                readBlobs(blobIds);
+                for (BlobId id : blobIds) {
+                    fetcher.restoreBlob(runNumber, id);
+                }
             } catch (BlobUnavailableException e) {
                 rejection.addSuppressed(e);
                 throw rejection;

@@ -7,6 +7,8 @@ import io.grpc.stub.StreamObserver;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
+import io.roundpack.store.replicated.proto.ListKnownRunsReply;
+import io.roundpack.store.replicated.proto.ListKnownRunsRequest;
 import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
@@ -95,11 +97,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     @Override
     public void installSnapshot(RaftMessage message, StreamObserver<RaftMessage> observer) {
-        sendRaftReply(message, observer, (node, payload) -> {
-            InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
-            node.getGuard().checkLeader(request.getLeaderTerm());
-            return node.getServer().installSnapshot(request).toByteArray();
-        });
+        sendRaftReply(
+                message,
+                observer,
+                (node, payload) -> node.installSnapshot(InstallSnapshotRequestProto.parseFrom(payload))
+                        .toByteArray());
     }
 
     @Override
@@ -142,11 +144,24 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         });
     }
 
+    @Override
+    public void listKnownRuns(ListKnownRunsRequest request, StreamObserver<ListKnownRunsReply> observer) {
+        sendReply(
+                observer,
+                () -> ListKnownRunsReply.newBuilder()
+                        .addAllRunIds(getNode().listKnownRunIds())
+                        .build());
+    }
+
+    private RaftNode getNode() throws IOException {
+        return supervisor.findNode().orElseThrow(() -> new IOException(supervisor.getFailure()));
+    }
+
     private void sendRaftReply(RaftMessage message, StreamObserver<RaftMessage> observer, RaftHandler handler) {
         sendReply(observer, () -> {
             identity.checkSender(message.getClusterId());
             clock.observeRequest(message);
-            RaftNode node = supervisor.findNode().orElseThrow(() -> new IOException(supervisor.getFailure()));
+            RaftNode node = getNode();
             ByteString request = message.getRequest().isEmpty() ? message.getPayload() : message.getRequest();
             byte[] reply = handler.handleRequest(node, request.toByteArray());
             return RaftMessage.newBuilder()

@@ -55,18 +55,32 @@ class ClockFaultTest extends ReplicaFixture {
         assertElapsedTime(Duration.ofMinutes(10), Duration.ofMinutes(10));
     }
 
+    /** As after a move to another container on the same machine. */
+    @Test
+    void singleMasterIgnoresAnUptimeThatItsWallClockContradicts() throws IOException {
+        startCluster(1);
+        createClosedRun();
+        cluster.stopAll();
+
+        cluster.advanceUptime(Duration.ofDays(40));
+        cluster.startAll(StartMode.JOIN);
+
+        assertElapsedTime(Duration.ZERO, Duration.ZERO);
+    }
+
     @Test
     void outageThatOnlyOneWallClockShowsAgesNoRun() throws IOException {
         startCluster(1);
         createClosedRun();
         cluster.stopAll();
         cluster.advanceUptime(Duration.ofMinutes(10));
+        cluster.setClockOffset(0, Duration.ofMinutes(10));
         cluster.startAll(StartMode.JOIN);
         cluster.waitForRecovery();
         cluster.stopAll();
 
         cluster.rebootMachines();
-        cluster.setClockOffset(0, Duration.ofDays(40));
+        cluster.setClockOffset(0, Duration.ofDays(40).plusMinutes(10));
         cluster.startAll(StartMode.JOIN);
 
         assertElapsedTime(Duration.ofDays(40).plusMinutes(10), Duration.ofMinutes(10));

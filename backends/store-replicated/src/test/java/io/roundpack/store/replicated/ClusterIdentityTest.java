@@ -2,6 +2,7 @@ package io.roundpack.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +59,7 @@ class ClusterIdentityTest extends ReplicaFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void upgradeRejectsTheDirectoryOfAnotherCluster(boolean foreignHasId) throws IOException {
+    void upgradeWaitsWhileOneDirectoryHasNoRunOfTheOthers(boolean foreignHasId) throws IOException {
         if (foreignHasId) {
             startCluster(3);
             cluster.stopAll();
@@ -71,8 +72,44 @@ class ClusterIdentityTest extends ReplicaFixture {
 
         cluster.startAll(StartMode.JOIN);
 
-        waitForRejection(2);
+        // The same directories could be those of a current master, an excluded one and an old copy.
+        waitForProblem(2, "have no run in common");
+        assertNeverLeader(0, 1, 2);
+        cluster.stopMaster(2);
+        deleteDirectory(cluster.getDirectory(2));
+        cluster.startMaster(2, StartMode.JOIN);
+        cluster.waitForRecovery();
         assertThat(listReadableRuns()).hasSize(2);
+    }
+
+    /** Master 1 is restored from a copy, and master 2 has been absent since before the upgrade. */
+    @Test
+    void twoOldDirectoriesDoNotOutvoteTheCurrentOneAfterTheirRunsAreDeleted() throws IOException {
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+        for (int index = 0; index < 3; index++) {
+            installReleasedDirectory("0.3.0", index);
+        }
+        cluster.startAll(StartMode.JOIN);
+        cluster.waitForRecovery();
+        waitForOneId();
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+        for (RunInfo run : listReadableRuns()) {
+            catalog.deleteRun(run.runId());
+        }
+        catalog.createRun(RUN_ID, ByteString.EMPTY, List.of(), TIME_LIMIT);
+        commitRounds(SNAPSHOT_INTERVAL);
+        waitForPacks(0);
+        cluster.stopAll();
+        installReleasedDirectory("0.3.0", 1);
+        installReleasedDirectory("0.3.0", 2);
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+        cluster.waitForRecovery();
+        waitForOneId();
     }
 
     /** The last master starts with the directory of the release after the others have the id, as in a rolling upgrade. */

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.PackLocation;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.SegmentFile.StoredEntry;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskFaultTest extends ReplicaFixture {
-    private static final String LOG_SEGMENTS = "log_.*";
-    private static final String SNAPSHOTS = "snapshot\\.[0-9_]*";
-
     @ParameterizedTest
     @EnumSource
     void readRepairsADamagedPack(Damage damage) throws IOException {
@@ -37,16 +38,19 @@ class DiskFaultTest extends ReplicaFixture {
         assertThat(cluster.getStatus(leader).fetchedPackCount()).isGreaterThanOrEqualTo(6);
     }
 
-    @Test
-    void scrubRepairsAPackThatNobodyReads() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scrubRepairsAPackThatNobodyReads(boolean isInLastSegment) throws IOException {
         int follower = (startCluster(3) + 1) % 3;
         waitForPacks(follower);
         cluster.stopMaster(follower);
         PackLocation pack = listPacks(follower).get(0);
         ByteString original = pack.readContent();
         Damage.FLIPPED_BYTE.applyToPacks(List.of(pack));
-        // Recovery itself checks the last segment.
-        Files.createFile(pack.file().resolveSibling("100.segment"));
+        if (!isInLastSegment) {
+            // Recovery itself checks the last segment.
+            Files.createFile(pack.file().resolveSibling("100.segment"));
+        }
 
         cluster.startMaster(follower, StartMode.JOIN);
 
@@ -84,12 +88,13 @@ class DiskFaultTest extends ReplicaFixture {
     @EnumSource
     void singleMasterReportsADamagedPackByName(Damage damage) throws IOException {
         startCluster(1);
-        PackLocation pack = listPacks(0).get(0);
+        StoredEntry entry = Iterables.getLast(listEntries(0));
+        PackLocation pack = entry.location();
         damage.applyToPacks(List.of(pack));
 
         assertThatThrownBy(this::assertNoCommitIsLost)
                 .isInstanceOf(BlobUnavailableException.class)
-                .hasMessageContaining(pack.file().toString());
+                .hasMessageContainingAll(pack.file().toString(), entry.id().toString());
     }
 
     @ParameterizedTest
@@ -105,6 +110,34 @@ class DiskFaultTest extends ReplicaFixture {
         assertThatThrownBy(() -> cluster.startAll(StartMode.CREATE))
                 .hasMessageContaining("Cannot load the log in " + cluster.getDirectory(0));
         assertHoldsAllPacks(0);
+    }
+
+    @Test
+    void masterWithAnUnreadableSegmentStartsAndFetchesItsPacks() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        waitForPacks(follower);
+        cluster.stopMaster(follower);
+        Path segment = makeSegmentUnreadable(follower);
+
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        waitForPacks(follower);
+        assertThat(segment).doesNotExist();
+    }
+
+    @Test
+    void singleMasterNamesAnUnreadableSegmentAndKeepsIt() throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        Path segment = makeSegmentUnreadable(0);
+
+        cluster.startAll(StartMode.JOIN);
+
+        waitForProblem(0, "Cannot read " + segment);
+        cluster.getCatalog(cluster.waitForLeader())
+                .createRun("other", ByteString.EMPTY, List.of(createBlob("input")), TIME_LIMIT);
+        assertThat(segment).exists();
     }
 
     @Test
@@ -137,6 +170,34 @@ class DiskFaultTest extends ReplicaFixture {
         commitRoundsAcrossFailovers(1);
         assertNoCommitIsLost();
         assertThat(cluster.getStatus((leader + 1) % 3).problem()).contains("is full");
+    }
+
+    /** Nothing but the repair writes a pack here. */
+    @Test
+    void leaderThatCannotStoreTheRepairOfAPackGivesWay() throws IOException {
+        int leader = startCluster(3);
+        for (int index = 0; index < 3; index++) {
+            waitForPacks(index);
+        }
+
+        failPackWrites(leader);
+
+        ReplicaCluster.waitUntil(() -> cluster.waitForLeader() != leader);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void leaderThatCannotGiveWayReadsFromAnotherMasterWithoutStoring() throws IOException {
+        int absent = (startCluster(3) + 1) % 3;
+        for (int index = 0; index < 3; index++) {
+            waitForPacks(index);
+        }
+        cluster.stopMaster(absent);
+        cluster.waitForExclusion(absent);
+
+        failPackWrites(cluster.waitForLeader());
+
+        assertNoCommitIsLost();
     }
 
     @Test
@@ -185,6 +246,23 @@ class DiskFaultTest extends ReplicaFixture {
 
         assertThatThrownBy(() -> cluster.startMaster(0, StartMode.JOIN))
                 .hasMessageContaining("for 1 masters, expected version 2 for 3 masters");
+    }
+
+    /** Also removes the master's packs. */
+    private void failPackWrites(int index) throws IOException {
+        Path segmentDirectory = cluster.getDirectory(index).resolve("packs");
+        // Each repair creates the directory again if it is missing.
+        cluster.failCalls(ReplicationGrpc.getFetchPackMethod());
+        Files.move(segmentDirectory, root.resolve("moved"));
+        Files.createFile(segmentDirectory);
+        cluster.healNetwork();
+    }
+
+    /** A directory can be opened, and every read of it fails. File permissions would not stop root. */
+    private Path makeSegmentUnreadable(int index) throws IOException {
+        Path segment = listPacks(index).get(0).file();
+        Files.delete(segment);
+        return Files.createDirectory(segment);
     }
 
     /** A full master that is elected gives way at its first write, which fails. */

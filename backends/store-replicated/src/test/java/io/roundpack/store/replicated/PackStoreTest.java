@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.roundpack.store.Blob;
 import io.roundpack.store.Pack;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.SegmentFile.NewEntry;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -115,6 +117,58 @@ class PackStoreTest {
                 .allSatisfy(runNumber -> assertThat(store.getBlobs(runNumber)
                                 .readBlob(createContent(runNumber).id()))
                         .isEqualTo(createContent(runNumber).content()));
+    }
+
+    @Test
+    void compactionReportsThePacksOfATruncatedSegmentAndThenFreesIt() throws IOException {
+        store.removePacks(1, id -> true);
+        truncateFile(segment);
+
+        store.compactFiles();
+
+        assertThat(store.drainDamagedRunNumbers()).containsExactly(3L);
+        store.writePacks(List.of(createPack(3)));
+        store.compactFiles();
+        assertThat(segment).doesNotExist();
+        assertThat(listIntactRuns()).containsExactly(2L, 3L);
+    }
+
+    /** A restart would count the first pack as durable, although its fsync never happened. */
+    @Test
+    void failedWriteLeavesNoPackInItsSegment() throws IOException, InterruptedException {
+        byte[] content = Files.readAllBytes(segment);
+
+        Process process = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "ulimit -f 128 && exec \"$@\"",
+                        "sh",
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        OversizedWrite.class.getName(),
+                        segment.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(process.waitFor()).isNotZero();
+        assertThat(output).contains("Cannot write " + segment);
+        assertThat(segment).hasBinaryContent(content);
+    }
+
+    /** Appends a small pack and one that exceeds the limit on the size of files. */
+    static final class OversizedWrite {
+        private OversizedWrite() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Pack pack = createPack(4).pack();
+            var unused = SegmentFile.appendEntries(
+                    Path.of(arguments[0]),
+                    List.of(
+                            new NewEntry(4, pack.id(), pack.content()),
+                            new NewEntry(5, pack.id(), ByteString.copyFrom(new byte[1 << 20]))));
+        }
     }
 
     /** A check for torn writes reads the packs of the last segment. */

@@ -33,6 +33,18 @@ class RecoveryGuardTest {
     }
 
     @Test
+    void reservedVoteEndsOwnCandidacyInItsTerm() throws IOException {
+        observeLogs(NEWEST_ENTRY);
+
+        assertThat(guard.reserveVote(7)).isTrue();
+
+        assertThat(guard.reserveVote(7)).isFalse();
+        assertThatThrownBy(() -> guard.checkCandidacy(createVoteRequest(7, NEWEST_ENTRY)))
+                .isInstanceOf(IOException.class);
+        guard.checkCandidacy(createVoteRequest(8, NEWEST_ENTRY));
+    }
+
+    @Test
     void votesOnlyInANewTermAndForTheNewestLog() {
         observeLogs(NEWEST_ENTRY);
 

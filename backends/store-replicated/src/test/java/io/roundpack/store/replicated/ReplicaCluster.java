@@ -6,6 +6,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
@@ -16,26 +17,37 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.Status;
+import io.grpc.stub.ServerCalls;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.ProbeReply;
+import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.awaitility.Awaitility;
 
 /**
@@ -46,7 +58,7 @@ final class ReplicaCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     static {
-        // Otherwise any wait fails when a thread of Ratis, even of a concurrent test, ends on its closed log.
+        // The filter that replaces Awaitility's own check is in BackgroundFailures.
         Awaitility.doNotCatchUncaughtExceptionsByDefault();
     }
 
@@ -64,6 +76,9 @@ final class ReplicaCluster implements AutoCloseable {
     private final Set<Endpoint> failingEndpoints = ConcurrentHashMap.newKeySet();
     private final Multiset<MethodDescriptor<?, ?>> calledMethods = ConcurrentHashMultiset.create();
 
+    private final Map<Integer, Predicate<LogEntryProto>> droppedEntries = new ConcurrentHashMap<>();
+    private final Set<Integer> invalidReplySenders = ConcurrentHashMap.newKeySet();
+    private final BlockingQueue<Path> syncedPaths = new LinkedBlockingQueue<>();
     private volatile boolean probesOmitClusterClock;
     private final AtomicInteger bootCount = new AtomicInteger();
     private final AtomicLong uptimeOffsetMillis = new AtomicLong();
@@ -92,6 +107,14 @@ final class ReplicaCluster implements AutoCloseable {
         await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(condition);
     }
 
+    /** For a condition on files that a running master may rename or delete. */
+    static void waitUntilFilesMatch(Callable<Boolean> condition) {
+        await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(10))
+                .ignoreExceptions()
+                .until(condition);
+    }
+
     void startAll(StartMode mode) throws IOException {
         for (int index = 0; index < masterCount; index++) {
             startMaster(index, mode);
@@ -113,7 +136,8 @@ final class ReplicaCluster implements AutoCloseable {
         openReplica(index, StartMode.JOIN, Long.MAX_VALUE);
     }
 
-    private void openReplica(int index, StartMode mode, long reservedBytes) throws IOException {
+    /** Answers calls, and loads no log. */
+    void openReplica(int index, StartMode mode, long reservedBytes) throws IOException {
         List<HostAndPort> addresses = IntStream.range(0, masterCount)
                 .mapToObj(callee -> HostAndPort.fromParts(
                         "127.0.0.1", servers.get(new Link(index, callee)).getPort()))
@@ -126,6 +150,10 @@ final class ReplicaCluster implements AutoCloseable {
                 () -> Optional.of(
                         new Uptime("boot-" + bootCount, System.nanoTime() / 1_000_000 + uptimeOffsetMillis.get())),
                 address -> isListening(new Link(index, addresses.indexOf(address))),
+                path -> {
+                    AtomicFiles.syncPath(path);
+                    syncedPaths.add(path);
+                },
                 snapshotInterval);
         replicas.put(index, replica);
     }
@@ -194,6 +222,16 @@ final class ReplicaCluster implements AutoCloseable {
         failingEndpoints.add(new Endpoint(callee, method));
     }
 
+    /** Until {@link #healNetwork}, fails each request that would append a matching entry to the log of {@code callee}. */
+    void dropEntries(int callee, Predicate<LogEntryProto> isDropped) {
+        droppedEntries.put(callee, isDropped);
+    }
+
+    /** The next reply of {@code callee} to appended entries ends the leader's appender with an exception. */
+    void invalidateNextAppendReply(int callee) {
+        invalidReplySenders.add(callee);
+    }
+
     /** No probe reply has the cluster clock, as if the leader that set it had failed before the next probe. */
     void omitClusterClockFromProbes() {
         probesOmitClusterClock = true;
@@ -203,11 +241,19 @@ final class ReplicaCluster implements AutoCloseable {
         return calledMethods.count(method);
     }
 
+    /** Returns the files and directories of the Raft logs that the masters have synced since the last call, in order. */
+    List<Path> drainSyncedPaths() {
+        List<Path> paths = new ArrayList<>();
+        syncedPaths.drainTo(paths);
+        return paths;
+    }
+
     void healNetwork() {
         cutLinks.clear();
         pausedMasters.clear();
         replyDelays.clear();
         failingEndpoints.clear();
+        droppedEntries.clear();
     }
 
     void setClockOffset(int index, Duration offset) {
@@ -322,8 +368,42 @@ final class ReplicaCluster implements AutoCloseable {
                         super.close(status, trailers);
                     }
                 };
+                if (method.getFullMethodName()
+                        .equals(ReplicationGrpc.getAppendEntriesMethod().getFullMethodName())) {
+                    handler = filterAppends(link.callee(), (ReplicationGrpc.AsyncService) callee.getService());
+                }
                 return ((ServerCallHandler<Q, R>) handler).startCall(delayedCall, headers);
             }
         };
+    }
+
+    private ServerCallHandler<RaftMessage, RaftMessage> filterAppends(
+            int callee, ReplicationGrpc.AsyncService service) {
+        return ServerCalls.asyncUnaryCall((message, observer) -> {
+            List<LogEntryProto> entries = parseEntries(message);
+            if (entries.stream().anyMatch(droppedEntries.getOrDefault(callee, entry -> false))) {
+                observer.onError(Status.UNAVAILABLE.asException());
+            } else if (!entries.isEmpty() && invalidReplySenders.remove(callee)) {
+                byte[] reply = AppendEntriesReplyProto.newBuilder()
+                        .setNextIndex(-1)
+                        .build()
+                        .toByteArray();
+                observer.onNext(RaftMessage.newBuilder()
+                        .setPayload(ByteString.copyFrom(reply))
+                        .build());
+                observer.onCompleted();
+            } else {
+                service.appendEntries(message, observer);
+            }
+        });
+    }
+
+    private static List<LogEntryProto> parseEntries(RaftMessage message) {
+        try {
+            return AppendEntriesRequestProto.parseFrom(message.getRequest().toByteArray())
+                    .getEntriesList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -19,27 +20,39 @@ import io.roundpack.store.PackLocation;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.SegmentFile.StoredEntry;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A new cluster with one run for each test, and a record of the commits that the cluster has acknowledged. */
 @Execution(ExecutionMode.CONCURRENT)
+@ExtendWith(BackgroundFailures.class)
 abstract class ReplicaFixture {
     static final String RUN_ID = "run";
     static final Duration TIME_LIMIT = Duration.ofMinutes(30);
     static final int SNAPSHOT_INTERVAL = 16;
     static final String SEGMENTS = ".*\\.segment";
 
+    static final String LOG_SEGMENTS = "log_.*";
+    static final String SNAPSHOTS = "snapshot\\.[0-9_]*";
+    static final String DAMAGED_LOGS = "raft-damaged-.*";
     /** Longer than an election takes, so that one that must not happen would have happened. */
     static final Duration ELECTION_WINDOW = Duration.ofSeconds(4);
 
@@ -108,12 +121,32 @@ abstract class ReplicaFixture {
         return Lists.transform(listEntries(index), StoredEntry::location);
     }
 
-    private List<StoredEntry> listEntries(int index) throws IOException {
+    List<StoredEntry> listEntries(int index) throws IOException {
         List<StoredEntry> entries = new ArrayList<>();
         for (Path segment : listFiles(index, SEGMENTS)) {
             SegmentFile.readEntries(segment, entries::add);
         }
         return entries;
+    }
+
+    /** Returns the entries in the master's log segments, in the order of their indexes. */
+    List<LogEntryProto> readLogEntries(int index) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (Path segment : listFiles(index, LOG_SEGMENTS)) {
+            LogSegment.readSegmentFile(
+                    segment.toFile(),
+                    LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                    SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_BYTES),
+                    CorruptionPolicy.WARN_AND_RETURN,
+                    /* raftLogMetrics= */ null,
+                    entries::add);
+        }
+        entries.sort(Comparator.comparingLong(LogEntryProto::getIndex));
+        return entries;
+    }
+
+    void waitForProblem(int index, String expectedText) {
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(index).problem().contains(expectedText));
     }
 
     void saveDisk(int index) throws IOException {
@@ -141,10 +174,12 @@ abstract class ReplicaFixture {
     }
 
     List<Path> listFiles(int index, String namePattern) throws IOException {
-        try (Stream<Path> paths = Files.walk(cluster.getDirectory(index))) {
-            return paths.filter(path -> path.getFileName().toString().matches(namePattern))
-                    .toList();
-        }
+        // Unlike Files.walk, this traversal skips a file that a running master renames.
+        return Streams.stream(com.google.common.io.Files.fileTraverser()
+                        .depthFirstPreOrder(cluster.getDirectory(index).toFile()))
+                .filter(file -> file.getName().matches(namePattern))
+                .map(File::toPath)
+                .toList();
     }
 
     static void deleteDirectory(Path directory) throws IOException {

@@ -123,8 +123,4 @@ class ReplicaHealthTest extends ReplicaFixture {
         cluster.waitForRecovery();
         assertNoCommitIsLost();
     }
-
-    private void waitForProblem(int index, String expectedText) {
-        ReplicaCluster.waitUntil(() -> cluster.getStatus(index).problem().contains(expectedText));
-    }
 }

@@ -1,0 +1,45 @@
+package io.roundpack.store.replicated;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a term in which the leader can never reach a follower. A higher term is safe at any time, and its leader starts
+ * afresh. One thread calls this class. See journal/bug-higher-term-blocks-readmission.md.
+ */
+final class LeaderWatchdog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatchdog.class);
+
+    /** Far longer than Ratis takes to start or restart an appender. */
+    private static final long APPENDER_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+    private final List<Peer> peers;
+    private long lastCompleteNanos = System.nanoTime();
+
+    LeaderWatchdog(List<Peer> peers) {
+        this.peers = peers;
+    }
+
+    void checkLeader(RaftNode node) {
+        if (!node.isElected()) {
+            lastCompleteNanos = System.nanoTime();
+            return;
+        }
+        long term = node.getCurrentTerm();
+        for (Peer peer : peers) {
+            if (peer.getVerifiedTerm() > term) {
+                LOGGER.info("Ending term {}, since {} has reached term {}", term, peer, peer.getVerifiedTerm());
+                node.getTransport().stepDown(peer.getVerifiedTerm());
+            }
+        }
+        if (peers.stream().noneMatch(node::lacksAppender)) {
+            lastCompleteNanos = System.nanoTime();
+        } else if (System.nanoTime() - lastCompleteNanos > APPENDER_TIMEOUT_NANOS) {
+            LOGGER.warn("Ending term {}, since Ratis has stopped replicating to a master", term);
+            node.getTransport().stepDown(term + 1);
+        }
+    }
+}

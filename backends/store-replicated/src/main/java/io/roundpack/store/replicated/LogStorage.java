@@ -1,0 +1,163 @@
+package io.roundpack.store.replicated;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.store.replicated.LogSegmentFile.Content;
+import io.roundpack.store.replicated.LogSegmentFile.Tail;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Set;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the files of Ratis need for a crash or a power loss, and Ratis does not do itself. Thread-safe. See
+ * journal/bug-torn-log-write.md.
+ */
+final class LogStorage {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogStorage.class);
+
+    private final DataDirectory directory;
+    private final FileSyncer syncer;
+    private final boolean isSingleMaster;
+    private final Path groupDirectory;
+    private final Path logDirectory;
+    private final Path receiveDirectory;
+
+    /** An entry that a single master's log must hold. Written by the one thread that applies entries. */
+    private volatile TermIndex appliedEntry;
+
+    private @Nullable Listing syncedListing;
+
+    /** The time alone is too coarse, and the names alone miss a file that was replaced. */
+    private record Listing(FileTime modifiedTime, Set<Path> files) {}
+
+    LogStorage(DataDirectory directory, FileSyncer syncer, boolean isSingleMaster) throws IOException {
+        this.syncer = syncer;
+        this.directory = directory;
+        this.isSingleMaster = isSingleMaster;
+        groupDirectory = directory
+                .getRaftDirectory()
+                .resolve(RaftSettings.GROUP_ID.getUuid().toString());
+        logDirectory = groupDirectory.resolve("current");
+        receiveDirectory = groupDirectory.resolve("tmp");
+        appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
+    }
+
+    /** Returns false if {@code error} says nothing about the content of a file, as when none can be opened. */
+    static boolean showsDamage(Throwable error) {
+        Throwable cause = Throwables.getRootCause(error);
+        return cause instanceof NoSuchFileException
+                || !(cause instanceof FileSystemException
+                        || cause instanceof FileNotFoundException
+                        || cause instanceof OverlappingFileLockException
+                        || cause instanceof Error);
+    }
+
+    Path getLogDirectory() {
+        return logDirectory;
+    }
+
+    TermIndex getAppliedEntry() {
+        return appliedEntry;
+    }
+
+    /** Removes a torn last write before Ratis loads the log. Changes no file of a log that it rejects. */
+    void prepareLog(long snapshotIndex) throws IOException {
+        checkEntries(snapshotIndex, appliedEntry.getIndex());
+        LogSegmentFile segment = Iterables.getLast(LogSegmentFile.listSegments(logDirectory), null);
+        if (segment != null && segment.isOpen()) {
+            Content content = segment.readContent();
+            if (content.tail() == Tail.DAMAGED) {
+                throw new IOException(segment.file() + " is damaged at entry " + (content.lastIndex() + 1));
+            }
+            try (FileChannel channel = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
+                if (content.tail() == Tail.TORN) {
+                    LOGGER.warn(
+                            "Removing an incomplete write after entry {} from {}", content.lastIndex(), segment.file());
+                    channel.truncate(content.intactBytes());
+                }
+                // A killed process leaves its last write in the page cache, and every loaded entry counts as durable.
+                channel.force(/* metaData= */ true);
+            }
+        }
+        syncDirectories();
+        syncer.syncPath(directory.getRaftDirectory());
+    }
+
+    /** Fails unless the files hold every entry after {@code snapshotIndex} up to {@code lastIndex}. Returns their bytes. */
+    @CanIgnoreReturnValue
+    long checkEntries(long snapshotIndex, long lastIndex) throws IOException {
+        List<LogSegmentFile> segments = LogSegmentFile.listSegments(logDirectory);
+        long byteCount = 0;
+        for (long nextIndex = snapshotIndex + 1; nextIndex <= lastIndex; ) {
+            long index = nextIndex;
+            LogSegmentFile segment =
+                    Iterables.getLast(Iterables.filter(segments, file -> file.startIndex() <= index), null);
+            if (segment == null) {
+                throw new IOException(
+                        logDirectory + " has no segment with entry " + index + ", and no snapshot covers it");
+            }
+            Content content = segment.readContent();
+            if (content.lastIndex() < index) {
+                throw new IOException(
+                        "The log is truncated or damaged: it lacks entry %d, which follows the intact part of %s"
+                                .formatted(index, segment.file()));
+            }
+            nextIndex = content.lastIndex() + 1;
+            byteCount += content.intactBytes();
+        }
+        return byteCount;
+    }
+
+    /** Must precede any effect of {@code entry}. Only this tells a single master a torn write from a lost commit. */
+    void recordAppliedEntry(TermIndex entry) throws IOException {
+        if (isSingleMaster && entry.getIndex() > appliedEntry.getIndex()) {
+            directory.writeAppliedEntry(entry);
+            appliedEntry = entry;
+        }
+    }
+
+    /** Makes the names of the segments, of the file with the vote and of a received snapshot durable. */
+    void syncDirectories() throws IOException {
+        syncer.syncPath(logDirectory);
+        syncer.syncPath(groupDirectory);
+    }
+
+    /** Like {@link #syncDirectories}, if a file of the log has been created or renamed since the last call. */
+    synchronized void syncChangedDirectories() throws IOException {
+        Listing listing =
+                new Listing(Files.getLastModifiedTime(logDirectory), Set.copyOf(MoreFiles.listFiles(logDirectory)));
+        if (!listing.equals(syncedListing)) {
+            syncDirectories();
+            syncedListing = listing;
+        }
+    }
+
+    void syncReceivedFiles() throws IOException {
+        for (Path path : MoreFiles.fileTraverser().depthFirstPostOrder(receiveDirectory)) {
+            syncer.syncPath(path);
+        }
+    }
+
+    /** Ratis keeps the files of each snapshot whose transfer has failed. */
+    void deleteReceivedFiles() throws IOException {
+        if (Files.exists(receiveDirectory)) {
+            MoreFiles.deleteDirectoryContents(receiveDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+}

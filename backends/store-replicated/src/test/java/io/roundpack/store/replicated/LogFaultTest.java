@@ -1,0 +1,196 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Torn writes and damage in the Raft log and its snapshots. */
+class LogFaultTest extends ReplicaFixture {
+    private static final int SECTOR_BYTES = 512;
+
+    /** The write has two entries of 1,200 bytes. Its sectors from {@code firstLostSector} to {@code endSector} are lost. */
+    @ParameterizedTest
+    @CsvSource({"1, 1, 9", "1, 0, 1", "3, 1, 9", "3, 0, 1", "3, 1, 2"})
+    void mastersRestartAfterATornWriteOnEachOfThem(int masterCount, int firstLostSector, int endSector)
+            throws IOException {
+        startCluster(masterCount);
+        cluster.stopAll();
+        for (int index = 0; index < masterCount; index++) {
+            LogEntryProto lastEntry = Iterables.getLast(readLogEntries(index));
+            byte[] write = Bytes.concat(encodeLaterEntry(lastEntry, 1), encodeLaterEntry(lastEntry, 2));
+            int offset = findEndOfEntries(index);
+            Arrays.fill(
+                    write,
+                    Math.max(0, firstLostSector * SECTOR_BYTES - offset % SECTOR_BYTES),
+                    Math.min(write.length, endSector * SECTOR_BYTES - offset % SECTOR_BYTES),
+                    (byte) 0);
+            overwriteLog(index, offset, Arrays.copyOf(write, 2 * write.length));
+        }
+
+        cluster.startAll(StartMode.JOIN);
+
+        int leader = cluster.waitForRecovery();
+        assertThat(cluster.getDirectory(leader)).isDirectoryNotContaining("glob:**/raft-damaged-*");
+        commitRounds(1);
+        cluster.stopAll();
+        cluster.startAll(StartMode.JOIN);
+        assertNoCommitIsLost();
+    }
+
+    /** The disk is copied at the instant of the acknowledgement, as a crash would leave it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void singleMasterRefusesTheLossOfItsLastAcknowledgedEntry(boolean losesWholeEntry) throws IOException {
+        startCluster(1);
+        Path appliedFile = cluster.getDirectory(0).resolve("applied");
+        byte[] applied = Files.readAllBytes(appliedFile);
+        cluster.stopAll();
+        Files.write(appliedFile, applied);
+        int lostBytes = losesWholeEntry ? encodeEntry(Iterables.getLast(readLogEntries(0))).length : 20;
+        overwriteLog(0, findEndOfEntries(0) - lostBytes, new byte[lostBytes]);
+        byte[] damagedLog = Files.readAllBytes(findOpenSegment(0));
+
+        assertThatThrownBy(() -> cluster.startAll(StartMode.JOIN))
+                .hasMessageContaining(findOpenSegment(0).toString());
+
+        // Entries that refused starts appended could hide the loss.
+        assertThat(findOpenSegment(0)).hasBinaryContent(damagedLog);
+        assertHoldsAllPacks(0);
+    }
+
+    @Test
+    void damageBeforeIntactEntriesIsNoTornWrite() throws IOException {
+        startCluster(3);
+        cluster.stopAll();
+        for (int index = 0; index < 3; index++) {
+            Damage.FLIPPED_BYTE.applyTo(listFiles(index, LOG_SEGMENTS));
+        }
+
+        cluster.startAll(StartMode.JOIN);
+
+        for (int index = 0; index < 3; index++) {
+            waitForProblem(index, "Cannot load the log");
+        }
+    }
+
+    @Test
+    void transientErrorDiscardsNoLog() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        Path lockFile = Iterables.getOnlyElement(listFiles(follower, "in_use.lock"));
+        cluster.stopMaster(follower);
+
+        try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            assertThat(channel.lock().isValid()).isTrue();
+            cluster.startMaster(follower, StartMode.JOIN);
+            assertNeverLeader(follower);
+        }
+
+        cluster.waitForRecovery();
+        assertThat(cluster.getDirectory(follower)).isDirectoryNotContaining("glob:**/raft-damaged-*");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DELETION," + LOG_SEGMENTS, "FLIPPED_BYTE," + LOG_SEGMENTS, "DELETION,raft-meta"})
+    void runningFollowerRestoresItsLog(Damage damage, String namePattern) throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        waitForPacks(follower);
+
+        damage.applyTo(listFiles(follower, namePattern));
+
+        waitForLogReplacement(follower);
+        cluster.waitForRecovery();
+        cluster.stopMaster((follower + 1) % 3);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void followerCatchesUpAlthoughTheLeadersSnapshotIsDamaged() throws IOException {
+        int leader = startCluster(3);
+        int follower = (leader + 1) % 3;
+        cluster.stopMaster(follower);
+        cluster.waitForExclusion(follower);
+        commitRounds(3 * SNAPSHOT_INTERVAL);
+
+        ReplicaCluster.waitUntil(
+                () -> listFiles(leader, "log_(inprogress_)?0.*").isEmpty());
+        Damage.FLIPPED_BYTE.applyTo(listFiles(leader, SNAPSHOTS));
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        cluster.stopAll();
+        assertThat(listFiles(follower, ".*\\.corrupt.*")).isEmpty();
+        cluster.startAll(StartMode.JOIN);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void runningSingleMasterNamesItsDamagedLog() throws IOException {
+        startCluster(1);
+
+        Damage.FLIPPED_BYTE.applyTo(listFiles(0, LOG_SEGMENTS));
+
+        waitForProblem(0, findOpenSegment(0).toString());
+        assertNoCommitIsLost();
+    }
+
+    private void waitForLogReplacement(int index) {
+        ReplicaCluster.waitUntil(
+                () -> Arrays.stream(cluster.getDirectory(index).toFile().list())
+                        .anyMatch(name -> name.matches(DAMAGED_LOGS)));
+    }
+
+    private Path findOpenSegment(int index) throws IOException {
+        return Iterables.getOnlyElement(listFiles(index, "log_inprogress_.*"));
+    }
+
+    private int findEndOfEntries(int index) throws IOException {
+        List<LogEntryProto> entries = readLogEntries(index);
+        byte[] lastRecord = encodeEntry(Iterables.getLast(entries));
+        return Bytes.indexOf(Files.readAllBytes(findOpenSegment(index)), lastRecord) + lastRecord.length;
+    }
+
+    private void overwriteLog(int index, int offset, byte[] content) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(findOpenSegment(index).toFile(), "rw")) {
+            file.seek(offset);
+            file.write(content);
+        }
+    }
+
+    private static byte[] encodeLaterEntry(LogEntryProto entry, int distance) throws IOException {
+        return encodeEntry(LogEntryProto.newBuilder()
+                .setTerm(entry.getTerm())
+                .setIndex(entry.getIndex() + distance)
+                .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFromUtf8("x".repeat(1200))))
+                .build());
+    }
+
+    private static byte[] encodeEntry(LogEntryProto entry) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        entry.writeDelimitedTo(output);
+        CRC32C checksum = new CRC32C();
+        checksum.update(output.toByteArray());
+        return Bytes.concat(output.toByteArray(), Ints.toByteArray((int) checksum.getValue()));
+    }
+}
