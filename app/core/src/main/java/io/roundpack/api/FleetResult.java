@@ -58,6 +58,9 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
         return new SiteLimits.Totals(
                 getHostCount(),
                 getLowerBound(),
+                clusterResults.stream()
+                        .mapToInt(RunResult::getAnySizeLowerBound)
+                        .sum(),
                 countSpareHosts(),
                 countMoves(),
                 !listRefusedClusters().isEmpty());
@@ -82,7 +85,7 @@ public record FleetResult(List<RunResult> clusterResults, SiteLimits limits) {
     /** Returns an error message if the clusters together have more moves than the site allows. */
     public Optional<String> explainExceededLimit() {
         return MoveText.explainExceededLimit(
-                countMoves(),
+                listPlans(),
                 limits.maxMoves(),
                 clusterResults.stream()
                         .flatMap(result -> result.moves().stream())

@@ -27,6 +27,7 @@ public final class ClaimLimits {
         }
         // Otherwise each run's plan on the fewest hosts is also the best for the totals.
         return definition
+                .setHostsDiffer(workload.describeHostSizes().isPresent())
                 .setMovesLimited(movesLimited)
                 .setSharesLimits(movesLimited && migration.getGoal().getSharesLimits());
     }

@@ -9,7 +9,9 @@ import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
+import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.records.ledger.RunSpec;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -71,6 +74,9 @@ public final class ResultAudit {
         Map<String, Object> expected = Json.parseObject(Json.formatDocument(
                 ResultJson.describeResult(result, definition, store, PlanCsv.formatPlacement(result.plan()))));
         Map<String, Object> actual = Json.readObject(directory.resolve(RESULT_FILE_NAME));
+        if (!actual.containsKey(FleetFiles.ANY_SIZE_BOUND_FIELD)) {
+            expectPlannedSizeAnswer(result, expected);
+        }
         // A result of an earlier release lacks the fields that were added since.
         for (String name : record.hasBound() ? Sets.union(actual.keySet(), expected.keySet()) : actual.keySet()) {
             checkCondition(
@@ -83,5 +89,15 @@ public final class ResultAudit {
                     expected.get(name));
         }
         return record.hasBound();
+    }
+
+    /** A release up to 0.3.0 answered --max-hosts for the planned size, which its bound_caveat names. */
+    private static void expectPlannedSizeAnswer(RunResult result, Map<String, Object> expected) {
+        expected.remove(FleetFiles.ANY_SIZE_BOUND_FIELD);
+        if (result.getPlannedSizeAnswer().equals(Optional.of(RunResult.Answer.NO))) {
+            expected.put("max_hosts_answer", "no");
+            expected.replace(
+                    "outcome", Outcome.MAX_HOSTS_UNKNOWN.formatName(), Outcome.MAX_HOSTS_INSUFFICIENT.formatName());
+        }
     }
 }

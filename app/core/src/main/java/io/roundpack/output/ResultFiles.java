@@ -17,6 +17,7 @@ import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
+import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.NextHostsCsv;
@@ -266,7 +267,7 @@ public final class ResultFiles {
                         stop.cause());
             default ->
                 stop.reason() == StopReason.TARGET_DECIDED
-                                && result.getAnswer().orElseThrow() != RunResult.Answer.UNKNOWN
+                                && result.getPlannedSizeAnswer().orElseThrow() != RunResult.Answer.UNKNOWN
                         ? stop
                         : stop.limitClaim(round, result.getHostCount(), result.getLowerBound());
         };
@@ -337,8 +338,21 @@ public final class ResultFiles {
 
     private Optional<ResultRecord> findRecord(Optional<RoundReport> lastRound, Workload workload) throws IOException {
         return StoredResult.readRecord(directory.getPath(), lastRound)
-                .filter(record ->
-                        holdsFile(PlanCsv.PLACEMENT_FILE_NAME) && !ResultDecoder.hasRoundedClaims(record, workload));
+                .filter(record -> holdsFile(PlanCsv.PLACEMENT_FILE_NAME)
+                        && !ResultDecoder.hasRoundedClaims(record, workload)
+                        && !hasPlannedSizeClaims(workload));
+    }
+
+    /** A release up to 0.3.0 answered --max-hosts for the smallest of unequal hosts, so its result is written again. */
+    private boolean hasPlannedSizeClaims(Workload workload) {
+        try {
+            return workload.describeHostSizes().isPresent()
+                    && !Json.readObject(directory.getPath().resolve(RESULT_FILE_NAME))
+                            .containsKey(FleetFiles.ANY_SIZE_BOUND_FIELD);
+        } catch (IOException e) {
+            // A damaged result.json is written again too.
+            return true;
+        }
     }
 
     /** Returns the result that the files in {@code directory} hold, whatever its round. It neither locks nor changes them. */

@@ -10,6 +10,7 @@ import io.roundpack.model.HostAction;
 import io.roundpack.model.HostFailures;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
+import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.input.MemoryResource;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.BlobId;
@@ -37,7 +38,10 @@ final class ResultJson {
         fields.put("gap", result.getGap());
         result.maxGap().ifPresent(maxGap -> fields.put("max_gap", maxGap));
         fields.put("proof_check", Ascii.toLowerCase(result.bound().status().name()));
-        workload.describeHostSizes().ifPresent(text -> fields.put("bound_caveat", text));
+        workload.describeHostSizes().ifPresent(text -> {
+            fields.put("bound_caveat", text);
+            fields.put(FleetFiles.ANY_SIZE_BOUND_FIELD, result.getAnySizeLowerBound());
+        });
         RoundLog.putEstimates(round.estimates(), fields);
         result.maxHosts().ifPresent(hostCount -> fields.put("max_hosts", hostCount));
         result.getAnswer().ifPresent(answer -> fields.put("max_hosts_answer", Ascii.toLowerCase(answer.name())));

@@ -42,7 +42,7 @@ final class RunOutcomes {
             case NOT_SEARCHED ->
                 (result.searchMissing() || reason == StopReason.DEADLINE_WITHOUT_SEARCH)
                         && !result.lastRound().isOptimal()
-                        && answer.orElse(Answer.UNKNOWN) == Answer.UNKNOWN;
+                        && result.getPlannedSizeAnswer().orElse(Answer.UNKNOWN) == Answer.UNKNOWN;
             case MOVES_NOT_SEARCHED -> result.moveSearchMissing();
             case MAX_MOVES_EXCEEDED ->
                 result.moves().stream()

@@ -7,6 +7,7 @@ import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.planning.ClaimText;
 import io.roundpack.planning.MigrationPhase;
+import io.roundpack.verifier.output.ArithmeticBound;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,15 @@ public record RunResult(
 
     /** Returns whether {@link #maxHosts} hosts suffice, if the run asks that. */
     public Optional<Answer> getAnswer() {
+        return findAnswer(getAnySizeLowerBound());
+    }
+
+    /** Returns the answer for hosts of the planned size, which is all that a search can decide. */
+    Optional<Answer> getPlannedSizeAnswer() {
+        return findAnswer(getLowerBound());
+    }
+
+    private Optional<Answer> findAnswer(int lowerBound) {
         if (maxHosts.isEmpty()) {
             return Optional.empty();
         }
@@ -53,7 +63,7 @@ public record RunResult(
         if (getHostCount() <= usableCount) {
             return Optional.of(Answer.YES);
         }
-        return Optional.of(getLowerBound() > usableCount ? Answer.NO : Answer.UNKNOWN);
+        return Optional.of(lowerBound > usableCount ? Answer.NO : Answer.UNKNOWN);
     }
 
     /** Returns this result with another stop. */
@@ -84,6 +94,11 @@ public record RunResult(
     /** Returns a number of hosts that every feasible placement needs. */
     public int getLowerBound() {
         return bound.hostCount();
+    }
+
+    /** Returns a bound that also holds if hosts that are larger than the planned size are filled. */
+    public int getAnySizeLowerBound() {
+        return ArithmeticBound.limitToAnySize(plan.getWorkload(), getLowerBound());
     }
 
     public int getGap() {

@@ -22,8 +22,9 @@ public final class MoveText {
                 + ", steps: " + plan.countSteps()
                 + describeMemory(List.of(plan)).map(text -> ", memory: " + text).orElse("") + "). "
                 + (moveCount == moves.lowerBound()
-                        ? "That is proven minimal for this host count."
-                        : "The lower bound for this host count is " + moves.lowerBound() + "."));
+                        ? "That is proven minimal for this host count" + qualifySize(List.of(plan)) + "."
+                        : "The lower bound for this host count" + qualifySize(List.of(plan)) + " is "
+                                + moves.lowerBound() + "."));
         if (moves.tradeOffs().size() > 1) {
             List<List<String>> rows = new ArrayList<>();
             rows.add(List.of("Hosts", "Moves", "Lower bound", "Temporary hosts", ""));
@@ -50,17 +51,27 @@ public final class MoveText {
 
     /** Returns an error message if {@code plan} has more moves than the run allows. */
     public static Optional<String> explainExceededLimit(Plan plan, MoveSummary moves) {
-        return explainExceededLimit(
-                plan.listMigrations().size(), moves.limits().maxMoves(), moves.unavoidableMoveCount());
+        return explainExceededLimit(List.of(plan), moves.limits().maxMoves(), moves.unavoidableMoveCount());
     }
 
-    public static Optional<String> explainExceededLimit(int moveCount, OptionalInt limit, int unavoidableMoveCount) {
+    public static Optional<String> explainExceededLimit(List<Plan> plans, OptionalInt limit, int unavoidableMoveCount) {
+        int moveCount =
+                plans.stream().mapToInt(plan -> plan.listMigrations().size()).sum();
         int maxMoves = limit.orElse(Integer.MAX_VALUE);
         if (moveCount <= maxMoves) {
             return Optional.empty();
         }
-        return Optional.of((unavoidableMoveCount > maxMoves ? "No plan exists" : "No plan was found")
+        String size = qualifySize(plans);
+        return Optional.of((unavoidableMoveCount > maxMoves && size.isEmpty() ? "No plan exists" : "No plan was found")
                 + " within --max-moves (" + maxMoves + "). The overloads and rules need at least "
-                + unavoidableMoveCount + " moves, and the plan that was written has " + moveCount + ".");
+                + unavoidableMoveCount + " moves" + size + ", and the plan that was written has " + moveCount + ".");
+    }
+
+    /** Returns the words that a bound needs if the hosts of any of {@code plans} differ. */
+    private static String qualifySize(List<Plan> plans) {
+        return plans.stream()
+                        .anyMatch(plan -> plan.getWorkload().describeHostSizes().isPresent())
+                ? " at the smallest host size"
+                : "";
     }
 }

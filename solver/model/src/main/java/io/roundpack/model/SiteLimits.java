@@ -16,9 +16,18 @@ import java.util.Set;
 public record SiteLimits(OptionalInt maxHosts, OptionalInt maxMoves) {
     public static final SiteLimits NONE = new SiteLimits(OptionalInt.empty(), OptionalInt.empty());
 
-    /** The sums over the clusters that have a plan. {@code hostCount} and {@code lowerBound} exclude the spare hosts. */
+    /**
+     * The sums over the clusters that have a plan. {@code hostCount} and the bounds exclude the spare hosts.
+     *
+     * @param anySizeLowerBound also holds if hosts that are larger than the planned size are filled
+     */
     public record Totals(
-            int hostCount, int lowerBound, int spareHostCount, int moveCount, boolean hasRefusedClusters) {}
+            int hostCount,
+            int lowerBound,
+            int anySizeLowerBound,
+            int spareHostCount,
+            int moveCount,
+            boolean hasRefusedClusters) {}
 
     /** Returns the outcome of the whole input. {@code maxGap} applies to the total gap. */
     public Outcome judgeSite(Totals totals, Collection<Outcome> clusterOutcomes, OptionalInt maxGap) {
@@ -38,7 +47,7 @@ public record SiteLimits(OptionalInt maxHosts, OptionalInt maxMoves) {
     public Optional<Outcome> judgeHosts(Totals totals) {
         if (maxHosts.isEmpty()) {
             return Optional.empty();
-        } else if (totals.lowerBound > maxHosts.getAsInt() - totals.spareHostCount) {
+        } else if (totals.anySizeLowerBound > maxHosts.getAsInt() - totals.spareHostCount) {
             return Optional.of(Outcome.MAX_HOSTS_INSUFFICIENT);
         }
         return Optional.of(

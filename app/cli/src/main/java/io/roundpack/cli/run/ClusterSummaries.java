@@ -28,6 +28,7 @@ final class ClusterSummaries {
                 RunDefinition definition = ClaimLimits.completeDefinition(client.getRunDefinition(status.getRunId()));
                 completed
                         .setLastManifest(status.getLastManifest())
+                        .setHostsDiffer(definition.getHostsDiffer())
                         .setMovesLimited(definition.getMovesLimited())
                         .setSharesLimits(definition.getSharesLimits());
                 if (definition.hasBoundLimit()) {

@@ -60,7 +60,7 @@ record FleetPresenter(RunPresenter presenter, Path directory) {
         fleet.getAnswer()
                 .ifPresent(answer -> presenter.printLine("Answer:       "
                         + RunPresenter.explainAnswer(
-                                answer, fleet.limits().maxHosts().orElseThrow(), fleet.listPlans())));
+                                answer, fleet.limits().maxHosts().orElseThrow())));
         if (hasCurrentHosts) {
             MoveText.describeMemory(fleet.listPlans()).ifPresent(text -> presenter.printLine("Memory moved: " + text));
             presenter.printLine(PlanRisks.describeFailures(fleet.listPlans()));

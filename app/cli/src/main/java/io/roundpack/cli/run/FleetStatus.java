@@ -61,6 +61,9 @@ final class FleetStatus {
         if (!fields.containsKey("hosts") && runFields.stream().allMatch(run -> run.containsKey("lower_bound"))) {
             fields.put("lower_bound", sumField(runFields, "lower_bound"));
         }
+        if (runFields.stream().anyMatch(run -> run.containsKey(RunSummary.CAVEAT_FIELD))) {
+            fields.put(RunSummary.CAVEAT_FIELD, RunSummary.CAVEAT);
+        }
         fields.put(
                 "log_path",
                 OutputDirectory.getLogFile(directory).toAbsolutePath().toString());

@@ -2,6 +2,7 @@ package io.roundpack.cli.run;
 
 import io.roundpack.cli.ClusterOptions;
 import io.roundpack.cli.Console;
+import io.roundpack.model.BadInputException;
 import io.roundpack.output.Json;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunStatus;
@@ -40,6 +41,14 @@ public final class ListCommand implements Callable<Integer> {
                 Console.printText(Json.formatDocument(runs));
             } else {
                 Console.printTable(COLUMNS, runs);
+                List<String> caveatRunIds = runs.stream()
+                        .filter(run -> run.containsKey(RunSummary.CAVEAT_FIELD))
+                        .map(run -> String.valueOf(run.get("run_id")))
+                        .toList();
+                if (!caveatRunIds.isEmpty()) {
+                    Console.printWarning(
+                            "Runs " + BadInputException.joinEntries(caveatRunIds) + ": " + RunSummary.CAVEAT);
+                }
                 statuses.stream()
                         .filter(RunStatus::getDiskFull)
                         .findFirst()

@@ -7,7 +7,6 @@ import io.roundpack.cli.Signals;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
-import io.roundpack.model.Plan;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.Json;
@@ -101,7 +100,7 @@ final class RunPresenter {
                 .ifPresent(forecast -> printLine("Open tree:    " + forecast.formatSentences()));
         result.getAnswer()
                 .ifPresent(answer -> printLine("Answer:       "
-                        + explainAnswer(answer, result.maxHosts().orElseThrow(), List.of(result.plan()))));
+                        + explainAnswer(answer, result.maxHosts().orElseThrow())));
         printLine("Proof check:  " + ClaimText.describeProofCheck(List.of(result.bound())));
         printLine("Stopped:      " + explanation);
         printLine(String.format(
@@ -184,14 +183,10 @@ final class RunPresenter {
         return outcome.getExitStatus();
     }
 
-    static String explainAnswer(RunResult.Answer answer, int maxHosts, List<Plan> plans) {
-        String size = plans.stream()
-                        .anyMatch(plan -> plan.getWorkload().describeHostSizes().isPresent())
-                ? " of the smallest size"
-                : "";
+    static String explainAnswer(RunResult.Answer answer, int maxHosts) {
         return switch (answer) {
             case YES -> "Yes, " + maxHosts + " hosts suffice.";
-            case NO -> "No, it is proven that " + maxHosts + " hosts" + size + " do not suffice.";
+            case NO -> "No, it is proven that " + maxHosts + " hosts do not suffice.";
             case UNKNOWN -> "It is unknown whether " + maxHosts + " hosts suffice.";
         };
     }

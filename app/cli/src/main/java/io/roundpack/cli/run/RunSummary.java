@@ -30,7 +30,10 @@ record RunSummary(
         Optional<RoundReport> lastRound,
         Optional<Integer> hostCount,
         Optional<CheckedBound> bound,
+        boolean hostsDiffer,
         long remainingMillis) {
+    static final String CAVEAT_FIELD = "bound_caveat";
+    static final String CAVEAT = "The hosts differ. The bound and the optimum hold for the smallest size only.";
 
     static RunSummary fromDirectory(DirectoryStatus status, Path directory) throws IOException {
         Optional<String> defect = StoredProof.findDefect(directory, status);
@@ -45,6 +48,7 @@ record RunSummary(
                 defect.isPresent() ? Optional.empty() : status.lastRound(),
                 status.hostCount(),
                 status.bound(),
+                ClaimLimits.completeDefinition(status.runFile().getDefinition()).getHostsDiffer(),
                 status.runFile().getDeadlineUnixMillis() - System.currentTimeMillis());
     }
 
@@ -80,11 +84,12 @@ record RunSummary(
                 lastRound,
                 hostCount,
                 bound,
+                status.getHostsDiffer(),
                 status.getRemainingMillis());
     }
 
     RunSummary withCause(String newCause) {
-        return new RunSummary(runId, active, stop, newCause, lastRound, hostCount, bound, remainingMillis);
+        return new RunSummary(runId, active, stop, newCause, lastRound, hostCount, bound, hostsDiffer, remainingMillis);
     }
 
     /** Takes the hosts and the bound from {@code local} if that has a result of the same round. */
@@ -104,6 +109,7 @@ record RunSummary(
                 lastRound,
                 local.hostCount,
                 local.bound,
+                local.hostsDiffer,
                 remainingMillis);
     }
 
@@ -111,12 +117,21 @@ record RunSummary(
     RunSummary withInitialRound(RunSummary local) {
         return local.lastRound.filter(round -> round.round() == 0).isPresent()
                 ? new RunSummary(
-                        runId, active, stop, cause, local.lastRound, local.hostCount, local.bound, remainingMillis)
+                        runId,
+                        active,
+                        stop,
+                        cause,
+                        local.lastRound,
+                        local.hostCount,
+                        local.bound,
+                        local.hostsDiffer,
+                        remainingMillis)
                 : this;
     }
 
     RunSummary withoutPlan() {
-        return new RunSummary(runId, active, stop, cause, lastRound, Optional.empty(), bound, remainingMillis);
+        return new RunSummary(
+                runId, active, stop, cause, lastRound, Optional.empty(), bound, hostsDiffer, remainingMillis);
     }
 
     private static boolean describesPlan(Stop stop) {
@@ -160,6 +175,9 @@ record RunSummary(
             fields.put(
                     "proof_check",
                     Ascii.toLowerCase(bound.orElseThrow().status().name()));
+            if (hostsDiffer) {
+                fields.put(CAVEAT_FIELD, CAVEAT);
+            }
             fields.put("rounds", round.round());
             TreeForecast.fromRound(round).ifPresent(forecast -> forecast.putFields(fields));
         });

@@ -140,6 +140,7 @@ final class RunQueries {
                 .setRunId(run.runId())
                 .setMillisSinceStop(run.timeSinceClose().toMillis())
                 .setRemainingMillis(run.remainingTime().toMillis())
+                .setHostsDiffer(metadata.getHostsDiffer())
                 .setMovesLimited(metadata.getMovesLimited())
                 .setMaxRound(metadata.getMaxRound())
                 .setMaxWorkerSeconds(metadata.getMaxWorkerSeconds())

@@ -270,6 +270,7 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                 .addAllResumeIds(request.getResumeIdsList())
                 .setDefinitionBytes(definition.getSerializedSize())
                 .setSpecBytes(definition.getSpec().getSerializedSize())
+                .setHostsDiffer(definition.getHostsDiffer())
                 .setMovesLimited(definition.getMovesLimited());
         if (definition.hasBoundLimit()) {
             metadata.setBoundLimit(definition.getBoundLimit());

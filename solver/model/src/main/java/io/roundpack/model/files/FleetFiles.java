@@ -28,6 +28,8 @@ import java.util.function.BinaryOperator;
  */
 public final class FleetFiles {
     public static final String RESULT_FILE_NAME = "result.json";
+    /** Present beside bound_caveat, except in a result of a release up to 0.3.0. */
+    public static final String ANY_SIZE_BOUND_FIELD = "lower_bound_any_size";
 
     /** The tables that are joined, if the clusters have them. */
     public static final List<String> TABLE_FILE_NAMES = List.of(
@@ -172,6 +174,9 @@ public final class FleetFiles {
             total.put(
                     "bound_caveat", "The hosts of some clusters differ. Their bounds hold for the smallest size only.");
         }
+        if (results.stream().anyMatch(result -> result.hasField(ANY_SIZE_BOUND_FIELD))) {
+            total.put(ANY_SIZE_BOUND_FIELD, sumAnySizeBounds(results));
+        }
         // A stop with a cause needs attention, so it takes precedence over a limit, and that over optimality.
         JsonFields worstStop = results.stream()
                 .min(Comparator.<JsonFields, Boolean>comparing(
@@ -193,6 +198,13 @@ public final class FleetFiles {
         return total;
     }
 
+    private static int sumAnySizeBounds(List<JsonFields> results) {
+        return results.stream()
+                .mapToInt(result ->
+                        result.findCount(result.hasField(ANY_SIZE_BOUND_FIELD) ? ANY_SIZE_BOUND_FIELD : "lower_bound"))
+                .sum();
+    }
+
     /** A result of a release before 0.3.0 has no outcome. One without a gap keeps an earlier max_gap. */
     private static void putOutcome(List<JsonFields> results, FleetIndex index, Map<String, Object> total) {
         if (results.stream().allMatch(result -> result.hasField("outcome"))) {
@@ -204,6 +216,7 @@ public final class FleetFiles {
             SiteLimits.Totals totals = new SiteLimits.Totals(
                     sums.findCount("hosts"),
                     sums.findCount("lower_bound"),
+                    sumAnySizeBounds(results),
                     sums.findCount("spare_hosts"),
                     sums.findCount("migrations"),
                     !index.listRefusedClusters().isEmpty());

@@ -4,9 +4,12 @@ import com.google.common.math.BigIntegerMath;
 import io.roundpack.model.ConflictGroups;
 import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Instance;
+import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.function.IntFunction;
 
 /** The bound on hosts that needs no search and trusts no record. It holds for the exact demands. */
 public final class ArithmeticBound {
@@ -14,13 +17,16 @@ public final class ArithmeticBound {
 
     /** Returns the hosts that a total demand or a conflict group requires. */
     public static int computeBound(Workload workload) {
+        return computeBound(
+                workload, dimension -> BigInteger.valueOf(workload.getInstance().getCapacity(dimension)));
+    }
+
+    private static int computeBound(Workload workload, IntFunction<BigInteger> capacities) {
         Instance instance = workload.getInstance();
         ConflictGroups groups = instance.getConflictGroups();
         int bound = groups.findLargestGroup().stream().map(groups::getSize).reduce(1, Math::max);
         for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
-            bound = Math.max(
-                    bound,
-                    computeVolumeBound(workload, dimension, BigInteger.valueOf(instance.getCapacity(dimension))));
+            bound = Math.max(bound, computeVolumeBound(workload, dimension, capacities.apply(dimension)));
         }
         return bound;
     }
@@ -29,6 +35,27 @@ public final class ArithmeticBound {
     public static int computeVolumeBound(Workload workload, int dimension, BigInteger capacity) {
         return BigIntegerMath.divide(ExactDemands.sumMinDemands(workload, dimension), capacity, RoundingMode.CEILING)
                 .intValueExact();
+    }
+
+    /** Returns a bound that holds for the real hosts, whatever their sizes, if {@code plannedBound} holds for the planned size. */
+    public static int limitToAnySize(Workload workload, int plannedBound) {
+        return workload.describeHostSizes().isEmpty()
+                ? plannedBound
+                : Math.min(
+                        plannedBound, computeBound(workload, dimension -> computeLargestCapacity(workload, dimension)));
+    }
+
+    /** Returns the scaled usable capacity of the largest host if it had no agents, rounded up. */
+    private static BigInteger computeLargestCapacity(Workload workload, int dimension) {
+        Resource planned = workload.getResources().get(dimension);
+        BigDecimal capacity = workload.getHosts().stream()
+                .filter(host -> !host.capacities().isEmpty())
+                .map(host -> host.capacities().get(dimension))
+                .reduce(planned.hostCapacity(), BigDecimal::max);
+        BigDecimal usable = planned.withHostCapacity(capacity)
+                .withAgentDemand(BigDecimal.ZERO)
+                .computeUsableQuantity();
+        return planned.scaleQuantity(usable.negate()).negate();
     }
 
     /** Returns the greatest bound that holds for the exact demands if {@code ledgerBound} holds for the rounded ones. */
