@@ -87,6 +87,19 @@ class SchedulingPolicyTest {
     }
 
     @Test
+    void aWorkerThatCrashesAgainAndAgainFailsNoTask() {
+        EchoFunction function = new EchoFunction("echo-1", Duration.ofMinutes(1), 0, input -> false);
+        SimulatedCluster cluster = createCluster(function, DEFAULT, 2);
+        for (int seconds = 2; seconds < 600; seconds += 2) {
+            cluster.scheduleAction(
+                    Duration.ofSeconds(seconds),
+                    () -> cluster.getWorkers().get(1).startProcess(function));
+        }
+
+        assertThat(cluster.runJob(function.createJob(4)).status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
     void duplicateAttemptsCompleteEveryTaskOnTwoWorkers() {
         JobResult result = createCluster(ECHO, DEFAULT.withFeature(Feature.DUPLICATE_ATTEMPTS, true), 3)
                 .runJob(ECHO.createJob(20));

@@ -141,6 +141,7 @@ final class JobState {
     void handleLostAttempt(AttemptState attempt) {
         attempts.endAttempt(attempt, Objects.requireNonNullElse(attempt.stopOutcome, Outcome.LOST), null);
         attempt.task.lossCount++;
+        attempt.task.lastLossNanos = context.getNowNanos();
         retryTask(attempt.task);
     }
 

@@ -74,6 +74,12 @@ final class TaskSelector {
         if (task.failureCount + task.lossCount > 0 && worker.consecutiveFailureCount > 0) {
             return group.countHealthyWorkers(1) == 0;
         }
+        // A worker that crashes returns without a history, so the task waits for one that has outlived its losses.
+        if (task.lossCount >= AttemptPolicy.MAX_FAILURE_COUNT
+                && worker.registrationNanos >= task.lastLossNanos
+                && group.hasOnlyBusyWorkersBefore(task.lastLossNanos)) {
+            return false;
+        }
         return !task.hasAttemptOn(worker) || group.countHealthyWorkers(2) < 2;
     }
 

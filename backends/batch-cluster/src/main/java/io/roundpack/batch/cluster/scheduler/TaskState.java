@@ -44,6 +44,7 @@ final class TaskState {
 
     int failureCount;
     int lossCount;
+    long lastLossNanos;
 
     TaskState(CombineTree.Node node, ByteString input, long expectedNanos, List<TaskState> children) {
         this.node = node;

@@ -105,6 +105,15 @@ final class WorkerGroup {
                 .count();
     }
 
+    /** Returns whether there are healthy workers that registered before {@code timeNanos}, and all of them are busy. */
+    boolean hasOnlyBusyWorkersBefore(long timeNanos) {
+        List<WorkerState> earlierWorkers = workers.stream()
+                .takeWhile(worker -> worker.registrationNanos < timeNanos)
+                .filter(worker -> worker.isAvailable() && worker.consecutiveFailureCount == 0)
+                .toList();
+        return !earlierWorkers.isEmpty() && earlierWorkers.stream().noneMatch(WorkerState::hasIdleSlot);
+    }
+
     boolean isMostlyHealthy() {
         return 2 * countHealthyWorkers(workers.size()) >= workers.size();
     }

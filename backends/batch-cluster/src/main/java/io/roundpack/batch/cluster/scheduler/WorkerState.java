@@ -22,6 +22,7 @@ final class WorkerState {
     final Registration registration;
     final WorkerLink link;
     final WorkerGroup group;
+    final long registrationNanos;
     /** The attempts that occupy a slot: those not yet reported, including stopped ones. */
     final Map<Long, AttemptState> attempts = new LinkedHashMap<>();
 
@@ -44,6 +45,7 @@ final class WorkerState {
         this.registration = registration;
         this.link = link;
         this.group = group;
+        registrationNanos = nowNanos;
         lastMessageNanos = nowNanos;
         lastHeartbeatSentNanos = nowNanos;
     }
