@@ -4,12 +4,15 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Striped;
 import io.roundpack.packing.hints.PoolRootRecord;
 import io.roundpack.packing.lp.WarmStartRecords;
 import io.roundpack.packing.node.PackingNode;
 import io.roundpack.records.packing.PoolArgument;
 import io.roundpack.search.WorkBudget;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 
 /**
@@ -22,10 +25,30 @@ final class RootNodes {
     private static final Cache<Key, PoolNode> NODES =
             CacheBuilder.newBuilder().maximumSize(16).softValues().build();
 
+    private static final Striped<Lock> LOCKS = Striped.lock(64);
+
     private RootNodes() {}
 
     static PoolNode getRootNode(PackingNode root, PoolRootRecord record) {
-        return NODES.asMap().computeIfAbsent(new Key(root, record), key -> createNode(root, record));
+        Key key = new Key(root, record);
+        // The cache's own loading cannot be interrupted while it waits.
+        Lock lock = LOCKS.get(key);
+        try {
+            lock.lockInterruptibly();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The task attempt was interrupted.");
+        }
+        try {
+            PoolNode node = NODES.getIfPresent(key);
+            if (node == null) {
+                node = createNode(root, record);
+                NODES.put(key, node);
+            }
+            return node;
+        } finally {
+            lock.unlock();
+        }
     }
 
     private static PoolNode createNode(PackingNode root, PoolRootRecord record) {

@@ -1,6 +1,7 @@
 package io.roundpack.packing.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.Instance;
 import io.roundpack.packing.hints.PoolRootPart;
@@ -11,6 +12,7 @@ import io.roundpack.packing.node.RootTypes;
 import io.roundpack.packing.node.SeededRandom;
 import io.roundpack.search.WorkBudget;
 import java.util.Arrays;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 
 class RootNodesTest {
@@ -29,5 +31,13 @@ class RootNodesTest {
         assertThat(RootNodes.getRootNode(root, record).argument).isNotNull();
         assertThat(RootNodes.getRootNode(root, record.toBuilder().setTarget(4).build()).argument)
                 .isNull();
+
+        // A cached node takes the path of an attempt that waits for another one's enumeration.
+        Thread.currentThread().interrupt();
+        try {
+            assertThatThrownBy(() -> RootNodes.getRootNode(root, record)).isInstanceOf(CancellationException.class);
+        } finally {
+            var unused = Thread.interrupted();
+        }
     }
 }
