@@ -143,22 +143,17 @@ class ClusterRunTest extends CommandTestBase {
 
     @Test
     void anAttachedClientMeetsTheDeadlineWhileTheClusterHangs() throws IOException {
-        Instant deadline = Instant.now().plusSeconds(15);
-        RoundpackProcess solve = startSolve(output, cluster.getClusterOption(), "--deadline=15s");
+        Instant deadline = Instant.now().plusSeconds(40);
+        RoundpackProcess solve = startSolve(output, cluster.getClusterOption(), "--deadline=40s");
         output.waitForRound(0);
 
         cluster.getMaster(0).sendSignal("STOP");
-        // The command stops waiting after 11 s at the earliest, and calls a leader unreachable after 2 s of silence.
-        boolean isHangDetectable = Instant.now().isBefore(deadline.minusSeconds(7));
 
         waitUntil("the end of the command", () -> !solve.getHandle().isAlive());
         boolean searched = output.readResult().get("complete_tasks").intValue() > 0;
-        solve.expectExit(searched ? 0 : 5);
-        String stopReason = HARD_INSTANCE.checkResult(output).get("stop_reason").textValue();
-        if (isHangDetectable || !stopReason.startsWith("deadline")) {
-            assertThat(stopReason).isEqualTo("cluster_unreachable");
-            assertThat(solve.readStderr()).contains("warning: The cluster is unreachable");
-        }
+        assertThat(solve.expectExit(searched ? 0 : 5).readStderr()).contains("warning: The cluster is unreachable");
+        assertThat(HARD_INSTANCE.checkResult(output).get("stop_reason").textValue())
+                .isEqualTo("cluster_unreachable");
         assertResultWrittenBy(deadline);
         int lastRound = output.readRounds().size();
         harness.runCommand("resume", output, "--backend=local", "--deadline=10m", "--max-rounds", lastRound);

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a script that runs unattended learns from the exit status and from outcome in result.json. */
 class ExitStatusTest extends CommandTestBase {
@@ -201,8 +202,9 @@ class ExitStatusTest extends CommandTestBase {
         }
     }
 
-    @Test
-    void aDeletedRunStaysDeletedIfSolveWasKilledBeforeItRecordedTheSubmission() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeletedRunStaysDeletedIfSolveWasKilledBeforeItRecordedTheSubmission(boolean deletesByAge) throws IOException {
         try (TestCluster cluster = startWithoutWorkers(new TestCluster(harness, 1))) {
             startSmallSolve(writeClusters(1), "--host=cpu=10", cluster.getClusterOption(), "--detach")
                     .expectExit(0);
@@ -211,9 +213,10 @@ class ExitStatusTest extends CommandTestBase {
             waitUntil(
                     "the end of the run",
                     () -> cluster.getClient().listRuns().get(0).hasStop());
-            harness.runCommand("delete", "--older-than=0s", cluster.getClusterOption());
+            harness.runCommand(
+                    "delete", deletesByAge ? List.of("--older-than=0s", cluster.getClusterOption()) : output);
 
-            assertThat(harness.startCommand("resume", output, "--deadline=10m")
+            assertThat(harness.startCommand("resume", output, "--deadline=10s")
                             .expectExit(1)
                             .readStderr())
                     .contains("has been deleted");
