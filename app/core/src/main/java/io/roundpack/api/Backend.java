@@ -17,6 +17,12 @@ import java.util.List;
 
 /** Where the rounds of a run execute. */
 public sealed interface Backend {
+    /** Chooses the backend of a run. Several runs may call it at once. */
+    interface Selector {
+        /** @param defaultBackend the stored backend of an opened run, or the local one for a new run */
+        Backend selectBackend(Backend defaultBackend) throws IOException;
+    }
+
     /** Stores what a resume needs to use this backend again. */
     RunFile.Builder writeSettings(RunFile.Builder runFile);
 

@@ -65,10 +65,14 @@ final class ClusterSubmission {
                     limits.addResumeIds(resumption.getResumeId());
                 }
                 client.submitRun(runFile.getDefinition(), searchDeadline, limits.build());
+                if (resumption != null) {
+                    recordCluster();
+                }
                 OutputDirectory.recordSubmission(directory.getPath());
             }
             if (resumption != null) {
                 resumption.resumeRun(searchDeadline);
+                recordCluster();
             }
         } catch (IOException e) {
             if (!RunDeletedException.isRunMissing(e)) {
@@ -78,6 +82,12 @@ final class ClusterSubmission {
             OutputDirectory.recordSubmission(directory.getPath());
             throw new RunDeletedException(runFile.getDefinition().getRunId(), e);
         }
+    }
+
+    /** Stores the addresses and credentials with which a resume has found its run. */
+    private synchronized void recordCluster() throws IOException {
+        directory.writeRunFile(
+                cluster.writeSettings(directory.getRunFile().toBuilder()).build());
     }
 
     boolean isOwnResume(long resumeId) {

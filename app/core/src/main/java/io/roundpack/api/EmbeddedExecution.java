@@ -5,7 +5,6 @@ import io.roundpack.batch.cluster.local.LocalCluster;
 import io.roundpack.batch.cluster.local.WorkerJvm;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.batch.slurm.SlurmBackend;
-import io.roundpack.batch.slurm.SlurmConfig;
 import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
@@ -15,15 +14,10 @@ import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
-import io.roundpack.runtime.JavaCommand;
-import io.roundpack.runtime.SlurmElementMain;
 import io.roundpack.runtime.StandbyWorker;
 import io.roundpack.runtime.TaskCode;
-import io.roundpack.runtime.WorkerHeap;
 import io.roundpack.runtime.WorkerTaskFunction;
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -87,15 +81,8 @@ final class EmbeddedExecution implements Execution {
     }
 
     static Execution startSlurmBackend(
-            Backend.Slurm slurm, OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount) {
-        List<String> jvmOptions = JavaCommand.createWorkerOptions(WorkerHeap.computeBytesPerSlot(vmCount));
-        SlurmBackend backend = new SlurmBackend(new SlurmConfig(
-                directory.getPath().resolve("slurm"),
-                JavaCommand.createCommand(SlurmElementMain.class, jvmOptions),
-                runFile.getDefinition().getSpec().getSlotCount(),
-                slurm.sbatchOptions(),
-                Map.of(),
-                SlurmConfig.DEFAULT_QUERY_INTERVAL));
+            OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount) {
+        SlurmBackend backend = SlurmBackends.createBackend(directory.getPath(), runFile, vmCount);
         return new EmbeddedExecution(directory, runFile, deadlines, backend, backend::close);
     }
 

@@ -55,8 +55,8 @@ final class RunLauncher {
                     new ClusterWarnings(listener));
         }
         int vmCount = setup.workload().getVms().size();
-        if (setup.backend() instanceof Backend.Slurm slurm) {
-            return EmbeddedExecution.startSlurmBackend(slurm, setup.directory(), setup.runFile(), deadlines, vmCount);
+        if (setup.backend() instanceof Backend.Slurm) {
+            return EmbeddedExecution.startSlurmBackend(setup.directory(), setup.runFile(), deadlines, vmCount);
         }
         return EmbeddedExecution.startLocalWorkers(
                 (Backend.Local) setup.backend(),

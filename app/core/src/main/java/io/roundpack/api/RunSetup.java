@@ -1,7 +1,9 @@
 package io.roundpack.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Comparators;
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
@@ -45,6 +47,9 @@ record RunSetup(
         OutputDirectory directory,
         @Nullable NewRun unconfiguredRun) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSetup.class);
+    private static final Duration MAX_REMOVAL_TIMEOUT = Duration.ofSeconds(10);
+    private static final long MAX_START_UP_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final int REMOVAL_TIME_DIVISOR = 10;
 
     /** Implements {@link Run#create}. */
     static RunSetup createRun(Workload workload, Path outputDirectory, SolveOptions options) throws IOException {
@@ -53,17 +58,20 @@ record RunSetup(
         JavaCommand.checkVectorModule();
         options.moveLimits.checkWorkload(workload);
         OutputDirectory.checkAvailable(outputDirectory);
-        Backend backend = options.backend.orElseGet(Backend::createDefault);
-        NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options, deadlineMillis);
+        Backend backend = options.backendSelector.selectBackend(Backend.createDefault());
+        NewRun newRun = new NewRun(RunFiles.generateRunId(), workload, options.copyOptions(), deadlineMillis);
         return createWithClient(backend, client -> {
             RunFile runFile = null;
             if (client != null) {
                 // Before the directory exists, so that wrong credentials or a refused run leave nothing behind.
                 Deadline search = RunDeadlines.create(deadlineMillis, workload, Duration.ZERO)
                         .search();
+                // The first connection runs about as much cold code as the start-up, which shows this machine's load.
+                Deadline probe = ClusterExecution.createProbeDeadline()
+                        .offset(Math.min(System.nanoTime() - startNanos, MAX_START_UP_NANOS), NANOSECONDS);
                 Deadline timeout = options.clusterRequired
                         ? search
-                        : ClusterExecution.selectFallbackTime(search).minimum(ClusterExecution.createProbeDeadline());
+                        : ClusterExecution.selectFallbackTime(search).minimum(probe);
                 try {
                     if (options.clusterRequired || !timeout.isExpired()) {
                         runFile = newRun.configureForCluster((Backend.Cluster) backend, client, timeout);
@@ -92,12 +100,16 @@ record RunSetup(
         DirectoryStatus status = DirectoryStatus.readStatus(outputDirectory);
         RunDefinition definition = status.runFile().getDefinition();
         StoredProof.checkResumable(outputDirectory, status);
-        Backend backend = options.backend.orElseGet(() -> Backend.readSettings(status.runFile()));
+        Backend backend = options.backendSelector.selectBackend(Backend.readSettings(status.runFile()));
         if (backend instanceof Backend.Cluster && !status.runFile().hasCluster()) {
             throw new BadInputException("The run in " + outputDirectory + " is not owned by a cluster, so it cannot be"
                     + " resumed on one.");
         }
-        RunFile.Builder builder = backend.writeSettings(status.runFile().toBuilder());
+        RunFile.Builder builder = status.runFile().toBuilder();
+        // Other addresses or credentials are stored only once that cluster has the run.
+        if (!(backend instanceof Backend.Cluster)) {
+            var unused = backend.writeSettings(builder);
+        }
         options.maxGap.ifPresent(builder::setMaxGap);
         SettingsChange change = SettingsChanges.createChange(status, options, deadlineMillis);
         if (builder.getUnsentChangesCount() > 0 || !change.equals(SettingsChange.getDefaultInstance())) {
@@ -109,6 +121,7 @@ record RunSetup(
                 SettingsChanges.changesDeadline(changes) ? StartMode.RESUME_WITH_NEW_DEADLINE : StartMode.RESUME;
         return createWithClient(backend, client -> {
             Workload workload = parseWorkload(definition);
+            long knownDeadlineMillis = builder.getDeadlineUnixMillis();
             if (client == null) {
                 builder.clearUnsentChanges();
             } else if (mode == StartMode.RESUME
@@ -116,16 +129,20 @@ record RunSetup(
                 adoptLaterDeadline(builder, client, workload, Duration.ofNanos(System.nanoTime() - startNanos));
             }
             RunFile runFile = builder.build();
-            return new RunSetup(
-                    workload,
-                    runFile,
-                    backend,
-                    mode,
-                    startNanos,
-                    client,
-                    OutputDirectory.openRun(outputDirectory, runFile),
-                    null);
+            OutputDirectory directory = OutputDirectory.openRun(outputDirectory, runFile);
+            SlurmBackends.removeAbandonedJobs(outputDirectory, status.runFile(), selectRemovalTimeout(runFile));
+            StartMode startMode =
+                    runFile.getDeadlineUnixMillis() == knownDeadlineMillis ? mode : StartMode.RESUME_WITH_NEW_DEADLINE;
+            return new RunSetup(workload, runFile, backend, startMode, startNanos, client, directory, null);
         });
+    }
+
+    /** A deadline that has passed can no longer be missed. */
+    private static Duration selectRemovalTimeout(RunFile runFile) {
+        Duration remainingTime = Duration.ofMillis(runFile.getDeadlineUnixMillis() - System.currentTimeMillis());
+        return remainingTime.isNegative()
+                ? MAX_REMOVAL_TIMEOUT
+                : Comparators.min(MAX_REMOVAL_TIMEOUT, remainingTime.dividedBy(REMOVAL_TIME_DIVISOR));
     }
 
     private static boolean isFinal(Stop stop) {

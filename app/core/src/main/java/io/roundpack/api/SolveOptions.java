@@ -24,7 +24,7 @@ public final class SolveOptions implements Cloneable {
     OptionalInt maxWorkerSeconds = OptionalInt.empty();
     OptionalInt maxHosts = OptionalInt.empty();
     OptionalInt maxGap = OptionalInt.empty();
-    Optional<Backend> backend = Optional.empty();
+    Backend.Selector backendSelector = defaultBackend -> defaultBackend;
     OptionalInt workerCount = OptionalInt.empty();
     MoveLimits moveLimits = MoveLimits.DEFAULT;
     /** Whether {@link #maxHosts} and the limit on moves apply to the totals of several runs. */
@@ -138,7 +138,13 @@ public final class SolveOptions implements Cloneable {
     /** Sets where the rounds execute. The default is {@link Backend.Local}. */
     @CanIgnoreReturnValue
     public SolveOptions setBackend(Backend backend) {
-        this.backend = Optional.of(backend);
+        return setBackendSelector(defaultBackend -> backend);
+    }
+
+    /** Like {@link #setBackend}, for a choice that depends on each opened run's own backend. */
+    @CanIgnoreReturnValue
+    public SolveOptions setBackendSelector(Backend.Selector selector) {
+        this.backendSelector = selector;
         return this;
     }
 

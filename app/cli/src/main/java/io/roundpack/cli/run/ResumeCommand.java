@@ -1,11 +1,9 @@
 package io.roundpack.cli.run;
 
-import io.roundpack.api.Backend;
 import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.model.files.FleetIndex;
-import io.roundpack.output.OutputDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -33,9 +31,7 @@ public final class ResumeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Path firstRun = FleetIndex.findRunDirectories(outputDirectory).get(0);
-        Backend storedBackend = Backend.readSettings(OutputDirectory.readRunFile(firstRun));
-        SolveOptions options = new SolveOptions().setBackend(backendOptions.selectBackend(storedBackend));
+        SolveOptions options = new SolveOptions().setBackendSelector(backendOptions::selectBackend);
         if (FleetIndex.holdsFleet(outputDirectory)) {
             try (FleetRun fleet = FleetRun.open(outputDirectory, limits.applyTo(options))) {
                 return new FleetPresenter(presenter, outputDirectory).solveFleet(fleet);

@@ -14,9 +14,12 @@ import io.roundpack.store.BlobId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,8 @@ final class AttemptTracker {
     private final List<Task> tasks;
     private final List<List<AttemptState>> attemptsByTask = new ArrayList<>();
     private final Map<Integer, TaskOutput> outputs = new HashMap<>();
+    private final Set<String> failedNodes = new TreeSet<>();
+    private final Set<String> successfulNodes = new HashSet<>();
     private boolean hasMismatch;
 
     private static final class AttemptState {
@@ -46,6 +51,7 @@ final class AttemptTracker {
         private Duration start = Duration.ZERO;
         private Duration end = Duration.ZERO;
         private String error = "";
+        private String node = "";
 
         AttemptState(AttemptId id, boolean speculative) {
             this.id = id;
@@ -97,10 +103,23 @@ final class AttemptTracker {
     }
 
     private boolean mayAttempt(int taskIndex) {
+        int nodeFailureCount = (int) attemptsByTask.get(taskIndex).stream()
+                .filter(attempt -> attempt.outcome == Outcome.FAILED && isFaulty(attempt.node))
+                .count();
         return !outputs.containsKey(taskIndex)
                 && countAttempts(taskIndex, Outcome.CANCELLED) == 0
                 && AttemptPolicy.allowsRetry(
-                        countAttempts(taskIndex, Outcome.FAILED), countAttempts(taskIndex, Outcome.LOST));
+                        countAttempts(taskIndex, Outcome.FAILED) - nodeFailureCount,
+                        countAttempts(taskIndex, Outcome.LOST) + nodeFailureCount);
+    }
+
+    /** Returns the nodes on which all attempts have failed, if one has succeeded elsewhere. They count as losses. */
+    List<String> listFaultyNodes() {
+        return failedNodes.stream().filter(this::isFaulty).toList();
+    }
+
+    private boolean isFaulty(String node) {
+        return !node.isEmpty() && !successfulNodes.isEmpty() && !successfulNodes.contains(node);
     }
 
     private int countAttempts(int taskIndex, Outcome outcome) {
@@ -156,6 +175,8 @@ final class AttemptTracker {
         recordClaim(claim, now);
         AttemptState attempt = getAttempt(claim.attempt());
         attempt.runTime = Duration.ofNanos(output.getRunNanos());
+        attempt.node = output.getNode();
+        (output.getError().isEmpty() ? successfulNodes : failedNodes).add(attempt.node);
         if (!output.getError().isEmpty()) {
             attempt.recordOutcome(Outcome.FAILED, output.getError(), now);
             return;

@@ -1,6 +1,7 @@
 package io.roundpack.batch.slurm;
 
 import com.google.common.base.Stopwatch;
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.TaskFunction;
 import io.roundpack.batch.TaskOutput;
 import io.roundpack.batch.slurm.JobDirectory.Claim;
@@ -17,7 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class ElementRunner {
     private ElementRunner() {}
 
-    /** Runs queued attempts of the job in {@code jobPath} until none is left. {@code environment} is Slurm's. */
+    /**
+     * Runs queued attempts of the job in {@code jobPath} until none is left, or as many in a row have failed as
+     * one task may. {@code environment} is Slurm's.
+     */
     public static void runElement(Path jobPath, Map<String, String> environment, TaskFunction function)
             throws IOException, InterruptedException {
         JobDirectory directory = new JobDirectory(jobPath);
@@ -28,14 +32,19 @@ public final class ElementRunner {
         try {
             // The longest tasks are at the head. After each lost claim, contending elements spread twice as far.
             int window = 1;
+            int failureCount = 0;
             for (List<AttemptId> queue = directory.listQueuedAttempts();
-                    !queue.isEmpty();
+                    !queue.isEmpty() && failureCount < AttemptPolicy.MAX_FAILURE_COUNT;
                     queue = directory.listQueuedAttempts()) {
                 window = Math.min(window, queue.size());
                 Claim claim = new Claim(queue.get(arrayIndex % window), element);
                 window *= 2;
                 if (directory.claimAttempt(claim)) {
-                    directory.writeOutput(claim, runAttempt(directory, claim, function));
+                    AttemptOutput output = runAttempt(directory, claim, function)
+                            .setNode(environment.getOrDefault("SLURMD_NODENAME", ""))
+                            .build();
+                    directory.writeOutput(claim, output);
+                    failureCount = output.getError().isEmpty() ? 0 : failureCount + 1;
                     window = 1;
                 }
             }
@@ -44,7 +53,7 @@ public final class ElementRunner {
         }
     }
 
-    private static AttemptOutput runAttempt(JobDirectory directory, Claim claim, TaskFunction function)
+    private static AttemptOutput.Builder runAttempt(JobDirectory directory, Claim claim, TaskFunction function)
             throws InterruptedException {
         AttemptOutput.Builder output = AttemptOutput.newBuilder();
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -59,6 +68,6 @@ public final class ElementRunner {
         } catch (IOException | RuntimeException e) {
             output.setError(e.toString());
         }
-        return output.setRunNanos(stopwatch.elapsed().toNanos()).build();
+        return output.setRunNanos(stopwatch.elapsed().toNanos());
     }
 }

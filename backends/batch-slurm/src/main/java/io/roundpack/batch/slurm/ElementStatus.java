@@ -36,6 +36,10 @@ record ElementStatus(String state, String reason, String partitions, int restart
             "TIMEOUT",
             UNLISTED.state);
 
+    private static final Set<String> WAITING_STATES =
+            Set.of("REQUEUED", "REQUEUE_FED", "REQUEUE_HOLD", "RESV_DEL_HOLD", "STOPPED", "SUSPENDED");
+    private static final Set<String> INTERRUPTED_STATES = Set.of("BOOT_FAIL", "NODE_FAIL", "PREEMPTED");
+
     private static final Pattern TIME_LIMIT_REASON =
             Pattern.compile("PartitionTimeLimit|\\w+MaxWallDurationPerJobLimit");
 
@@ -79,6 +83,16 @@ record ElementStatus(String state, String reason, String partitions, int restart
      */
     boolean isActive() {
         return state.equals("PENDING") ? restartCount == 0 : !INACTIVE_STATES.contains(state);
+    }
+
+    /** Returns whether Slurm has suspended or requeued the element, which then still has its turn. */
+    boolean awaitsContinuation() {
+        return state.equals("PENDING") ? restartCount > 0 : WAITING_STATES.contains(state);
+    }
+
+    /** Returns whether the cluster, and not the element's own fault or a user, has kept it from running. */
+    boolean isInterrupted() {
+        return awaitsContinuation() || INTERRUPTED_STATES.contains(state);
     }
 
     boolean hasFailed() {

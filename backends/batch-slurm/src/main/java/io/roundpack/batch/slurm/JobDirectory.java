@@ -29,7 +29,17 @@ import java.util.stream.Stream;
  * Readers list directories, because NFS may cache that a name is absent.
  */
 record JobDirectory(Path path) implements BlobReader {
-    static final String LOG_PATTERN = "logs/%A_%a.log";
+    /**
+     * The element command is passed as the arguments, the last of which is this directory, so no shell parses a path.
+     * The script opens the log, because sbatch's --output cannot name a path with a backslash.
+     */
+    private static final String SCRIPT = """
+            #!/bin/sh
+            for directory; do :; done
+            exec >>"$directory/logs/${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID.log" 2>&1
+            %s
+            exec "$@"
+            """;
 
     private static final String BLOBS = "blobs";
     private static final String QUEUED = "queued";
@@ -59,6 +69,16 @@ record JobDirectory(Path path) implements BlobReader {
         for (Blob blob : sharedInputs) {
             writeFile(resolveFile(BLOBS, blob.id()), blob.content());
         }
+    }
+
+    Path getScript() {
+        return path.resolve("element.sh");
+    }
+
+    /** Gives the elements this JVM's encoding of file names: a node may not get the submit host's locale, or may lack it. */
+    void writeScript() throws IOException {
+        boolean usesUtf8 = UTF_8.name().equals(System.getProperty("native.encoding"));
+        Files.writeString(getScript(), SCRIPT.formatted(usesUtf8 ? "export LC_ALL=C.UTF-8" : ""));
     }
 
     @Override
@@ -124,12 +144,16 @@ record JobDirectory(Path path) implements BlobReader {
     /** Returns the end of an element's standard output and error. */
     String readLogTail(ElementId element) {
         try {
-            String log =
-                    new String(Files.readAllBytes(path.resolve(LOG_PATTERN.replace("%A_%a", element.jobId()))), UTF_8);
+            String log = new String(Files.readAllBytes(resolveFile("logs", element.jobId() + ".log")), UTF_8);
             return log.substring(Math.max(0, log.length() - LOG_TAIL_LENGTH)).strip();
         } catch (IOException e) {
             return "none; the element has not started, or its node does not mount " + path.getParent();
         }
+    }
+
+    /** Makes the job's elements exit. The empty directory remains as the record of arrays that may still be queued. */
+    void deleteContents() throws IOException {
+        MoreFiles.deleteDirectoryContents(path, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
     void deleteFiles() throws IOException {

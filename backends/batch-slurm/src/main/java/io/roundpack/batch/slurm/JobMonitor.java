@@ -22,13 +22,11 @@ final class JobMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobMonitor.class);
     private static final long FILE_POLL_MILLIS = 100;
 
-    /** This many arrays in a row that end without one claim show that elements cannot start at all. */
-    private static final int MAX_UNUSED_ARRAY_COUNT = 3;
-
     /** At the default interval, this many queries outlast Slurm's default of 60 s between full scheduling passes. */
     private static final int MAX_UNSPECIFIC_QUERY_COUNT = 15;
 
     private final Job job;
+    private final OwnerFiles files;
     private final JobDirectory directory;
     private final SlurmClient client;
     private final CapacityEstimate capacity;
@@ -41,14 +39,21 @@ final class JobMonitor {
     private final Set<ElementId> reportedFailures = new HashSet<>();
     private final Set<String> timedOutArrays = new HashSet<>();
     private Map<ElementId, ElementStatus> elements = Map.of();
-    private int unusedArrayCount;
+    private final UnusedArrays unusedArrays = new UnusedArrays();
     private int unspecificQueryCount;
     private int peakRunningCount;
     private Duration peakTime = Duration.ZERO;
     private volatile boolean cancelled;
 
-    JobMonitor(Job job, JobDirectory directory, SlurmClient client, CapacityEstimate capacity, Duration queryInterval) {
+    JobMonitor(
+            Job job,
+            OwnerFiles files,
+            JobDirectory directory,
+            SlurmClient client,
+            CapacityEstimate capacity,
+            Duration queryInterval) {
         this.job = job;
+        this.files = files;
         this.directory = directory;
         this.client = client;
         this.capacity = capacity;
@@ -63,10 +68,8 @@ final class JobMonitor {
 
     JobResult runJob() throws IOException, InterruptedException {
         directory.stageInputs(job.sharedInputs());
+        directory.writeScript();
         enqueueAttempts();
-        if (!client.hasSubmitted()) {
-            client.prepareSubmission(getRemainingTime());
-        }
         submitMissingElements();
         Duration nextQueryTime = stopwatch.elapsed().plus(queryInterval);
         while (true) {
@@ -109,7 +112,7 @@ final class JobMonitor {
     private void readProgress() throws IOException {
         for (Claim claim : directory.listClaims()) {
             if (tracker.recordClaim(claim, stopwatch.elapsed())) {
-                unusedArrayCount = 0;
+                unusedArrays.resetCount();
             }
         }
         for (Claim claim : directory.listFinishedClaims()) {
@@ -168,6 +171,7 @@ final class JobMonitor {
             return false;
         }
         tracker.recordElements(elements, stopwatch.elapsed());
+        unusedArrays.recordElements(elements);
         elements.forEach((element, status) -> {
             if (status.hasFailed() && reportedFailures.add(element)) {
                 LOGGER.warn("{}", describeElement(element));
@@ -192,24 +196,26 @@ final class JobMonitor {
             LOGGER.warn(
                     "Slurm job {} may exceed a time limit, so it is resubmitted with the default",
                     directory.getJobName());
-            client.omitTimeLimit();
-            cancelPendingElements();
+            if (cancelPendingElements()) {
+                client.omitTimeLimit();
+            }
         } else if (otherPartitions.isPresent()) {
             LOGGER.warn(
                     "A partition refuses the account or QOS of Slurm job {}, so it is resubmitted to {}",
                     directory.getJobName(),
                     otherPartitions.get());
-            client.restrictPartitions(otherPartitions.get());
-            cancelPendingElements();
+            if (cancelPendingElements()) {
+                client.restrictPartitions(otherPartitions.get());
+            }
         } else if (unspecificQueryCount >= MAX_UNSPECIFIC_QUERY_COUNT
                 || (!active.isEmpty() && active.stream().allMatch(ElementStatus::canNeverStart))) {
             throw new IOException("Slurm will never start job " + directory.getJobName() + ", which is " + active.get(0)
                     + " in partition " + active.get(0).partitions() + ". Change the sbatch options.");
         }
-        if (unusedArrayCount < MAX_UNUSED_ARRAY_COUNT) {
+        if (unusedArrays.allowsSubmission()) {
             submitMissingElements();
-        } else if (countActiveElements() == 0) {
-            throw new IOException(unusedArrayCount + " Slurm job arrays ended without starting a task. "
+        } else if (unusedArrays.hasFailed() && countActiveElements() == 0) {
+            throw new IOException(UnusedArrays.MAX_COUNT + " Slurm job arrays ended without starting a task. "
                     + elements.keySet().stream()
                             .findFirst()
                             .map(this::describeElement)
@@ -217,30 +223,51 @@ final class JobMonitor {
         }
     }
 
-    private void cancelPendingElements() throws IOException, InterruptedException {
-        client.cancelElements(directory, /* includeStarted= */ false);
+    /** Returns false if the next query must lead here again. */
+    private boolean cancelPendingElements() throws InterruptedException {
+        try {
+            client.cancelElements(directory, /* includeStarted= */ false, getRemainingTime());
+        } catch (IOException e) {
+            LOGGER.warn("Cannot cancel Slurm job {}: {}", directory.getJobName(), e.getMessage());
+            return false;
+        }
         elements = Maps.filterValues(elements, status -> !status.state().equals("PENDING"));
-        unusedArrayCount = 0;
+        unusedArrays.resetCount();
+        return true;
     }
 
     private void submitMissingElements() throws IOException, InterruptedException {
-        int availableCount = countActiveElements() - tracker.countSupersededAttempts();
-        int missingCount =
-                Math.min(client.getMaxArraySize(), tracker.countNeededAttempts()) - Math.max(0, availableCount);
-        if (missingCount > 0 && !directory.listQueuedAttempts().isEmpty()) {
-            try {
-                Duration elementTime = capacity.computeElementTime(job.tasks(), client.getMaxArraySize());
-                client.submitArray(
-                        directory, missingCount, Comparators.min(elementTime, getRemainingTime()), getRemainingTime());
-                unusedArrayCount++;
-            } catch (IOException e) {
-                if (!client.hasSubmitted()) {
-                    throw e;
-                }
-                // A restarting controller or a full queue must not end the run. The next query leads here again.
-                LOGGER.warn("Cannot submit Slurm job {}: {}", directory.getJobName(), e.getMessage());
-            }
+        if (countMissingElements() <= 0 || directory.listQueuedAttempts().isEmpty()) {
+            return;
         }
+        try {
+            client.readArrayLimit(getRemainingTime());
+            if (countMissingElements() <= 0) {
+                return;
+            }
+            Duration elementTime = capacity.computeElementTime(job.tasks(), client.getMaxArraySize());
+            client.submitArray(
+                    directory,
+                    countMissingElements(),
+                    tracker.listFaultyNodes(),
+                    Comparators.min(elementTime, getRemainingTime()),
+                    getRemainingTime());
+        } catch (IOException e) {
+            if (!(e instanceof ControllerUnreachableException)
+                    && !files.hasAcceptedOptions(client.getSbatchOptions())) {
+                throw e;
+            }
+            // A restarting controller or a full queue must not end the run. The next query leads here again.
+            LOGGER.warn("Cannot submit Slurm job {}: {}", directory.getJobName(), e.getMessage());
+            return;
+        }
+        unusedArrays.recordSubmission();
+        files.recordAcceptedOptions(client.getSbatchOptions());
+    }
+
+    private int countMissingElements() {
+        int availableCount = countActiveElements() - tracker.countSupersededAttempts();
+        return Math.min(client.getMaxArraySize(), tracker.countNeededAttempts()) - Math.max(0, availableCount);
     }
 
     private int countActiveElements() {

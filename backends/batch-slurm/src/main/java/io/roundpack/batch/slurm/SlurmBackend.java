@@ -1,8 +1,7 @@
 package io.roundpack.batch.slurm;
 
-import com.google.common.io.MoreFiles;
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.BatchBackend;
 import io.roundpack.batch.Job;
@@ -10,10 +9,7 @@ import io.roundpack.batch.JobResult;
 import io.roundpack.store.AtomicFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -24,8 +20,6 @@ import org.slf4j.LoggerFactory;
 /** Runs the jobs of one owner on Slurm. Every driver of that owner must use the same directory. */
 public final class SlurmBackend implements BatchBackend, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlurmBackend.class);
-    private static final String JOB_PREFIX = "roundpack-";
-    private static final String EPOCH_PREFIX = "epoch-";
 
     private final SlurmConfig config;
     private final SlurmClient client;
@@ -45,16 +39,16 @@ public final class SlurmBackend implements BatchBackend, Closeable {
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
         AtomicFiles.createDirectories(config.directory());
-        if (isFenced(job)) {
+        OwnerFiles files = new OwnerFiles(config.directory(), job.owner());
+        if (files.hasEpochAbove(job.epoch())) {
             return createFencedResult(job);
         }
-        if (AtomicFiles.createFile(config.directory().resolve(EPOCH_PREFIX + job.epoch()), ByteString.EMPTY)) {
+        if (files.recordEpoch(job.epoch())) {
             // These jobs belong to a driver that was killed or is now fenced.
-            listEntries(JOB_PREFIX).forEach(path -> scheduleRemoval(new JobDirectory(path), true));
+            files.listJobDirectories().forEach(directory -> scheduleRemoval(directory, true));
         }
-        JobDirectory directory =
-                new JobDirectory(Files.createTempDirectory(config.directory(), JOB_PREFIX + job.owner() + "-"));
-        JobMonitor monitor = new JobMonitor(job, directory, client, capacity, config.queryInterval());
+        JobDirectory directory = files.createJobDirectory();
+        JobMonitor monitor = new JobMonitor(job, files, directory, client, capacity, config.queryInterval());
         ownerByRunningJob.put(monitor, job.owner());
         boolean hasBusyElements = true;
         try {
@@ -64,7 +58,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
             return result;
         } catch (IOException e) {
             // A later epoch ends this job by deleting its directory.
-            if (isFenced(job)) {
+            if (files.hasEpochAbove(job.epoch())) {
                 return createFencedResult(job);
             }
             throw e;
@@ -74,37 +68,45 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         }
     }
 
-    private boolean isFenced(Job job) throws IOException {
-        return listEntries(EPOCH_PREFIX).stream()
-                .anyMatch(path ->
-                        Long.parseLong(path.getFileName().toString().substring(EPOCH_PREFIX.length())) > job.epoch());
-    }
-
     private static JobResult createFencedResult(Job job) {
         return new AttemptTracker(job.tasks()).createResult(JobResult.Status.FENCED, Duration.ZERO);
     }
 
-    private List<Path> listEntries(String prefix) throws IOException {
-        return MoreFiles.listFiles(config.directory()).stream()
-                .filter(path -> path.getFileName().toString().startsWith(prefix))
-                .toList();
+    /**
+     * Cancels and deletes the jobs that earlier drivers of {@code owner} have left. No driver may be running. A job that
+     * Slurm has not cancelled within {@code timeout} is logged, and left for the next call.
+     */
+    public void removeAbandonedJobs(String owner, Duration timeout) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try {
+            for (JobDirectory directory : new OwnerFiles(config.directory(), owner).listJobDirectories()) {
+                removeJob(directory, /* hasBusyElements= */ true, timeout.minus(stopwatch.elapsed()));
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot list the Slurm jobs in {}: {}", config.directory(), e.toString());
+        }
+    }
+
+    private void scheduleRemoval(JobDirectory directory, boolean hasBusyElements) {
+        cleaner.execute(() -> removeJob(directory, hasBusyElements, SlurmClient.COMMAND_TIMEOUT));
     }
 
     /** Idle elements are left to exit by themselves, so that Slurm's accounting shows them as completed. */
-    private void scheduleRemoval(JobDirectory directory, boolean hasBusyElements) {
-        cleaner.execute(() -> {
+    private void removeJob(JobDirectory directory, boolean hasBusyElements, Duration timeout) {
+        try {
             try {
-                try {
-                    client.cancelElements(directory, hasBusyElements);
-                } finally {
-                    directory.deleteFiles();
-                }
+                client.cancelElements(directory, hasBusyElements, timeout);
             } catch (IOException e) {
-                LOGGER.warn("Cannot remove Slurm job {}: {}", directory.getJobName(), e.toString());
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
+                LOGGER.warn("Cannot cancel Slurm job {}: {}", directory.getJobName(), e.getMessage());
+                directory.deleteContents();
+                return;
             }
-        });
+            directory.deleteFiles();
+        } catch (IOException e) {
+            LOGGER.warn("Cannot remove Slurm job {}: {}", directory.getJobName(), e.toString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override

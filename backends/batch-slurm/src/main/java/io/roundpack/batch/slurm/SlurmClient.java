@@ -2,10 +2,7 @@ package io.roundpack.batch.slurm;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
-import com.google.protobuf.ByteString;
-import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -39,22 +36,28 @@ final class SlurmClient {
     /** sbatch's message if the cluster enforces a partition's or a QOS's limit at submission. */
     private static final String TIME_LIMIT_REJECTION = "time limit";
 
+    /** The messages of Slurm's programs if the controller is down, restarting or overloaded. */
+    private static final Pattern CONNECTION_FAILURE = Pattern.compile("Unable to contact slurm controller"
+            + "|Socket timed out|Zero Bytes were transmitted|Communication connection failure|Connection re(fused|set)"
+            + "|Message (send|receive) failure|in standby mode|temporarily (unable|unavailable)");
+
     private final SlurmConfig config;
-    private final Path script;
     private volatile int maxArraySize;
-    private volatile boolean hasSubmitted;
+    private volatile boolean hasArrayLimit;
     private volatile boolean requestsTimeLimit = true;
     /** Replaces the site's partitions unless it is empty. */
     private volatile String partitions = "";
 
     SlurmClient(SlurmConfig config) {
         this.config = config;
-        script = config.directory().resolve("element.sh");
         maxArraySize = config.workerCount();
     }
 
-    /** Reads the cluster's limits and writes the batch script. Precedes the first submission. */
-    void prepareSubmission(Duration remainingTime) throws IOException, InterruptedException {
+    /** Reads the cluster's limit on the size of an array, unless that is known. */
+    void readArrayLimit(Duration remainingTime) throws IOException, InterruptedException {
+        if (hasArrayLimit) {
+            return;
+        }
         StringBuilder configurations = new StringBuilder();
         // Unlike the other programs, scontrol takes only one cluster, by its name.
         for (String name : Splitter.on(',').split(config.findClusters())) {
@@ -70,13 +73,11 @@ final class SlurmClient {
             throw new IOException("This Slurm cluster has job arrays disabled (MaxArraySize=0).");
         }
         maxArraySize = arrayLimit;
-        // The element command is passed as the script's arguments, so no path is ever parsed by a shell.
-        AtomicFiles.writeFile(script, ByteString.copyFromUtf8("#!/bin/sh\nexec \"$@\"\n"));
+        hasArrayLimit = true;
     }
 
-    /** Returns whether Slurm has accepted an array, which shows that the configuration is valid. */
-    boolean hasSubmitted() {
-        return hasSubmitted;
+    List<String> getSbatchOptions() {
+        return config.sbatchOptions();
     }
 
     /** Returns the least of the worker count and, once they are known, MaxArraySize and max_array_tasks. */
@@ -84,18 +85,24 @@ final class SlurmClient {
         return maxArraySize;
     }
 
-    void submitArray(JobDirectory job, int elementCount, Duration elementTime, Duration remainingTime)
+    void submitArray(
+            JobDirectory job,
+            int elementCount,
+            List<String> excludedNodes,
+            Duration elementTime,
+            Duration remainingTime)
             throws IOException, InterruptedException {
         try {
-            runCommand(createSbatchCommand(job, elementCount, elementTime, requestsTimeLimit), remainingTime);
+            runCommand(
+                    createSbatchCommand(job, elementCount, excludedNodes, elementTime, requestsTimeLimit),
+                    remainingTime);
         } catch (IOException e) {
             if (!requestsTimeLimit || !String.valueOf(e.getMessage()).contains(TIME_LIMIT_REJECTION)) {
                 throw e;
             }
-            runCommand(createSbatchCommand(job, elementCount, elementTime, false), remainingTime);
+            runCommand(createSbatchCommand(job, elementCount, excludedNodes, elementTime, false), remainingTime);
             requestsTimeLimit = false;
         }
-        hasSubmitted = true;
     }
 
     /** Returns whether an array asks for a time limit. A site's own --time option takes precedence. */
@@ -115,10 +122,17 @@ final class SlurmClient {
 
     /** The last use of an option wins, so a site's options can replace only the defaults before them. */
     private List<String> createSbatchCommand(
-            JobDirectory job, int elementCount, Duration timeLimit, boolean includesTimeLimit) {
+            JobDirectory job,
+            int elementCount,
+            List<String> excludedNodes,
+            Duration timeLimit,
+            boolean includesTimeLimit) {
         List<String> command = new ArrayList<>(List.of("sbatch", "--ntasks=1", "--cpus-per-task=1", "--requeue"));
         if (includesTimeLimit) {
             command.add("--time=" + (timeLimit.toMinutes() + 1));
+        }
+        if (!excludedNodes.isEmpty()) {
+            command.add("--exclude=" + String.join(",", excludedNodes));
         }
         command.addAll(config.sbatchOptions());
         if (!partitions.isEmpty()) {
@@ -127,8 +141,8 @@ final class SlurmClient {
         command.addAll(List.of(
                 "--array=0-" + (elementCount - 1),
                 "--job-name=" + job.getJobName(),
-                "--output=" + job.path().toString().replace("%", "%%") + "/" + JobDirectory.LOG_PATTERN,
-                script.toString()));
+                "--output=/dev/null",
+                job.getScript().toString()));
         command.addAll(config.elementCommand());
         command.add(job.path().toString());
         return command;
@@ -157,12 +171,13 @@ final class SlurmClient {
     }
 
     /** Cancels the job's pending elements and, if {@code includeStarted}, all others. */
-    void cancelElements(JobDirectory job, boolean includeStarted) throws IOException, InterruptedException {
+    void cancelElements(JobDirectory job, boolean includeStarted, Duration remainingTime)
+            throws IOException, InterruptedException {
         String name = "--name=" + job.getJobName();
         runOnClusters(
                 config.findClusters(),
                 includeStarted ? List.of("scancel", name) : List.of("scancel", name, "--state=PENDING"),
-                COMMAND_TIMEOUT);
+                remainingTime);
     }
 
     /** Runs {@code command} for {@code clusters}, or for the default cluster if that is empty. */
@@ -187,12 +202,16 @@ final class SlurmClient {
         try {
             ProcessResult result = executor.execute();
             if (result.getExitValue() != 0) {
-                throw new IOException(command.get(0) + " exited with status " + result.getExitValue() + ": "
-                        + result.outputUTF8().strip());
+                String message = command.get(0) + " exited with status " + result.getExitValue() + ": "
+                        + result.outputUTF8().strip();
+                throw CONNECTION_FAILURE.matcher(message).find()
+                        ? new ControllerUnreachableException(message, null)
+                        : new IOException(message);
             }
             return result.outputUTF8();
         } catch (TimeoutException e) {
-            throw new IOException(command.get(0) + " did not finish in " + timeoutMillis + " ms.", e);
+            throw new ControllerUnreachableException(
+                    command.get(0) + " did not finish in " + timeoutMillis + " ms.", e);
         } catch (ProcessInitException e) {
             throw new IOException("Cannot run " + command.get(0) + ". Slurm's client programs must be on PATH.", e);
         }

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Attempt.Outcome;
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.JobResult.Status;
 import io.roundpack.batch.Task;
 import io.roundpack.batch.slurm.JobDirectory.Claim;
 import io.roundpack.batch.slurm.proto.AttemptOutput;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,5 +45,32 @@ class AttemptTrackerTest {
         assertThat(tracker.createResult(expectedStatus, lateTime).attempts())
                 .extracting(Attempt::speculative, Attempt::outcome)
                 .containsExactly(tuple(false, expectedOutcome), tuple(true, Outcome.SUCCEEDED));
+    }
+
+    @Test
+    void failuresOnOneNodeAbandonNoTaskOnceAnotherNodeSucceeds() {
+        AttemptTracker tracker = new AttemptTracker(Collections.nCopies(2, new Task(ByteString.EMPTY, Duration.ZERO)));
+        List<AttemptId> attempts = tracker.createAttempts(Duration.ZERO);
+        Claim healthyClaim = new Claim(attempts.get(1), new ElementId("1_1", 0));
+        for (int count = 0; count < AttemptPolicy.MAX_FAILURE_COUNT; count++) {
+            tracker.recordOutput(
+                    new Claim(attempts.get(0), new ElementId("1_0", 0)),
+                    AttemptOutput.newBuilder()
+                            .setError("I/O error")
+                            .setNode("faulty")
+                            .build(),
+                    Duration.ZERO);
+            attempts = tracker.createAttempts(Duration.ZERO);
+        }
+        assertThat(attempts).isEmpty();
+        assertThat(tracker.listFaultyNodes()).isEmpty();
+
+        tracker.recordOutput(
+                healthyClaim, createOutput("a").toBuilder().setNode("healthy").build(), Duration.ZERO);
+
+        assertThat(tracker.createAttempts(Duration.ZERO))
+                .extracting(AttemptId::taskIndex)
+                .containsExactly(0);
+        assertThat(tracker.listFaultyNodes()).containsExactly("faulty");
     }
 }

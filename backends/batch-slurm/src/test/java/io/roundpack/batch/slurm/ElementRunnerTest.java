@@ -45,4 +45,19 @@ class ElementRunnerTest {
 
         assertThat(new JobDirectory(jobPath).readOutput(claim).getError()).contains(file.toString());
     }
+
+    @Test
+    void elementOnWhichEveryAttemptFailsLeavesTheQueueToOthers() throws Exception {
+        JobDirectory directory = new JobDirectory(jobPath);
+        directory.stageInputs(List.of());
+        for (int taskIndex = 0; taskIndex < 10; taskIndex++) {
+            directory.enqueueAttempt(new AttemptId(taskIndex, 0), AttemptInput.getDefaultInstance());
+        }
+
+        ElementRunner.runElement(jobPath, Map.of("SLURMD_NODENAME", "faulty"), new EchoElement());
+
+        assertThat(directory.listFinishedClaims())
+                .hasSize(4)
+                .allMatch(claim -> directory.readOutput(claim).getNode().equals("faulty"));
+    }
 }

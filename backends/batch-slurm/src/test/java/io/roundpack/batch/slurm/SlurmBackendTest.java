@@ -3,6 +3,7 @@ package io.roundpack.batch.slurm;
 import static io.roundpack.batch.slurm.PrivateSlurmCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -12,16 +13,24 @@ import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.JobResult.Status;
 import io.roundpack.batch.Task;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.Blob;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,7 +73,7 @@ class SlurmBackendTest {
     }
 
     private Path getBackendDirectory() {
-        return sharedDirectory.resolve("it's $HOME 100%a");
+        return sharedDirectory.resolve("it's $HOME 100%a CORP\\user");
     }
 
     private SlurmBackend createBackend(List<String> elementCommand, String... sbatchOptions) {
@@ -307,9 +316,10 @@ class SlurmBackendTest {
         try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
             backend.runJob(createJob(1, LONG_LIMIT, "echo:a"));
             cluster.runCommand("scontrol", "update", "PartitionName=batch", "State=DRAIN");
+            Path log = clusterDirectory.resolve("slurmctld.log");
+            int logLength = Files.readString(log).length();
             Future<JobResult> result = startJob(backend, "echo:b");
-            waitUntil(() -> Files.readString(clusterDirectory.resolve("slurmctld.log"))
-                    .contains("Required partition not available"));
+            waitUntil(() -> Files.readString(log).substring(logLength).contains("Required partition not available"));
             cluster.runCommand("scontrol", "update", "PartitionName=batch", "State=UP");
 
             assertThat(result.get().status()).isEqualTo(Status.COMPLETE);
@@ -322,6 +332,102 @@ class SlurmBackendTest {
             assertThatIOException()
                     .isThrownBy(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a")))
                     .withMessageContainingAll("ended without starting a task", "/absent/java");
+        }
+    }
+
+    @Test
+    void filesAndJobsOfOthersAreKept() throws Exception {
+        Files.createDirectories(getBackendDirectory().resolve("roundpack-2027"));
+        List<Path> files = Stream.of("roundpack-nightly", "roundpack-2027/out", "epoch-7", "epoch-notes", "element.sh")
+                .map(getBackendDirectory()::resolve)
+                .toList();
+        for (Path file : files) {
+            Files.writeString(file, "content");
+        }
+        String jobId = submitPendingJob("roundpack-nightly");
+
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            assertThat(backend.runJob(createJob(1, LONG_LIMIT, "echo:a")).status())
+                    .isEqualTo(Status.COMPLETE);
+        } finally {
+            List<String> pendingJobIds = cluster.listElements("PENDING");
+            cluster.runCommand("scancel", jobId);
+            assertThat(pendingJobIds).containsExactly(jobId);
+        }
+
+        assertThat(files).allSatisfy(file -> assertThat(file).hasContent("content"));
+    }
+
+    private String submitPendingJob(String name) throws Exception {
+        return cluster.runCommand("sbatch", "--parsable", "--hold", "--job-name=" + name, "--wrap=true");
+    }
+
+    /** Each element stops at a file, as one does that is suspended before its JVM has started. */
+    @Test
+    void jobWaitsForElementsThatAreSuspendedBeforeTheirFirstClaim() throws Exception {
+        Path release = signalDirectory.resolve(EchoElement.RELEASE_FILE);
+        List<String> command = new ArrayList<>(
+                List.of("sh", "-c", "until [ -e \"$0\" ]; do sleep 0.1; done; exec \"$@\"", release.toString()));
+        command.addAll(ECHO_COMMAND);
+        try (SlurmBackend backend = createBackend(command)) {
+            Future<JobResult> result = startJob(backend, "echo:a");
+            for (int count = 0; count < UnusedArrays.MAX_COUNT; count++) {
+                waitUntil(() -> !cluster.listElements("RUNNING").isEmpty());
+                cluster.runCommand(
+                        "scontrol", "suspend", cluster.listElements("RUNNING").get(0));
+            }
+            assertThatThrownBy(() -> result.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            List<String> suspended = cluster.listElements("SUSPENDED,RUNNING,PENDING");
+            assertThat(suspended).hasSize(UnusedArrays.MAX_COUNT);
+
+            Files.createFile(release);
+            cluster.runCommand("scontrol", "resume", String.join(",", suspended));
+
+            assertThat(result.get().status()).isEqualTo(Status.COMPLETE);
+        }
+    }
+
+    @Test
+    void firstJobWaitsForAControllerThatIsDown() throws Exception {
+        Path configuration = signalDirectory.resolve("slurm.conf");
+        String original = Files.readString(clusterDirectory.resolve("slurm.conf"));
+        try (Socket closedPort = new Socket()) {
+            closedPort.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            Files.writeString(
+                    configuration,
+                    original.replaceAll(
+                            "SlurmctldPort=\\d+", "MessageTimeout=1\nSlurmctldPort=" + closedPort.getLocalPort()));
+            try (SlurmBackend backend = new SlurmBackend(new SlurmConfig(
+                    getBackendDirectory(),
+                    ECHO_COMMAND,
+                    1,
+                    List.of(),
+                    Map.of("SLURM_CONF", configuration.toString()),
+                    Duration.ofMillis(300)))) {
+                Future<JobResult> result = startJob(backend, "echo:a");
+                assertThatThrownBy(() -> result.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+                AtomicFiles.writeFile(configuration, ByteString.copyFromUtf8(original));
+
+                assertThat(result.get().status()).isEqualTo(Status.COMPLETE);
+            }
+        }
+    }
+
+    @Test
+    void rejectedSubmissionOfALaterDriverIsRetriedOnlyWithOptionsThatSlurmHasAccepted() throws Exception {
+        try (SlurmBackend backend = createBackend(ECHO_COMMAND)) {
+            backend.runJob(createJob(1, LONG_LIMIT, "echo:a"));
+        }
+        cluster.runCommand("scontrol", "update", "PartitionName=batch", "State=DRAIN");
+        try (SlurmBackend resumed = createBackend(ECHO_COMMAND);
+                SlurmBackend mistyped = createBackend(ECHO_COMMAND, "--partition=absent")) {
+            assertThat(resumed.runJob(createJob(2, Duration.ofSeconds(2), "echo:a"))
+                            .status())
+                    .isEqualTo(Status.INCOMPLETE);
+            assertThatIOException().isThrownBy(() -> mistyped.runJob(createJob(3, LONG_LIMIT, "echo:a")));
+        } finally {
+            cluster.runCommand("scontrol", "update", "PartitionName=batch", "State=UP");
         }
     }
 }

@@ -1,14 +1,19 @@
 package io.roundpack.system.commands;
 
+import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.grpc.Deadline;
+import io.grpc.Status;
+import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.service.client.ClusterClient;
@@ -20,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -214,5 +220,95 @@ class ClusterResumeTest extends InProcessMasterTestBase {
                 .setMaxRound(maxRound)
                 .setMaxWorkerSeconds(maxWorkerSeconds)
                 .build();
+    }
+
+    @Test
+    void aResumeStoresOnlyAClusterThatHasItsRun() throws Exception {
+        String runId = submitRun(new SolveOptions().setMaxRounds(0));
+        waitForStop(runId);
+        var unused = Run.fetch(proxy.getBackend(), runId, output.directory());
+        JsonNode result = output.readResult();
+        harness.runCommand("credentials", "other");
+        Backend rejected = new Backend.Cluster(cluster.getBackend().masters(), harness.resolvePath("other"));
+
+        try (Run run = Run.open(output.directory(), new SolveOptions().setBackend(rejected))) {
+            assertThat(run.solve(round -> {}).stop().cause()).contains("--credentials");
+        }
+
+        assertThat(readStoredBackend()).isEqualTo(proxy.getBackend());
+        assertThat(output.readResult()).isEqualTo(result);
+
+        try (Run run = Run.open(output.directory(), new SolveOptions().setBackend(cluster.getBackend()))) {
+            run.submit();
+        }
+
+        assertThat(readStoredBackend()).isEqualTo(cluster.getBackend());
+    }
+
+    @Test
+    void aResultAtAFormerDeadlineIsNotFinalEvenIfTheLaterOneHasPassed() throws Exception {
+        String runId = submitRun(new SolveOptions());
+        try (Run run = Run.open(
+                output.directory(),
+                new SolveOptions().setDeadline(Duration.ofSeconds(1)).setElapsedTime(Duration.ofSeconds(2)))) {
+            assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.DEADLINE_WITHOUT_SEARCH);
+        }
+        client.resumeRun(runId, Deadline.after(2, TimeUnit.SECONDS), createLimits(7, 0));
+        StopReason expectedReason = client.cancelRun(runId).getStop().getReason();
+        waitUntil("the later deadline", () -> client.getRunStatus(runId).getRemainingMillis() < -2000);
+
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(expectedReason);
+        }
+    }
+
+    @Test
+    void aSlowClientGivesItsFirstProbeMoreTime() {
+        Deadline responseTime = Deadline.after(6, TimeUnit.SECONDS);
+        proxy.setRequestHook("GetLeaderStatus", () -> {
+            throw (responseTime.isExpired() ? Status.UNAUTHENTICATED : Status.UNAVAILABLE).asRuntimeException();
+        });
+
+        assertThatThrownBy(() -> createRun(new SolveOptions().setElapsedTime(Duration.ofSeconds(30)))
+                        .close())
+                .isInstanceOf(IOException.class);
+        assertThat(output.directory()).doesNotExist();
+    }
+
+    private Backend readStoredBackend() throws IOException {
+        return Backend.readSettings(OutputDirectory.readRunFile(output.directory()));
+    }
+
+    @Test
+    void optionsThatChangeAfterTheCreationOfARunDoNotChangeIt() throws Exception {
+        proxy.setRequestHook("GetLeaderStatus", () -> {
+            throw new IOException("The request was lost.");
+        });
+        SolveOptions options = new SolveOptions().setMaxRounds(7);
+        try (Run run = createRun(options)) {
+            options.setMaxRounds(9);
+            proxy.setRequestHook("GetLeaderStatus", () -> {});
+
+            run.submit();
+
+            assertThat(client.getRunStatus(run.getId()).getMaxRound()).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void aResumeOfSeveralClustersKeepsTheBackendOfEach() throws Exception {
+        cluster.startWorker(1);
+        Path input = Files.writeString(
+                harness.resolvePath("vms.csv"), "name,cpu,current_host,cluster\na,1,h1,east\nb,1,h2,west\n");
+        harness.runCommand("solve", input, "--host=cpu=4", "-o", output, "--detach", cluster.getClusterOption());
+        List<Path> directories = FleetIndex.findRunDirectories(output.directory());
+        Run.open(directories.get(0), new SolveOptions().setBackend(Backend.createDefault()))
+                .close();
+
+        harness.runCommand("resume", output);
+
+        assertThat(directories)
+                .map(directory -> OutputDirectory.readRunFile(directory).hasCluster())
+                .containsExactly(false, true);
     }
 }

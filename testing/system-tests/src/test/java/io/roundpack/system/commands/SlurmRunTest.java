@@ -209,4 +209,37 @@ class SlurmRunTest {
         assertThat(solve.readStderr()).contains("invalid partition specified: absent");
         assertThat(INSTANCE.checkResult(output).get("stop_reason").textValue()).isEqualTo("failed");
     }
+
+    @Test
+    void elementsWithoutTheLocaleOfTheSubmitHostOpenANonAsciiDirectory() throws IOException {
+        // Under the C locale, this JVM can neither pass such a name nor delete it.
+        String script = "d=$(printf 'run-\\346\\235\\261'); \"$@\" --output \"$d\"; s=$?; rm -r \"$d\"; exit $s";
+        List<String> launcher = new ArrayList<>(List.of("env", "LC_ALL=C.UTF-8"));
+        cluster.getEnvironment().forEach((name, value) -> launcher.add(name + "=" + value));
+        launcher.addAll(List.of("sh", "-c", script, "sh"));
+        launcher.addAll(JavaCommand.createCommand(Main.class, List.of()));
+
+        harness.startProcess(
+                        launcher,
+                        "solve",
+                        input,
+                        "--backend=slurm",
+                        "--workers=1",
+                        "--max-rounds=1",
+                        "--sbatch-option=--export=NONE")
+                .expectExit(0);
+    }
+
+    @Test
+    void aResumeWithoutSlurmCancelsTheArrayOfAKilledDriver() throws Exception {
+        RoundpackProcess solve =
+                startOnSubmitHost("solve", input, "--output", output, "--backend=slurm", "--sbatch-option=--hold");
+        PrivateSlurmCluster.waitUntil(() -> !cluster.listElements("PENDING").isEmpty());
+        solve.kill();
+
+        startOnSubmitHost("resume", output, "--backend=local", "--max-rounds=0").expectExit(0);
+
+        assertThat(cluster.listElements("PENDING")).isEmpty();
+        assertThat(output.directory().resolve("slurm")).isDirectoryNotContaining(Files::isDirectory);
+    }
 }

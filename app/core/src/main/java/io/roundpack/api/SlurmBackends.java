@@ -1,0 +1,40 @@
+package io.roundpack.api;
+
+import io.roundpack.batch.slurm.SlurmBackend;
+import io.roundpack.batch.slurm.SlurmConfig;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.runtime.JavaCommand;
+import io.roundpack.runtime.SlurmElementMain;
+import io.roundpack.runtime.WorkerHeap;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** The Slurm backend of an output directory. */
+final class SlurmBackends {
+    private static final String DIRECTORY_NAME = "slurm";
+
+    private SlurmBackends() {}
+
+    static SlurmBackend createBackend(Path outputDirectory, RunFile runFile, int vmCount) {
+        List<String> jvmOptions = JavaCommand.createWorkerOptions(WorkerHeap.computeBytesPerSlot(vmCount));
+        return new SlurmBackend(new SlurmConfig(
+                outputDirectory.resolve(DIRECTORY_NAME),
+                JavaCommand.createCommand(SlurmElementMain.class, jvmOptions),
+                runFile.getDefinition().getSpec().getSlotCount(),
+                runFile.getSlurm().getSbatchOptionsList(),
+                Map.of(),
+                SlurmConfig.DEFAULT_QUERY_INTERVAL));
+    }
+
+    /** Cancels the arrays of a killed driver, which had the settings of {@code runFile}. The directory must be locked. */
+    static void removeAbandonedJobs(Path outputDirectory, RunFile runFile, Duration timeout) {
+        if (Files.isDirectory(outputDirectory.resolve(DIRECTORY_NAME))) {
+            try (SlurmBackend backend = createBackend(outputDirectory, runFile, 0)) {
+                backend.removeAbandonedJobs(runFile.getDefinition().getRunId(), timeout);
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.roundpack.batch.slurm;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.roundpack.store.AtomicFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The entries of one owner in the backend's directory. Each name has the owner, because users keep files there too. */
+record OwnerFiles(Path directory, String owner) {
+    private static final String EPOCH_INFIX = "epoch-";
+    private static final String OPTIONS_SUFFIX = "accepted-options";
+
+    JobDirectory createJobDirectory() throws IOException {
+        return new JobDirectory(Files.createTempDirectory(directory, getPrefix()));
+    }
+
+    List<JobDirectory> listJobDirectories() throws IOException {
+        return listNumbers(getPrefix()).stream()
+                .map(number -> new JobDirectory(resolveEntry(number)))
+                .toList();
+    }
+
+    /** Returns whether {@code epoch} is new. */
+    boolean recordEpoch(long epoch) throws IOException {
+        return AtomicFiles.createFile(resolveEntry(EPOCH_INFIX + epoch), ByteString.EMPTY);
+    }
+
+    boolean hasEpochAbove(long epoch) throws IOException {
+        return listNumbers(getPrefix() + EPOCH_INFIX).stream().anyMatch(number -> Long.parseLong(number) > epoch);
+    }
+
+    void recordAcceptedOptions(List<String> sbatchOptions) throws IOException {
+        if (!hasAcceptedOptions(sbatchOptions)) {
+            AtomicFiles.writeFile(resolveEntry(OPTIONS_SUFFIX), formatOptions(sbatchOptions));
+        }
+    }
+
+    /** Returns whether Slurm has accepted an array with {@code sbatchOptions} from any driver of the owner. */
+    boolean hasAcceptedOptions(List<String> sbatchOptions) throws IOException {
+        Path file = resolveEntry(OPTIONS_SUFFIX);
+        return Files.exists(file)
+                && ByteString.copyFrom(Files.readAllBytes(file)).equals(formatOptions(sbatchOptions));
+    }
+
+    private static ByteString formatOptions(List<String> sbatchOptions) {
+        return ByteString.copyFromUtf8(String.join("\n", sbatchOptions));
+    }
+
+    private String getPrefix() {
+        return "roundpack-" + owner + "-";
+    }
+
+    private Path resolveEntry(String suffix) {
+        return directory.resolve(getPrefix() + suffix);
+    }
+
+    /** Returns the digits of each entry whose name is {@code prefix} and a number. */
+    private List<String> listNumbers(String prefix) throws IOException {
+        return MoreFiles.listFiles(directory).stream()
+                .map(path -> path.getFileName().toString())
+                .filter(Pattern.compile(Pattern.quote(prefix) + "\\d+").asMatchPredicate())
+                .map(name -> name.substring(prefix.length()))
+                .toList();
+    }
+}
