@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,9 +100,18 @@ public final class WorkloadReader {
                         && other.getResources().equals(workload.getResources())
                         && other.getVms().equals(workload.getVms())
                         && other.getInventory().equals(workload.getInventory())
-                        && other.getUnplannedVms().equals(workload.getUnplannedVms())
+                        && listRecordedVms(other, source).equals(workload.getUnplannedVms())
                         && other.getSource().skippedClusters().equals(source.skippedClusters())
                         && (source.hostRecords().isEmpty()
                                 || other.getSource().hostRecords().equals(source.hostRecords())));
+    }
+
+    /** Returns the unplanned VMs as a run of {@code source} has them. Up to 0.3.0, it has no host records, and they have no rules. */
+    private static List<UnplannedVm> listRecordedVms(Workload workload, InputSource source) {
+        return workload.getUnplannedVms().stream()
+                .map(vm -> source.hostRecords().isEmpty()
+                        ? new UnplannedVm(vm.name(), vm.row(), vm.kind(), vm.host(), vm.demands())
+                        : vm)
+                .toList();
     }
 }

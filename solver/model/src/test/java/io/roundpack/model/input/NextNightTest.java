@@ -9,6 +9,7 @@ import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
+import io.roundpack.model.WorkloadFixture;
 import io.roundpack.model.files.InstanceJson;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -143,6 +144,21 @@ class NextNightTest {
 
         assertThat(WorkloadReader.readWorkload(vms, options).getSource().cluster())
                 .isEqualTo("M\u00FCnchen");
+    }
+
+    @Test
+    void runWithoutHostRecordsMatchesItsInputWithoutTheGroupsOfStoppedVms() throws IOException {
+        Path file = fixture.writeFile(
+                "vms.csv", "name,cpu,current_host,state,anti_affinity_group / a,4,h1,running, / s,4,h1,stopped,db");
+        Workload workload = WorkloadReader.readWorkload(file, WorkloadFixture.createOptions("cpu=8"));
+        String json = new String(InstanceJson.formatWorkload(workload), UTF_8)
+                .replace(",\"anti_affinity_groups\":[\"db\"]", "");
+        String oldJson = json.replaceFirst(",\"host_records\":\\[.*?}]", "");
+
+        assertThat(WorkloadReader.yieldsWorkload(file, InstanceJson.parseWorkload(json.getBytes(UTF_8))))
+                .isFalse();
+        assertThat(WorkloadReader.yieldsWorkload(file, InstanceJson.parseWorkload(oldJson.getBytes(UTF_8))))
+                .isTrue();
     }
 
     @Test
