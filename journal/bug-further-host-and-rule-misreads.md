@@ -17,6 +17,9 @@ One fault came from two fixes together. The rules of stopped VMs are read in a s
 so the passes could give one group two names. `UnplannedRules` now translates them. Naming each group by its argument was rejected, because
 `verify --input` compares the names with those of stored runs.
 
-**Test.** Cases in `HostCapacitiesTest`, `HostStatesTest` and `RuleValueTest`.
+Those rules also made `verify --input` reject a run of 0.3.0 whose stopped VMs have groups. A run without host records is now compared
+without them.
+
+**Test.** Cases in `HostCapacitiesTest`, `HostStatesTest`, `RuleValueTest` and `NextNightTest`.
 
 **Cost.** A placeholder that both files use for an unknown value must be corrected in the hosts file.

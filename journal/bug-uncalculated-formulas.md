@@ -6,9 +6,9 @@ value under `Do not move` let the VM move.
 **Cause.** The saved text was compared with `0`, only the workbook's `calcPr` was read, and the marker of such a formula was ordinary text
 to the readers of rules and roles.
 
-**Fix.** Every spelling of zero counts, and so does `sheetCalcPr`. `RuleColumns.listCheckedColumns`, through which all rules and roles get
+**Fix.** Every spelling of zero counts, and so does `sheetCalcPr`. Without any calculation settings, `0.0` is refused too. `RuleColumns.listCheckedColumns`, through which all rules and roles get
 their columns, refuses the marker, as does the check of unused columns with the header of a rule.
 
-**Test.** The first three tests of `WorkbookValueTest`.
+**Test.** The first four tests of `WorkbookValueTest`.
 
-**Cost.** None. Descriptive columns may still have such formulas.
+**Cost.** A formula that such a library did evaluate to `0.0` is refused until a spreadsheet saves the file. Descriptive columns may still have such formulas.

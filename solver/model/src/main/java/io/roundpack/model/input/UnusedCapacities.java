@@ -35,9 +35,10 @@ final class UnusedCapacities {
     private static final Pattern ATTRIBUTE = Pattern.compile(
             "(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
                     + "|cost|price|watt|power|weight|priority|rank|clock|temperature|vlan|port|nics|hbas|socket|numa|vms|vmcount"
-                    + "|address|ratio|load|percent|pct)s?");
+                    + "|address|ratio|load|percent|pct|firmware|bios|patch|enclosure|aisle|ticket|phone|height|alarm|warranty)s?");
 
-    private static final Pattern SHORT_ATTRIBUTE = Pattern.compile("age|ip|u|no|nr|number|#|tier|zone|site");
+    private static final Pattern SHORT_ATTRIBUTE =
+            Pattern.compile("age|ip|u|no|nr|number|#|tier|zone|site|os|esxi?|kernel|bay|unit|temp");
     private static final Splitter WORD_SPLITTER =
             Splitter.onPattern("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll}{2})");
 

@@ -91,10 +91,12 @@ final class WorkbookParts {
     /** A library that cannot evaluate formulas asks for a calculation on load, and writes no calculation chain. */
     private SavedValues classifySavedValues(List<Map<String, String>> sheetElements)
             throws IOException, XMLStreamException {
-        if (Stream.concat(listElements("xl/workbook.xml", Set.of("calcPr")).values().stream(), sheetElements.stream())
+        List<Map<String, String>> settings =
+                listElements("xl/workbook.xml", Set.of("calcPr")).get("calcPr");
+        if (Stream.concat(settings.stream(), sheetElements.stream())
                 .noneMatch(element -> Flags.isTrue(element.getOrDefault("fullCalcOnLoad", ""))
                         || Flags.isFalse(element.getOrDefault("calcCompleted", "")))) {
-            return SavedValues.CALCULATED;
+            return settings.isEmpty() ? SavedValues.UNCONFIRMED : SavedValues.CALCULATED;
         }
         return archive.getEntry("xl/calcChain.xml") == null ? SavedValues.SUPPLIED : SavedValues.STALE;
     }

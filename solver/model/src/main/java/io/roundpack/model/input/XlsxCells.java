@@ -23,6 +23,9 @@ final class XlsxCells {
     enum SavedValues {
         CALCULATED,
 
+        /** The workbook has no calculation settings. Apache POI's streaming writer saves 0.0 for each formula, and a spreadsheet 0. */
+        UNCONFIRMED,
+
         /** A library wrote the formulas, with the values that its caller supplied, and otherwise 0 or nothing. */
         SUPPLIED,
 
@@ -115,12 +118,13 @@ final class XlsxCells {
         return savedValue != null
                 && switch (savedValues) {
                     case CALCULATED -> true;
+                    case UNCONFIRMED -> !savedValue.equals("0.0");
                     case SUPPLIED -> !DEFAULT_VALUE.matcher(savedValue).matches();
                     case STALE -> false;
                 };
     }
 
-    /** Returns the one word that a number format displays beside the unscaled value, or an empty text. */
+    /** Returns the one word, or else the one unit, that a number format displays beside the unscaled value, or an empty text. */
     private static String findFormatUnit(String code) {
         List<String> words = DISPLAYED_TEXT
                 .matcher(code)
@@ -132,7 +136,10 @@ final class XlsxCells {
         boolean isScaled = SCALING_COMMA
                 .matcher(FORMAT_LITERAL.matcher(code).replaceAll(""))
                 .find();
-        return words.size() == 1 && !isScaled ? words.get(0) : "";
+        List<String> units = words.size() == 1
+                ? words
+                : words.stream().filter(word -> Unit.findUnit(word) != null).toList();
+        return units.size() == 1 && !isScaled ? units.get(0) : "";
     }
 
     private static String unescapeText(String text) {

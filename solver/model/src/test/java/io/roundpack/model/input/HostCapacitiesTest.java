@@ -89,6 +89,7 @@ class HostCapacitiesTest {
             name,cpu,memory,rack / a,4,40,3 => name,cpu,rack / h1,16,3 => cpu=32 => cpu 16
             name,cpu / a,4 => name,CPULoad,boottime,CPU,Processor / h1,12,20,16,2 x Xeon 6130 => cpu=32 => cpu 16
             name,cpu / a,4 => name,cpuload,PowerDraw,Processor,Bought / h1,12,20,2 x Xeon 6130,12/04/2021 => cpu=32 => cpu 32
+            name,cpu / a,4 => name,ESXi,OS,Kernel,BIOS,Bay,Enclosure,Temp,Alarms / h1,8.0,22.04,5.15,2.1,3,4,24,2 => cpu=32 => cpu 32
             name,network / a,1 => name,# NICs,Network usage / h1,2,3 => network=25 => network 25
             name,cpu,gpu / a,4,0 => name,gpu / h1,0 => cpu=32 => cpu 32
             name,cpu,memory / a,4,4 => name,cpu,memory / h1,128,256 => cpu=8,memory=16 => cpu 8, memory 16

@@ -62,6 +62,16 @@ class WorkbookValueTest {
     }
 
     @Test
+    void defaultValueOfAStreamingWriterIsRefusedWithoutARequestToo() throws IOException {
+        Path file = writeSheet("name;disk / a;=X1");
+        editPart(file, SHEET_PART, "<c r=\"B2\".*?</c>", "<c r=\"B2\"><f>X1</f><v>0.0</v></c>");
+
+        assertThatThrownBy(() -> readVms(file, OPTIONS)).hasMessageContaining("a formula that was not calculated");
+        editPart(file, SHEET_PART, "<v>0.0</v>", "<v>0</v>");
+        assertThat(readVms(file, OPTIONS)).hasSize(1);
+    }
+
+    @Test
     void uncalculatedFormulaIsHarmlessInADescriptiveColumn() throws IOException {
         assertThat(readVms(writeSheet("name;disk;cost / a;1;=X1"), OPTIONS)).hasSize(1);
     }
@@ -69,6 +79,7 @@ class WorkbookValueTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             name;disk / a;500~0 "GiB" / b;2~0.0 "TiB" => disk=3072
+            name;disk / a;500~0 "GiB used" / b;2~0.0 "TiB used" => disk=3072
             name;disk / a;500~0 "Go" / b;2~0.0 "To" => disk=3072
             name;disk / a;500 / b;2~0.0\\ \\T\\B => disk=3072
             name;disk (GiB) / a;500 / b;2~0.0 "TiB" => disk=3072GiB
