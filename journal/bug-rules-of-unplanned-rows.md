@@ -6,5 +6,7 @@
 - **Fix.** Their counts and rules are read first. A pinned stopped VM is placed, with its storage only, so it keeps its host on. `RelocationPlanner` chooses targets that
   the groups allow, and relocates a stopped VM whose groups the moves violate. A VM that may move and shares a group with an agent, or an affinity group with an
   immovable row, refuses its cluster. Both checkers test the new rules.
-- **Test.** `UnplannedRulesTest`, `UnplannedRowRunTest`.
-- **Cost.** A pinned stopped VM can cost a host, and the groups of a stopped VM can give exit status 9 or 10. `unplanned_vms` in `instance.json` have optional groups and pins.
+- **Rejected.** The first version gave exit status 9 or 10 when the moves violated a stopped VM's groups. That blocked the plan of an ordinary export with 900 VMs, although no group
+  applies until the VM is started. Such a VM now keeps its storage and gets `relocate`, with a target only if its groups allow one.
+- **Test.** `UnplannedRulesTest`, `UnplannedAuditTest`, `UnplannedRowRunTest`.
+- **Cost.** A pinned stopped VM can cost a host, and the groups of a stopped VM can leave it without a `to_host`. `unplanned_vms` in `instance.json` have optional groups and pins.

@@ -238,7 +238,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
             table[host] = [left - demand for demand, left in zip(demands, table[host])]
 
     def list_tables(entry, host):
-        """A VM that leaves a host which stays on does so before the first move."""
+        """A VM that leaves for lack of storage does so before the first move."""
         if host == entry[0][2]:
             return [residuals]
         return [residuals, spare_residuals] + ([] if entry[2] else [initial_residuals])
@@ -288,6 +288,13 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
         (name, _, host, _, _), vm, is_emptied = entry
         must_leave = is_emptied or is_displaced(vm) or (host in residuals and not has_storage(entry, host))
         check_condition(must_leave, f"unplanned.csv relocates {name!r}, but its host has storage for it")
+    for index, entry in enumerate(relocations):
+        row, vm, is_emptied = entry
+        if not is_emptied and has_storage(entry, row[2]):
+            # Only its groups displace it, so it keeps its storage and may leave as late as from an emptied host.
+            for table in (residuals, spare_residuals):
+                subtract_demands(table, row[2], vm["demands"])
+            relocations[index] = row, vm, True
     for entry in sorted(relocations, key=lambda entry: not entry[0][4]):
         name, _, _, _, target = entry[0]
         if target:

@@ -24,9 +24,9 @@ public enum Outcome {
     MAX_HOSTS_UNKNOWN(4),
     /** The plan needs hosts that a complete inventory lacks. */
     HOSTS_MISSING(7),
-    /** A stopped VM must leave its host, and no host that stays on has storage for it and suits its rules. */
+    /** A stopped VM must leave its host, and no host that stays on has storage for it. */
     STORAGE_MISSING(9),
-    /** A stopped VM must leave its host before the first move, because the plan uses its storage or violates its groups. */
+    /** A stopped VM must leave its host before the first move, because the plan uses its storage. */
     RELOCATION_REQUIRED(10),
     /** Some clusters of the input have no plan. The plans of all others may be executed. */
     CLUSTERS_REFUSED(8),

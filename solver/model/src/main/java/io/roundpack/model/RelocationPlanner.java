@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the action of each unplanned VM, and the target of each stopped one that must leave its host. */
@@ -36,56 +37,78 @@ final class RelocationPlanner {
 
     List<UnplannedAction> listActions() {
         Map<Integer, UnplannedAction> actionByIndex = new HashMap<>();
-        // A pinned VM has the first claim on its host's storage.
+        // A pinned VM has the first claim on its host's storage, and one that its groups displace the last.
         IntStream.range(0, vms.size())
                 .boxed()
-                .sorted(Comparator.comparing(index -> !vms.get(index).pinned()))
+                .sorted(Comparator.comparing(
+                        vms::get,
+                        Comparator.comparing(this::isDisplaced).thenComparing(vm -> !vm.pinned() || isDisplaced(vm))))
                 .forEachOrdered(index -> actionByIndex.put(index, selectAction(vms.get(index))));
         List<UnplannedAction> actions = new ArrayList<>();
         ListMultimap<String, UnplannedAction> relocationsByGroup = ArrayListMultimap.create();
-        ListMultimap<String, UnplannedVm> stayingVms = ArrayListMultimap.create();
+        ListMultimap<String, UnplannedVm> storedVms = ArrayListMultimap.create();
         for (int index = 0; index < vms.size(); index++) {
             UnplannedAction action = requireNonNull(actionByIndex.get(index));
             actions.add(action);
-            if (action.kind() == Kind.STAY && action.vm().kind() == UnplannedVm.Kind.STOPPED) {
-                stayingVms.put(action.vm().host(), action.vm());
+            if (action.vm().kind() == UnplannedVm.Kind.STOPPED && !action.precedesMoves()) {
+                storedVms.put(action.vm().host(), action.vm());
             }
             if (needsTarget(action) && action.vm().affinityGroup() != null) {
                 relocationsByGroup.put(action.vm().affinityGroup(), action);
             }
         }
-        spareHosts.forEach(host -> storage.addSpare(host, stayingVms.get(host)));
+        spareHosts.forEach(host -> storage.addSpare(host, storedVms.get(host)));
         actions.replaceAll(action -> needsTarget(action)
-                ? new UnplannedAction(
-                        action.vm(),
-                        action.kind(),
+                ? completeAction(
+                        action,
                         assignTarget(
-                                action, relocationsByGroup.removeAll(action.vm().affinityGroup())),
-                        action.precedesMoves())
+                                action, relocationsByGroup.removeAll(action.vm().affinityGroup())))
                 : action);
         return actions;
     }
 
     private static boolean needsTarget(UnplannedAction action) {
-        return action.lacksTarget() && !action.vm().pinned();
+        return action.kind() == Kind.RELOCATE
+                && action.vm().kind() == UnplannedVm.Kind.STOPPED
+                && !action.vm().pinned();
+    }
+
+    private boolean isEmptied(String host) {
+        HostAction.Kind hostAction = hostActions.get(host);
+        return hostAction != null && (hostAction.powersOff() || hostAction == HostAction.Kind.MAINTENANCE);
+    }
+
+    private boolean isDisplaced(UnplannedVm vm) {
+        return vm.kind() == UnplannedVm.Kind.STOPPED && groups.isDisplaced(vm);
     }
 
     private UnplannedAction selectAction(UnplannedVm vm) {
-        HostAction.Kind hostAction = hostActions.get(vm.host());
-        if (hostAction != null && (hostAction.powersOff() || hostAction == HostAction.Kind.MAINTENANCE)) {
+        if (isEmptied(vm.host())) {
             Kind kind = switch (vm.kind()) {
                 case AGENT, FINISHED -> Kind.STOP;
                 case STOPPED, IMMOVABLE -> vm.pinned() ? Kind.STAY : Kind.RELOCATE;
             };
-            return new UnplannedAction(vm, kind, null, false);
+            return new UnplannedAction(vm, kind, null, false, false);
         }
         if (vm.kind() == UnplannedVm.Kind.STOPPED) {
-            if (groups.isDisplaced(vm) || !storage.reserveStorage(vm, vm.host(), false)) {
-                return new UnplannedAction(vm, Kind.RELOCATE, null, true);
+            if (!storage.reserveStorage(vm, vm.host(), false)) {
+                return new UnplannedAction(vm, Kind.RELOCATE, null, true, true);
+            }
+            if (isDisplaced(vm)) {
+                return new UnplannedAction(vm, Kind.RELOCATE, null, false, false);
             }
             groups.addVm(vm, vm.host());
         }
-        return new UnplannedAction(vm, Kind.STAY, null, false);
+        return new UnplannedAction(vm, Kind.STAY, null, false, false);
+    }
+
+    private UnplannedAction completeAction(UnplannedAction action, @Nullable String target) {
+        boolean lacksTarget = target == null
+                && (action.precedesMoves()
+                        || (isEmptied(action.vm().host())
+                                && Stream.concat(usedHosts.stream(), spareHosts.stream())
+                                        .noneMatch(host -> storage.hasStorage(List.of(action), host))));
+        return new UnplannedAction(action.vm(), action.kind(), target, action.precedesMoves(), lacksTarget);
     }
 
     /** The first VM of an affinity group prefers a host for all of {@code groupActions}, because the others must follow it. */

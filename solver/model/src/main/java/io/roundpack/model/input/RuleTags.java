@@ -76,6 +76,12 @@ final class RuleTags {
                     + "|\\b(not|non).(move?able|migratable)|\\bno.(vmotion|live.migration)|\\bpinned.(to|on).(?!cpu|core|numa|version)"
                     + "|safe.to.evict\\W+false|^pinned\\b|\\bplb_(pin|ignore)");
 
+    /** A sentence that ties a VM to a host, or relates its host to that of another VM. */
+    private static final Pattern HOST_PHRASE = Pattern.compile(
+            "(?i)\\b(stays?|remains?|keep|kept|must|only|always|bound|tied|locked|fixed|licen[sc]ed?|dongle)\\b[^.;]{0,30}"
+                    + "\\b(this|that|its|same|current|own|separate|different) (physical |esxi? )?(host|node|hypervisor)s?\\b"
+                    + "|\\b(same|separate|different) (host|node|hypervisor)s? (as|from|than)\\b|\\bthis (host|node) only");
+
     /** Each rule contains one of these, which are far cheaper to find than a pattern. */
     private static final List<String> KEYWORDS =
             List.of("affinity", "mov", "migrat", "evict", "disrupt", "vmotion", "pinned", "pin=", "pin:", "plb_");
@@ -83,7 +89,8 @@ final class RuleTags {
     private RuleTags() {}
 
     static boolean mentionsRule(String text) {
-        return hasKeyword(text) && RULE_PHRASE.matcher(text).find();
+        return (hasKeyword(text) && RULE_PHRASE.matcher(text).find())
+                || (text.contains(" ") && HOST_PHRASE.matcher(text).find());
     }
 
     static boolean isProhibition(String text) {

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.roundpack.model.BadInputException;
@@ -113,6 +114,10 @@ final class TableWorkloadParser {
                 errors);
         unplannedRows.checkUnusedColumns(table, fleet, closedHosts);
         unplannedRows.checkHostColumns(table);
+        EmbeddedHostSizes sizes = new EmbeddedHostSizes(columns, reading, errors);
+        sizes.checkColumns(table, currentHosts, Lists.transform(hosts.entries(), HostsFile.Entry::host));
+        sizes.checkRows(nameCells, nameHeader);
+        MergedGroups.checkColumns(allRows, headers, reading, errors);
         UnnamedColumns.checkColumns(
                 table,
                 Stream.of(

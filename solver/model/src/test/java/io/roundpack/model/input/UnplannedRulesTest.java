@@ -6,6 +6,8 @@ import static io.roundpack.model.input.SiteFixture.listActions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.model.Plan;
+import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.nio.file.Path;
@@ -105,6 +107,29 @@ class UnplannedRulesTest {
         assertThat(listActions(workload, "h1", "h2", "h2")).endsWith("s,stopped,h3,relocate,h2");
         assertThat(listActions(workload, "h3", "h2", "h3")).endsWith("s,stopped,h3,relocate,h2");
         assertThat(listActions(workload, "h1", "h1", "h1")).endsWith("s,stopped,h3,relocate,");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "h2, 1, h1, false, false",
+        "h2, 95, h1, true, false",
+        "h3, 1, '', false, false",
+        "h3, 95, '', false, true"
+    })
+    void groupsOfAStoppedVmBlockNoPlanUnlessStorageIsShort(
+            String host, int disk, String expectedTarget, boolean precedesMoves, boolean lacksTarget) {
+        Workload workload = createSite()
+                .readRows(HEADER + "anti_affinity_group/a,1," + disk + ",h3,running,g/b,1,1,h2,running,/c,1,1,"
+                        + (host.equals("h2") ? "h1" : "h2") + ",running,/s,1,10," + host + ",stopped,g");
+        Plan plan = new Plan(workload, List.of("h2", "h2", host.equals("h2") ? "h1" : "h2"));
+
+        assertThat(plan.listUnplannedActions())
+                .containsExactly(new UnplannedAction(
+                        workload.getUnplannedVms().get(0),
+                        UnplannedAction.Kind.RELOCATE,
+                        expectedTarget.isEmpty() ? null : expectedTarget,
+                        precedesMoves,
+                        lacksTarget));
     }
 
     @Test

@@ -51,6 +51,9 @@ public final class UnplannedAudit {
 
     private final ListMultimap<String, Member> antiAffinityMembers = ArrayListMultimap.create();
 
+    /** The relocated VMs that keep their storage on a host that stays on. */
+    private final Set<UnplannedVm> lateVms = new HashSet<>();
+
     private record Row(UnplannedVm vm, String action, String target) {}
 
     /** A placed VM, or a stopped one whose {@code oldHost} is its final {@code host}, because only moves displace others. */
@@ -122,6 +125,7 @@ public final class UnplannedAudit {
             List<Row> relocations =
                     rows.stream().filter(row -> row.action.equals(RELOCATE)).toList();
             relocations.forEach(audit::checkReason);
+            relocations.forEach(row -> audit.reserveOwnStorage(row.vm));
             relocations.stream().filter(row -> !row.target.isEmpty()).forEach(row -> audit.addVm(row.vm, row.target));
             relocations.stream().filter(row -> row.target.isEmpty()).forEach(row -> audit.checkNoTarget(row.vm));
             return relocations.size();
@@ -194,6 +198,15 @@ public final class UnplannedAudit {
                 quoteText(row.vm.name()));
     }
 
+    /** A VM that only its groups displace may leave after the moves, so it keeps its storage if that is left. */
+    private void reserveOwnStorage(UnplannedVm vm) {
+        if (vm.kind() == UnplannedVm.Kind.STOPPED && !emptiedHosts.contains(vm.host()) && hasStorage(vm, vm.host())) {
+            subtractDemands(vm.demands(), residuals.get(vm.host()));
+            subtractDemands(vm.demands(), spareResiduals.get(vm.host()));
+            lateVms.add(vm);
+        }
+    }
+
     private void checkNoTarget(UnplannedVm vm) {
         checkCondition(
                 vm.kind() != UnplannedVm.Kind.STOPPED
@@ -256,9 +269,9 @@ public final class UnplannedAudit {
                 && streamAntiAffinityMembers(vm).noneMatch(member -> member.host.equals(host));
     }
 
-    /** A VM that leaves a host which stays on does so before the first move. */
+    /** A VM that leaves for lack of storage does so before the first move. */
     private boolean arrivesFirst(UnplannedVm vm, String host) {
-        return !host.equals(vm.host()) && !emptiedHosts.contains(vm.host());
+        return !host.equals(vm.host()) && !emptiedHosts.contains(vm.host()) && !lateVms.contains(vm);
     }
 
     private boolean hasStorage(UnplannedVm vm, String host) {

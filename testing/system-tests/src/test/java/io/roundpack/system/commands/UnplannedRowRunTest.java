@@ -89,6 +89,20 @@ class UnplannedRowRunTest extends CommandTestBase {
     }
 
     @Test
+    void stoppedVmThatOnlyItsGroupDisplacesLeavesThePlanExecutable() throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,maintenance\nh3,on\n");
+        solveRows("""
+                name,cpu,disk,current_host,state,anti_affinity_group,pinned
+                p1,1,10,h1,running,,true
+                p3,9,10,h3,running,,true
+                a,5,10,h2,running,g,
+                s,1,60,h1,stopped,g,
+                """, "--host=cpu=10,disk=100", "--hosts=hosts.csv");
+
+        assertEditIsRejected("unplanned.csv", "s,stopped,h1,relocate,h3", "s,stopped,h1,stay,", "unplanned.csv", true);
+    }
+
+    @Test
     void standaloneCheckerRequiresTheCaveatOfAClosedHostAndSumsTheExactDemands() throws IOException {
         solveRows("""
                 name,cpu,current_host

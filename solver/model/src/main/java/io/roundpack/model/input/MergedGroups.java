@@ -1,0 +1,77 @@
+package io.roundpack.model.input;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.roundpack.model.ReadOptions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * Refuses a group column whose merged cells were saved as CSV, so that only the first member of each group has its name.
+ * A group of one VM is valid, so the names must agree: the empty cells below it are those of its replicas, and the group
+ * is named after them or is not the only such one.
+ */
+final class MergedGroups {
+    private MergedGroups() {}
+
+    /** {@code table} has all rows, also those that are not placed. */
+    static void checkColumns(Table table, ColumnHeaders headers, ReadOptions options, InputErrors errors) {
+        // Copies share the groups of their row.
+        if (options.emptyValues().contains("")
+                || headers.readOptionalColumn(table, ColumnHeaders.COUNT).isPresent()) {
+            return;
+        }
+        List<Cell> names = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
+        for (String column : List.of(ColumnHeaders.AFFINITY_GROUP, ColumnHeaders.ANTI_AFFINITY_GROUP)) {
+            headers.readOptionalColumn(table, column)
+                    .map(cells -> findMergedCells(cells, names, options))
+                    .orElse(List.of())
+                    .forEach(cell -> errors.addError(cell.createError(
+                            "may stand for the group above it, since no group has two VMs. Fill in the groups, or pass"
+                                    + " --empty-value= if these VMs have none.")));
+        }
+    }
+
+    private static List<Cell> findMergedCells(List<Cell> cells, List<Cell> names, ReadOptions options) {
+        Set<String> groups = new HashSet<>();
+        for (Cell cell : cells) {
+            for (String group : LabelReader.LIST_SPLITTER.split(cell.text())) {
+                if (!LabelChecker.isEmpty(group, options) && !groups.add(group)) {
+                    return List.of();
+                }
+            }
+        }
+        if (groups.isEmpty()) {
+            return List.of();
+        }
+        List<String> stems = names.stream()
+                .map(name -> VmNames.findStem(name.text().toLowerCase(Locale.ROOT)))
+                .toList();
+        Multiset<String> stemCounts = HashMultiset.create(stems);
+        List<Cell> mergedCells = new ArrayList<>();
+        boolean isNamedAfterStem = false;
+        for (int start = 0; start < cells.size(); start++) {
+            if (LabelChecker.isEmpty(cells.get(start).text(), options)) {
+                continue;
+            }
+            String stem = stems.get(start);
+            int end = start + 1;
+            while (end < cells.size()
+                    && cells.get(end).text().isEmpty()
+                    && stems.get(end).equals(stem)) {
+                end++;
+            }
+            // A stem that all VMs have, as in vm1 and vm2, shows no replicas.
+            if (end - start > 1 && end - start == stemCounts.count(stem) && end - start < cells.size()) {
+                mergedCells.add(cells.get(start + 1));
+                String word = RuleColumns.normalizeText(stem);
+                isNamedAfterStem |= word.length() > 1
+                        && RuleColumns.normalizeText(cells.get(start).text()).contains(word);
+            }
+        }
+        return mergedCells.size() > 1 || isNamedAfterStem ? mergedCells : List.of();
+    }
+}

@@ -1,0 +1,105 @@
+package io.roundpack.system.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Resource;
+import io.roundpack.model.Workload;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.system.harness.ExpectedFailure;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The inputs that are still misread, each with a clean file that no test of its data can tell from it. */
+class KnownInputIssueTest {
+    /** Slashes separate the rows. The clean twin has {@code cleanText} in place of {@code text}. */
+    enum Misread {
+        SINGLE_AGENT("name,cpu,current_host/web,4,h1/mail,3,h1/fw-guard,2,h2", "fw-guard", "db-backup"),
+        AGENTS_ON_FEW_HOSTS(
+                "name,cpu,current_host/web,4,h1/db,6,h2/mail,3,h3/scan-1,1,h1/scan-2,1,h2/scan-3,1,h3", "scan", "etcd"),
+        /** In the twin, the last two VMs are new. */
+        MERGED_CELLS_OF_THE_LAST_HOST("name,cpu,current_host/web,4,h1/db,2,h2/mail,3,/dns,1,"),
+        /** In the twin, the other member of the group is in another file. */
+        MERGED_GROUP_OF_UNRELATED_NAMES("name,cpu,anti_affinity_group/castor,4,db/pollux,4,/web,2,"),
+        DIVIDING_COLUMN_OF_A_SMALL_FILE(
+                "name,cpu,current_host,Farm/web,4,h1,north/shop,2,h1,north/db,6,h2,south/mail,3,h2,south",
+                "Farm",
+                "Client"),
+        TOTAL_WITH_A_CATALOG_SIZE("name,cpu/web,2/db,4/mail,2/fleet,8", "fleet", "batch"),
+        RULE_IN_UNKNOWN_WORDS(
+                "name,cpu,current_host,notes/web,4,h1,/db,2,h2,bleibt auf diesem Blech",
+                "bleibt auf diesem Blech",
+                "Datenbank der Buchhaltung"),
+        /** The export went on with "6/mail,3". In the twin, it is complete. */
+        TRUNCATED_FILE("name,cpu/web,4/db,1");
+
+        private final String rows;
+        private final String cleanRows;
+
+        Misread(String rows, String text, String cleanText) {
+            this.rows = rows;
+            cleanRows = rows.replace(text, cleanText);
+        }
+
+        Misread(String rows) {
+            this(rows, "", "");
+        }
+    }
+
+    @TempDir
+    private Path directory;
+
+    private Workload readRows(String rows, InputOptions options) throws IOException {
+        return WorkloadReader.readWorkload(
+                Files.writeString(directory.resolve("vms.csv"), rows.replace('/', '\n')), options);
+    }
+
+    private Workload readRows(String rows) throws IOException {
+        return readRows(rows, InputOptions.forHost(Map.of("cpu", "32")));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    @ExpectedFailure("the file is accepted")
+    void fileWithAnotherMeaningIsRefused(Misread misread) {
+        assertThat(catchThrowable(() -> readRows(misread.rows)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void cleanTwinIsAcceptedAsTheSameProblem(Misread misread) throws IOException {
+        Workload twin = readRows(misread.cleanRows);
+
+        assertThat(twin.getVms())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("name")
+                .isEqualTo(readRows(misread.rows).getVms());
+    }
+
+    /** The large VM is rounded down to the usable capacity, and the small one may then use the headroom beside it. */
+    @Test
+    @ExpectedFailure("the exact load during a move")
+    void scaledLoadLimitImpliesTheExactOne() throws IOException {
+        Workload workload = readRows(
+                "name,disk/large,899999999.1/small,99999999.999999999999999",
+                InputOptions.forHost(Map.of("disk", "999999999")).withHeadroom(Map.of("disk", "10%")));
+        Resource disk = workload.getResources().get(0);
+        boolean fitsScaled = Workload.sumDemands(workload.getVms(), 0).compareTo(disk.computeLoadLimit()) <= 0;
+        BigDecimal exactLoad =
+                workload.getVms().stream().map(vm -> vm.exactDemands().get(0)).reduce(BigDecimal.ZERO, BigDecimal::add);
+
+        assertThat(!fitsScaled || exactLoad.compareTo(disk.computeLimitQuantity()) <= 0)
+                .as("the exact load during a move")
+                .isTrue();
+    }
+}
