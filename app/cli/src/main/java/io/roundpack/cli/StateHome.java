@@ -29,9 +29,7 @@ public final class StateHome {
     }
 
     public static void createMissingCredentials() throws IOException {
-        if (!Credentials.hasFiles(getCredentialsDirectory())) {
-            Credentials.generateFiles(getCredentialsDirectory());
-        }
+        Credentials.generateMissingFiles(getCredentialsDirectory());
     }
 
     /** Returns the directory of the cluster that {@code cluster start} runs. */

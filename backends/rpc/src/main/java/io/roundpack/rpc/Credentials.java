@@ -3,8 +3,11 @@ package io.roundpack.rpc;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -32,16 +35,33 @@ public final class Credentials {
 
     /** Writes new owner-only credentials to {@code directory}. Existing ones are never overwritten. */
     public static Credentials generateFiles(Path directory) throws IOException {
-        Path tokenFile = directory.resolve(TOKEN_FILE_NAME);
-        if (Files.exists(tokenFile)) {
+        if (!generateMissingFiles(directory)) {
             throw new IOException("The directory " + directory + " already holds credentials.");
+        }
+        return readFiles(directory);
+    }
+
+    /** Writes new credentials unless {@code directory} has some, and returns whether it did. Of concurrent calls, one writes. */
+    public static synchronized boolean generateMissingFiles(Path directory) throws IOException {
+        if (hasFiles(directory)) {
+            return false;
         }
         AtomicFiles.createDirectories(directory);
         checkDirectory(directory);
-        CertificateGenerator.writeIdentity(resolveIdentity(directory));
-        // The token is written last: it marks the directory as complete.
-        AtomicFiles.writeFile(tokenFile, ByteString.copyFromUtf8(generateToken() + "\n"));
-        return readFiles(directory);
+        Path lockFile = directory.resolve(".lock");
+        try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock unused = channel.lock()) {
+            boolean isMissing = !hasFiles(directory);
+            if (isMissing) {
+                CertificateGenerator.writeIdentity(resolveIdentity(directory));
+                // The token is written last: it marks the directory as complete.
+                AtomicFiles.writeFile(
+                        directory.resolve(TOKEN_FILE_NAME), ByteString.copyFromUtf8(generateToken() + "\n"));
+            }
+            // Once the token exists, no process needs the lock.
+            Files.deleteIfExists(lockFile);
+            return isMissing;
+        }
     }
 
     /** Reads what {@link #generateFiles} wrote. Refuses secrets that other users can access, and a certificate that they can replace. */

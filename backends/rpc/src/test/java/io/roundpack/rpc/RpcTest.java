@@ -27,7 +27,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +133,27 @@ class RpcTest {
 
         Files.setPosixFilePermissions(tokenFile, PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> Credentials.readFiles(directory)).hasMessageContaining("chmod 600");
+    }
+
+    @Test
+    void onlyOneOfSeveralConcurrentGenerationsSucceeds() throws Exception {
+        ExecutorService executor = Executors.newCachedThreadPool();
+        Callable<Optional<String>> generation = () -> {
+            try {
+                return Optional.of(Credentials.generateFiles(directory).getToken());
+            } catch (IOException e) {
+                assertThat(e).hasMessageContaining("already holds");
+                return Optional.empty();
+            }
+        };
+        List<String> tokens = new ArrayList<>();
+
+        for (Future<Optional<String>> future : executor.invokeAll(Collections.nCopies(8, generation))) {
+            future.get().ifPresent(tokens::add);
+        }
+        executor.shutdown();
+
+        assertThat(tokens).containsExactly(Credentials.readFiles(directory).getToken());
     }
 
     @Test
