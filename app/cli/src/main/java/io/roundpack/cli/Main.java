@@ -31,6 +31,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -84,11 +85,22 @@ public final class Main {
 
     private static int executeCommand(CommandLine commandLine, String[] arguments) {
         try {
-            return commandLine.execute(arguments);
+            int exitStatus = commandLine.execute(arguments);
+            return exitStatus == ExitCode.OK && System.out.checkError() && isQuery(commandLine.getParseResult())
+                    ? reportFailure(new IOException("Cannot write to the standard output."), commandLine.getErr())
+                    : exitStatus;
         } catch (OutOfMemoryError e) {
             // picocli passes no Error to its exception handler.
             return reportFailure(e, commandLine.getErr());
         }
+    }
+
+    /** Returns whether the caller depends on the command's standard output. The other commands deliver files or a verdict. */
+    private static boolean isQuery(ParseResult parsed) {
+        return parsed.hasSubcommand()
+                ? isQuery(parsed.subcommand())
+                : List.of("status", "list").contains(parsed.commandSpec().name())
+                        || parsed.hasMatchedOption("--detach");
     }
 
     /** Returns a parser for {@code arguments}. It has only the subcommand that they name: each costs start-up time. */
