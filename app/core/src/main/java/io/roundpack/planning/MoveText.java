@@ -1,5 +1,6 @@
 package io.roundpack.planning;
 
+import io.roundpack.migration.MovePolicy;
 import io.roundpack.migration.MoveSummary;
 import io.roundpack.model.Plan;
 import io.roundpack.model.files.PlanCsv;
@@ -34,12 +35,23 @@ public final class MoveText {
                         Integer.toString(row.moveCount()),
                         Integer.toString(row.lowerBound()),
                         Integer.toString(row.temporaryHostCount()),
-                        row.delivered() ? "this plan" : "--max-moves " + row.moveCount()));
+                        row.delivered()
+                                ? "this plan"
+                                : describeOption(row, moves.limits().policy())));
             }
             lines.add("");
             lines.addAll(PlanSummary.alignColumns(rows));
         }
         return lines;
+    }
+
+    /** A price of moves would prefer a row with fewer moves, which is within the same limit. */
+    static String describeOption(MoveSummary.TradeOff row, MovePolicy policy) {
+        String option = "--max-moves " + row.moveCount();
+        if (policy.fewestMoves()) {
+            return option + " instead of --fewest-moves";
+        }
+        return policy.powerOffPrice().isPresent() ? option + " instead of --power-off-price" : option;
     }
 
     /** Returns the memory that the moves of {@code plans} copy, if that is one of their resources. */

@@ -171,7 +171,7 @@ final class RunPresenter {
                 "The plan cannot be executed: a stopped VM must leave its host, and no other has storage for it and suits its pin and groups. It has no to_host in "
                         + PlanCsv.UNPLANNED_FILE_NAME + ".";
             case RELOCATION_REQUIRED ->
-                "The plan uses the storage of a stopped VM, or violates its groups. Execute it only after the relocations in "
+                "The plan uses the storage of a stopped VM. Execute it only after the relocations in "
                         + PlanCsv.UNPLANNED_FILE_NAME + ".";
             case CLUSTERS_REFUSED -> "Some clusters have no plan. The plans of the others may be executed.";
             case FAILED, MAX_MOVES_EXCEEDED, MAX_GAP_EXCEEDED, MAX_HOSTS_INSUFFICIENT, MAX_HOSTS_UNKNOWN, EXECUTABLE ->
