@@ -1,6 +1,7 @@
 package io.roundpack.engine;
 
 import com.google.common.base.Ticker;
+import com.google.common.primitives.Longs;
 import io.roundpack.records.ledger.RoundTimings;
 import io.roundpack.search.WorkBudget;
 import java.time.Duration;
@@ -29,6 +30,9 @@ final class RoundClock {
 
     private static final long MIN_RESERVE_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MIN_SEARCH_NANOS = Duration.ofMillis(50).toNanos();
+
+    /** A longer launch or commit may be a stall or a full queue, which must not end a run with much time left. */
+    private static final long MAX_ORDINARY_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final Ticker ticker;
     private final long startNanos;
@@ -91,7 +95,10 @@ final class RoundClock {
 
     /** Returns the time left for tasks, or zero if it is too short for another round. */
     long getSearchNanos() {
-        long searchNanos = getRemainingNanos() - launchNanos;
+        long remainingNanos = getRemainingNanos();
+        // The job's time limit protects the deadline if the launch is as slow again.
+        long maxLaunchNanos = Longs.max(configuredLaunchNanos, MAX_ORDINARY_DELAY_NANOS, remainingNanos / 2);
+        long searchNanos = remainingNanos - Math.min(launchNanos, maxLaunchNanos);
         return searchNanos < MIN_SEARCH_NANOS ? 0 : searchNanos;
     }
 
@@ -135,7 +142,9 @@ final class RoundClock {
     void recordRound(RoundTimings timings, int completeTaskCount, boolean timedOut) {
         // One slow launch, such as the one that waited for the workers to start, predicts nothing.
         launchNanos = Math.max(configuredLaunchNanos, Math.min(last.getLaunchNanos(), timings.getLaunchNanos()));
-        finishNanos = Math.max(finishNanos * 7 / 8, timings.getMergeNanos() + timings.getCommitNanos());
+        long maxFinishNanos = Math.max(MAX_ORDINARY_DELAY_NANOS, 2 * (last.getMergeNanos() + last.getCommitNanos()));
+        finishNanos = Math.max(
+                finishNanos * 7 / 8, Math.min(maxFinishNanos, timings.getMergeNanos() + timings.getCommitNanos()));
         if (completeTaskCount > 0) {
             // The previous estimate counts as 10 ms of work per task, which damps the fixed costs of tiny tasks.
             double priorUnits = completeTaskCount * (WorkBudget.UNITS_PER_SECOND / 100.0);
