@@ -9,9 +9,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** An array element as squeue reports it. */
-record ElementStatus(String state, String reason, String partitions, int restartCount) {
+record ElementStatus(String state, String reason, String partitions, int restartCount, String nodes) {
     /** Slurm forgets a finished job after MinJobAge. */
-    static final ElementStatus UNLISTED = new ElementStatus("UNLISTED", "finished or requeued", "", 0);
+    static final ElementStatus UNLISTED = new ElementStatus("UNLISTED", "finished or requeued", "", 0, "");
 
     /** The final, held and suspended states in squeue's manual. A state that a later Slurm adds counts as active. */
     private static final Set<String> INACTIVE_STATES = Set.of(

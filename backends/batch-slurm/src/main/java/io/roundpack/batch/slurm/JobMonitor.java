@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -249,7 +250,8 @@ final class JobMonitor {
             client.submitArray(
                     directory,
                     countMissingElements(),
-                    tracker.listFaultyNodes(),
+                    Stream.concat(tracker.listFaultyNodes().stream(), unusedArrays.listFailedNodes().stream())
+                            .toList(),
                     Comparators.min(elementTime, getRemainingTime()),
                     getRemainingTime());
         } catch (IOException e) {

@@ -24,7 +24,7 @@ final class SlurmClient {
 
     private static final Pattern ARRAY_LIMIT = Pattern.compile("(?:MaxArraySize\\s*=\\s*|max_array_tasks=)(\\d+)");
     private static final Pattern ELEMENT_LINE =
-            Pattern.compile("(\\d+)\\|(\\d+)\\|(\\d+)\\|(\\w+)\\|([^|]*)\\|(.*)\\|");
+            Pattern.compile("(\\d+)\\|(\\d+)\\|(\\d+)\\|(\\w+)\\|([^|]*)\\|([^|]*)\\|(.*)\\|");
 
     /**
      * These variables would hide our jobs from squeue or scancel, or make a command block. Slurm sets the restart count
@@ -85,6 +85,7 @@ final class SlurmClient {
         return maxArraySize;
     }
 
+    /** Ignores {@code excludedNodes} if Slurm rejects the array, as it does if no other node suits it. */
     void submitArray(
             JobDirectory job,
             int elementCount,
@@ -97,7 +98,10 @@ final class SlurmClient {
                     createSbatchCommand(job, elementCount, excludedNodes, elementTime, requestsTimeLimit),
                     remainingTime);
         } catch (IOException e) {
-            if (!requestsTimeLimit || !String.valueOf(e.getMessage()).contains(TIME_LIMIT_REJECTION)) {
+            if (!excludedNodes.isEmpty() && !(e instanceof ControllerUnreachableException)) {
+                submitArray(job, elementCount, List.of(), elementTime, remainingTime);
+                return;
+            } else if (!requestsTimeLimit || !String.valueOf(e.getMessage()).contains(TIME_LIMIT_REJECTION)) {
                 throw e;
             }
             runCommand(createSbatchCommand(job, elementCount, excludedNodes, elementTime, false), remainingTime);
@@ -158,14 +162,17 @@ final class SlurmClient {
                 "--noheader",
                 "--states=all",
                 "--name=" + job.getJobName(),
-                "--Format=ArrayJobID:|,ArrayTaskID:|,RestartCnt:|,State:|,Partition:|,Reason:|");
+                "--Format=ArrayJobID:|,ArrayTaskID:|,RestartCnt:|,State:|,Partition:|,NodeList:|,Reason:|");
         Map<ElementId, ElementStatus> elements = new LinkedHashMap<>();
         ELEMENT_LINE
                 .matcher(runOnClusters(config.findClusters(), command, remainingTime))
                 .results()
                 .forEach(line -> {
                     ElementId id = new ElementId(line.group(1) + "_" + line.group(2), Integer.parseInt(line.group(3)));
-                    elements.put(id, new ElementStatus(line.group(4), line.group(6), line.group(5), id.restartCount()));
+                    elements.put(
+                            id,
+                            new ElementStatus(
+                                    line.group(4), line.group(7), line.group(5), id.restartCount(), line.group(6)));
                 });
         return elements;
     }

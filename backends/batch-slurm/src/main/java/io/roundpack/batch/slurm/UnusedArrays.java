@@ -1,6 +1,7 @@
 package io.roundpack.batch.slurm;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -40,6 +41,17 @@ final class UnusedArrays {
     /** Returns whether elements cannot start. The caller must wait until none is active. */
     boolean hasFailed() {
         return submittedCount - interruptedArrayIds.size() >= MAX_COUNT;
+    }
+
+    /** Returns the nodes on which an element of these arrays has failed. */
+    List<String> listFailedNodes() {
+        return elements.entrySet().stream()
+                .filter(element -> !earlierArrayIds.contains(element.getKey().getArrayId()))
+                .map(Map.Entry::getValue)
+                .filter(status -> status.hasFailed() && !status.nodes().isEmpty())
+                .map(ElementStatus::nodes)
+                .distinct()
+                .toList();
     }
 
     private Set<String> findArrayIds(Predicate<ElementStatus> condition) {

@@ -18,9 +18,9 @@ class ElementStatusTest {
                 "QOSMaxMemoryPerJob"
             })
     void permanentReasonMeansThatTheElementNeverStarts(String reason) {
-        assertThat(new ElementStatus("PENDING", reason, "batch", 0).canNeverStart())
+        assertThat(new ElementStatus("PENDING", reason, "batch", 0, "").canNeverStart())
                 .isTrue();
-        assertThat(new ElementStatus("PENDING", reason, "batch,short", 0).canNeverStart())
+        assertThat(new ElementStatus("PENDING", reason, "batch,short", 0, "").canNeverStart())
                 .isFalse();
     }
 
@@ -35,7 +35,7 @@ class ElementStatusTest {
                 "Resources"
             })
     void temporaryReasonLetsTheElementWait(String reason) {
-        assertThat(new ElementStatus("PENDING", reason, "batch", 0).canNeverStart())
+        assertThat(new ElementStatus("PENDING", reason, "batch", 0, "").canNeverStart())
                 .isFalse();
     }
 }

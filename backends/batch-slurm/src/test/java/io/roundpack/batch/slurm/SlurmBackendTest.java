@@ -358,6 +358,20 @@ class SlurmBackendTest {
         assertThat(files).allSatisfy(file -> assertThat(file).hasContent("content"));
     }
 
+    /** The cluster has one node, so Slurm rejects each such array, and the next call omits the option. */
+    @Test
+    void arrayAvoidsTheNodesOnWhichElementsCouldNotStart() throws Exception {
+        Path log = clusterDirectory.resolve("slurmctld.log");
+        int logLength = Files.readString(log).length();
+
+        try (SlurmBackend backend = createBackend(List.of("/absent/java"))) {
+            assertThatIOException().isThrownBy(() -> backend.runJob(createJob(1, LONG_LIMIT, "echo:a")));
+        }
+
+        assertThat(Files.readString(log).substring(logLength))
+                .contains("Requested node configuration is not available");
+    }
+
     private String submitPendingJob(String name) throws Exception {
         return cluster.runCommand("sbatch", "--parsable", "--hold", "--job-name=" + name, "--wrap=true");
     }
