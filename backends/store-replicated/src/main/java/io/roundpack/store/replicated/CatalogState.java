@@ -106,9 +106,9 @@ final class CatalogState {
         }
     }
 
-    /** Release 0.1.0 recorded no time of closing. A run closes by its deadline at the latest. */
+    /** Release 0.1.0 recorded no time of closing. Such a run has no age until the log has a later reading of the clock. */
     static long getClosedMillis(RunHeader run) {
-        return run.getClosedMillis() == 0 ? run.getDeadlineMillis() : run.getClosedMillis();
+        return run.getClosedMillis() == 0 ? Long.MAX_VALUE : run.getClosedMillis();
     }
 
     /** Returns the ids of the runs that {@code entry} would create. */
@@ -275,7 +275,7 @@ final class CatalogState {
                 Run run = updateRun(getRun(command.getRunNumber()), command);
                 putRun(run);
                 if (command.getCloseRun().getNowMillis() != 0) {
-                    observeClock(command.getCloseRun().getNowMillis());
+                    observeCommandClock(command.getCloseRun().getNowMillis());
                 }
                 return run.header();
             }
@@ -290,22 +290,29 @@ final class CatalogState {
         ClockRecord record = command.getClockRecord();
         clockHistory = new ClockHistory(command.getClockSkewMillis(), record, clockHistory.lastMillis());
         if (command.hasClockRecord()) {
-            observeClock(record.getClockMillis());
+            observeCommandClock(record.getClockMillis());
         }
         if (record.getUnconfirmedOutageMillis() > 0) {
-            for (Run run : listRuns()) {
-                if (run.header().hasCloseReason()) {
-                    long closedMillis = Math.min(
-                            record.getClockMillis(),
-                            getClosedMillis(run.header()) + record.getUnconfirmedOutageMillis());
-                    putRun(new Run(
-                            run.header().toBuilder()
-                                    .setClosedMillis(closedMillis)
-                                    .build(),
-                            run.rounds()));
-                }
+            for (RunHeader run : List.copyOf(closedRuns)) {
+                setClosedMillis(
+                        run,
+                        Math.min(record.getClockMillis(), run.getClosedMillis() + record.getUnconfirmedOutageMillis()));
             }
         }
+    }
+
+    /** Takes a reading in a command, which follows every closing so far. */
+    private void observeCommandClock(long millis) {
+        observeClock(millis);
+        while (millis != 0 && !closedRuns.isEmpty() && closedRuns.last().getClosedMillis() == 0) {
+            setClosedMillis(closedRuns.last(), millis);
+        }
+    }
+
+    private void setClosedMillis(RunHeader header, long closedMillis) {
+        putRun(new Run(
+                header.toBuilder().setClosedMillis(closedMillis).build(),
+                findRun(header.getRunNumber()).orElseThrow().rounds()));
     }
 
     /** Keeps the last reading and not the highest, since the clock of an earlier release could go back. */
@@ -324,7 +331,7 @@ final class CatalogState {
                     Reason.STALE_EPOCH, "Run number " + header.getRunNumber() + " has expired");
         }
         putRun(new Run(header, ImmutableList.of()));
-        observeClock(header.getCreatedMillis());
+        observeCommandClock(header.getCreatedMillis());
         return header;
     }
 

@@ -69,12 +69,11 @@ final class ClusterIdentity {
         }
     }
 
-    /** The ids decide if both masters have one. */
+    /** Equal ids prove nothing, since a copy of a cluster keeps its id. */
     private DirectoryOrigin resolveOrigin(String otherClusterId, DirectoryOrigin defaultOrigin) {
         String ownClusterId = clusterId;
-        if (ownClusterId.isEmpty() || otherClusterId.isEmpty()) {
-            return defaultOrigin;
-        }
-        return ownClusterId.equals(otherClusterId) ? DirectoryOrigin.ORIGIN_VERIFIED : DirectoryOrigin.ORIGIN_FOREIGN;
+        return ownClusterId.isEmpty() || otherClusterId.isEmpty() || ownClusterId.equals(otherClusterId)
+                ? defaultOrigin
+                : DirectoryOrigin.ORIGIN_FOREIGN;
     }
 }

@@ -1,5 +1,7 @@
 package io.roundpack.store.replicated;
 
+import io.roundpack.store.replicated.LogHistories.Conflict;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.DirectoryOrigin;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Verifies that a starting master's data directory belongs to the same cluster as that of another master, and so to the
- * majority. The evidence is the cluster id. If one of the two has none, as after an upgrade, it is a run that both know.
+ * majority. The evidence is the cluster id and the log. If one of the two has none, as after an upgrade, it is a run that both know.
  * One thread calls {@link #verifyOrigin}. See journal/bug-directory-of-another-cluster.md.
  */
 final class OriginVerifier {
@@ -29,6 +31,8 @@ final class OriginVerifier {
         OTHER_CLUSTER,
         /** The peer has no id. It may be a copy of this cluster so old that none of its runs is remembered. */
         NO_COMMON_RUN,
+        /** The peer has this id, and an entry that this log contradicts. That entry need not be committed. */
+        OTHER_HISTORY,
         /** The peer's log is empty. */
         EMPTY_PEER,
         /** The peer has packs, and this master has none to compare. */
@@ -43,6 +47,9 @@ final class OriginVerifier {
     private final List<Peer> peers;
     /** Whether the origin stays verified until this process ends. */
     private boolean settled;
+
+    /** Whether the log is that of a copy of the cluster. Later terms of the others would hide that. */
+    private boolean diverged;
 
     private volatile String problem = "";
 
@@ -76,7 +83,7 @@ final class OriginVerifier {
         settled |= node.getGuard().findTermBound().isPresent();
         if (settled) {
             setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
-        } else {
+        } else if (!diverged) {
             compareWithPeers(node);
         }
         Set<String> peerIds = listVerifiedPeerIds();
@@ -122,6 +129,8 @@ final class OriginVerifier {
                     DirectoryOrigin.ORIGIN_FOREIGN,
                     "The data directory " + options.dataDirectory() + " belongs to another cluster than those of the"
                             + " other two masters. Start this master with its own directory, or with an empty one");
+        } else if (evidence.contains(Evidence.OTHER_HISTORY)) {
+            resolveHistoryConflict(node, evidence);
         } else if (conflictCount > 0) {
             setOrigin(
                     DirectoryOrigin.ORIGIN_UNVERIFIED,
@@ -154,7 +163,9 @@ final class OriginVerifier {
         }
         String clusterId = identity.getClusterId();
         if (!clusterId.isEmpty() && !reply.getClusterId().isEmpty()) {
-            return clusterId.equals(reply.getClusterId()) ? Evidence.SAME_CLUSTER : Evidence.OTHER_CLUSTER;
+            return clusterId.equals(reply.getClusterId())
+                    ? compareHistories(peer, reply, node)
+                    : Evidence.OTHER_CLUSTER;
         }
         if (isEmpty(ownLog)) {
             return Evidence.NONE;
@@ -170,7 +181,8 @@ final class OriginVerifier {
             return Evidence.EMPTY_PEER;
         }
         // The packs of a deleted run are gone, but its id is remembered.
-        if (!earlierRelease && !Collections.disjoint(node.listKnownRunIds(), peer.listKnownRunIds())) {
+        if (!earlierRelease
+                && !Collections.disjoint(Set.copyOf(node.readHistory().getRunIdsList()), peer.listKnownRunIds())) {
             return Evidence.SAME_CLUSTER;
         }
         if (store.holdsPacks()) {
@@ -180,6 +192,42 @@ final class OriginVerifier {
         return (earlierRelease ? clusterId.isEmpty() : !reply.getHoldsPacks())
                 ? Evidence.SAME_CLUSTER
                 : Evidence.NO_OWN_PACKS;
+    }
+
+    private static Evidence compareHistories(Peer peer, ProbeReply reply, RaftNode node) throws IOException {
+        if (reply.getLoadingLog()) {
+            return Evidence.NONE;
+        }
+        return reply.hasLog() && LogHistories.findConflict(node.readHistory(), peer.readHistory()) != Conflict.NONE
+                ? Evidence.OTHER_HISTORY
+                : Evidence.SAME_CLUSTER;
+    }
+
+    /** One master's entries may be uncommitted, so only those that both others hold count against this log. */
+    private void resolveHistoryConflict(RaftNode node, List<Evidence> evidence) throws IOException {
+        if (evidence.contains(Evidence.NONE) && options.startMode() != StartMode.TRUST_DISK) {
+            setOrigin(
+                    DirectoryOrigin.ORIGIN_UNVERIFIED,
+                    "The logs of this master and of " + peers.get(evidence.indexOf(Evidence.OTHER_HISTORY))
+                            + " differ, so the third master has to answer");
+            return;
+        }
+        Conflict conflict = Collections.frequency(evidence, Evidence.OTHER_HISTORY) < peers.size()
+                ? Conflict.NONE
+                : LogHistories.findConflict(
+                        node.readHistory(),
+                        LogHistories.intersectHistories(
+                                peers.get(0).readHistory(), peers.get(1).readHistory()));
+        settled = conflict == Conflict.NONE;
+        diverged = !settled;
+        String description = "The log in " + options.dataDirectory() + " lacks entries that the other two masters hold,"
+                + " as that of a cluster started from a backup does. Start this master with its own directory, or move"
+                + " this one away";
+        switch (conflict) {
+            case NONE -> setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
+            case LIKELY -> setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, description);
+            case CERTAIN -> setOrigin(DirectoryOrigin.ORIGIN_FOREIGN, description);
+        }
     }
 
     /** A run's first pack holds its random id, and is stored under a number that the cluster has assigned. */

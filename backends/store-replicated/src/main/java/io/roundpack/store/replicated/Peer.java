@@ -23,6 +23,7 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
 import io.roundpack.store.replicated.proto.ListKnownRunsRequest;
+import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
@@ -30,6 +31,7 @@ import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.ProbeRequest;
 import io.roundpack.store.replicated.proto.PutPackReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
+import io.roundpack.store.replicated.proto.ReadHistoryRequest;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -279,6 +281,11 @@ final class Peer implements AutoCloseable {
         return Waiting.awaitResult(
                         trackTransfer(createPackStub().listKnownRuns(ListKnownRunsRequest.getDefaultInstance())))
                 .getRunIdsList();
+    }
+
+    LogHistory readHistory() throws IOException {
+        return Waiting.awaitResult(
+                trackTransfer(createPackStub().readHistory(ReadHistoryRequest.getDefaultInstance())));
     }
 
     @Override

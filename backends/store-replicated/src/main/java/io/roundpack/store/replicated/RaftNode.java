@@ -6,22 +6,23 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.DirectoryOrigin;
+import io.roundpack.store.replicated.proto.EntryId;
+import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -36,6 +37,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -230,17 +232,31 @@ final class RaftNode implements Closeable {
         }
     }
 
-    /** Returns the ids of the runs, deleted or not, that the snapshot or the log names. They need not be committed. */
-    Set<String> listKnownRunIds() throws IOException {
-        Set<String> runIds = new HashSet<>();
+    LogHistory readHistory() throws IOException {
+        TermIndex lastEntry = getLastEntry();
+        LogHistory.Builder history =
+                LogHistory.newBuilder().setLastEntryTerm(lastEntry.getTerm()).setLastEntryIndex(lastEntry.getIndex());
         RaftLog log = division.getRaftLog();
-        for (long index = getLastApplied().getIndex() + 1; index < log.getNextIndex(); index++) {
-            LogEntryProto entry = Objects.requireNonNullElse(log.get(index), LogEntryProto.getDefaultInstance());
-            runIds.addAll(CatalogState.listCreatedRunIds(Command.parseFrom(
-                    entry.getStateMachineLogEntry().getLogData().toByteArray())));
+        long startIndex = log.getStartIndex();
+        for (long index = startIndex; startIndex >= 0 && index <= lastEntry.getIndex(); index++) {
+            LogEntryProto entry = log.get(index);
+            // A snapshot may have replaced it meanwhile.
+            if (entry != null) {
+                StateMachineLogEntryProto content = entry.getStateMachineLogEntry();
+                history.putEntryByIndex(
+                        index,
+                        EntryId.newBuilder()
+                                .setTerm(entry.getTerm())
+                                .setWriterId(ByteString.copyFrom(
+                                        content.getClientId().toByteArray()))
+                                .build());
+                history.addAllRunIds(CatalogState.listCreatedRunIds(
+                        Command.parseFrom(content.getLogData().toByteArray())));
+            }
         }
-        runIds.addAll(getState().listKnownRunIds());
-        return runIds;
+        return history.addAllRunIds(getState().listKnownRunIds())
+                .setTerm(getCurrentTerm())
+                .build();
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

@@ -9,12 +9,14 @@ import io.roundpack.store.PackId;
 import io.roundpack.store.replicated.proto.FetchPackRequest;
 import io.roundpack.store.replicated.proto.ListKnownRunsReply;
 import io.roundpack.store.replicated.proto.ListKnownRunsRequest;
+import io.roundpack.store.replicated.proto.LogHistory;
 import io.roundpack.store.replicated.proto.PackBatch;
 import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.ProbeRequest;
 import io.roundpack.store.replicated.proto.PutPackReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
+import io.roundpack.store.replicated.proto.ReadHistoryRequest;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,7 +73,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
                     .setHoldsPacks(store.holdsPacks())
                     .setDiskProblem(directory.findSpaceProblem().orElse(""));
             peers.stream().filter(Peer::isAbsent).map(Peer::getMasterIndex).forEach(reply::addAbsentIndexes);
-            supervisor.findNode().ifPresent(node -> reply.setLog(node.describeLog()));
+            supervisor
+                    .findNode()
+                    .ifPresentOrElse(
+                            node -> reply.setLog(node.describeLog()),
+                            () -> reply.setLoadingLog(supervisor.isLoading()));
             clock.describeClocks(reply);
             return reply.build();
         });
@@ -149,8 +155,13 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
         sendReply(
                 observer,
                 () -> ListKnownRunsReply.newBuilder()
-                        .addAllRunIds(getNode().listKnownRunIds())
+                        .addAllRunIds(getNode().readHistory().getRunIdsList())
                         .build());
+    }
+
+    @Override
+    public void readHistory(ReadHistoryRequest request, StreamObserver<LogHistory> observer) {
+        sendReply(observer, () -> getNode().readHistory());
     }
 
     private RaftNode getNode() throws IOException {

@@ -44,6 +44,48 @@ class ClusterIdentityTest extends ReplicaFixture {
         waitForPacks(2);
     }
 
+    /** With one start the copy has a term that the original then uses too, and with more it has the newest log. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void directoryOfAClusterThatWasStartedFromABackupIsRejected(int startCount) throws IOException {
+        cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+        startMasters();
+        waitForOneId();
+        cluster.stopAll();
+        for (int index = 0; index < 3; index++) {
+            copyDirectory(cluster.getDirectory(index), root.resolve("original-" + index));
+        }
+        for (int count = 0; count < startCount; count++) {
+            cluster.startAll(StartMode.JOIN);
+            cluster.getCatalog(cluster.waitForRecovery())
+                    .createRun("trial " + count, ByteString.EMPTY, List.of(), TIME_LIMIT);
+            waitForEqualLogs();
+            cluster.stopAll();
+        }
+        replaceClusterExceptBackup();
+        for (int index = 0; index < 3; index++) {
+            copyDirectory(root.resolve("original-" + index), cluster.getDirectory(index));
+        }
+        cluster.startAll(StartMode.JOIN);
+        cluster.getCatalog(cluster.waitForRecovery()).createRun("kept", ByteString.EMPTY, List.of(), TIME_LIMIT);
+        waitForEqualLogs();
+        cluster.stopAll();
+        deleteDirectory(cluster.getDirectory(2));
+        copyDirectory(root.resolve("backup"), cluster.getDirectory(2));
+
+        cluster.startAll(StartMode.JOIN);
+
+        // A copy whose terms all precede the original's last one is only an old disk.
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(2).problem().matches("|.*started from a backup.*"));
+        int leader = cluster.waitForLeader();
+        assertThat(cluster.getCatalog(leader).listOpenRuns())
+                .extracting(RunInfo::runId)
+                .containsExactly(RUN_ID, "kept");
+        if (cluster.getStatus(2).role() != ReplicaStatus.Role.RECOVERING) {
+            waitForEqualLogs();
+        }
+    }
+
     @Test
     void directoryWithoutAnIdDoesNotJoinARunningCluster() throws IOException {
         startCluster(3);
@@ -82,9 +124,10 @@ class ClusterIdentityTest extends ReplicaFixture {
         assertThat(listReadableRuns()).hasSize(2);
     }
 
-    /** Master 1 is restored from a copy, and master 2 has been absent since before the upgrade. */
-    @Test
-    void twoOldDirectoriesDoNotOutvoteTheCurrentOneAfterTheirRunsAreDeleted() throws IOException {
+    /** Master 1 is restored from a copy or is empty, and master 2 has been absent since before the upgrade. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoOldDirectoriesDoNotOutvoteTheCurrentOneAfterTheirRunsAreDeleted(boolean isEmpty) throws IOException {
         cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
         for (int index = 0; index < 3; index++) {
             installReleasedDirectory("0.3.0", index);
@@ -104,8 +147,13 @@ class ClusterIdentityTest extends ReplicaFixture {
         cluster.stopAll();
         installReleasedDirectory("0.3.0", 1);
         installReleasedDirectory("0.3.0", 2);
+        if (isEmpty) {
+            deleteDirectory(cluster.getDirectory(1));
+        }
 
-        cluster.startAll(StartMode.JOIN);
+        cluster.startMaster(2, StartMode.JOIN);
+        cluster.startMaster(0, StartMode.JOIN);
+        cluster.startMaster(1, StartMode.JOIN);
 
         assertNoCommitIsLost();
         cluster.waitForRecovery();
@@ -198,6 +246,11 @@ class ClusterIdentityTest extends ReplicaFixture {
         ReplicaCluster.waitUntil(() -> cluster.getStatus(index).problem().contains(FOREIGN_PROBLEM));
         cluster.waitForExclusion(index);
         assertThat(cluster.getStatus(index).role()).isEqualTo(ReplicaStatus.Role.RECOVERING);
+    }
+
+    private void waitForEqualLogs() {
+        ReplicaCluster.waitUntilFilesMatch(() ->
+                readLogEntries(0).equals(readLogEntries(1)) && readLogEntries(0).equals(readLogEntries(2)));
     }
 
     private void waitForOneId() {

@@ -1,0 +1,60 @@
+package io.roundpack.store.replicated;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.roundpack.store.replicated.proto.EntryId;
+import io.roundpack.store.replicated.proto.LogHistory;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Compares the logs of masters with one cluster id, which a cluster that is started from a backup keeps. See
+ * journal/bug-directory-of-a-restored-copy.md.
+ */
+final class LogHistories {
+    /** What it says about a log if both other masters hold the history that it is compared with. */
+    enum Conflict {
+        NONE,
+        /** Within one cluster, this takes an old disk and a second rare event. */
+        LIKELY,
+        /** No log of their cluster can look like this. */
+        CERTAIN
+    }
+
+    private LogHistories() {}
+
+    /** Returns the entries and runs that both logs hold, with the higher of the two masters' terms. */
+    static LogHistory intersectHistories(LogHistory first, LogHistory second) {
+        return LogHistory.newBuilder()
+                .setTerm(Math.max(first.getTerm(), second.getTerm()))
+                .putAllEntryByIndex(Maps.difference(first.getEntryByIndexMap(), second.getEntryByIndexMap())
+                        .entriesInCommon())
+                .addAllRunIds(Sets.intersection(getRunIds(first), getRunIds(second)))
+                .build();
+    }
+
+    static Conflict findConflict(LogHistory log, LogHistory other) {
+        boolean lacksEntry = !getRunIds(log).containsAll(other.getRunIdsList());
+        for (Map.Entry<Long, EntryId> entry : other.getEntryByIndexMap().entrySet()) {
+            EntryId expected = entry.getValue();
+            EntryId actual = log.getEntryByIndexMap().get(entry.getKey());
+            if (actual != null && actual.getTerm() == expected.getTerm()) {
+                // A term has one leader, which writes each index once.
+                if (!actual.equals(expected)) {
+                    return Conflict.CERTAIN;
+                }
+            } else if (actual != null || entry.getKey() > log.getLastEntryIndex()) {
+                // An entry that a majority holds in its own term is in the log of every later leader.
+                if (expected.getTerm() == other.getTerm() && log.getLastEntryTerm() > expected.getTerm()) {
+                    return Conflict.CERTAIN;
+                }
+                lacksEntry = true;
+            }
+        }
+        return lacksEntry && log.getLastEntryTerm() > other.getTerm() ? Conflict.LIKELY : Conflict.NONE;
+    }
+
+    private static Set<String> getRunIds(LogHistory history) {
+        return Set.copyOf(history.getRunIdsList());
+    }
+}

@@ -1,0 +1,55 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
+import io.roundpack.store.replicated.LogHistories.Conflict;
+import io.roundpack.store.replicated.proto.EntryId;
+import io.roundpack.store.replicated.proto.LogHistory;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LogHistoriesTest {
+    /** An entry is its term and its writer, each of which creates one run. A snapshot has replaced each "_". */
+    @ParameterizedTest
+    @CsvSource({
+        "1a,       1a 1a 2b, 2, NONE",
+        "1a 1a 1a, 1a 2b,    2, NONE",
+        "1a 2b 3c, 1a 2b,    2, NONE",
+        "1a 3c,    1a 2b,    4, NONE",
+        "1a 2c,    1a 2b,    2, CERTAIN",
+        "1a 3c,    1a 2b,    2, CERTAIN",
+        "1a 3c,    1a 1a 1a, 1, CERTAIN",
+        "1a 4c,    1a 2b,    3, LIKELY",
+        "_ _ 3c,   1a 2b,    2, LIKELY",
+        "_ _ 3b,   _ 2b,     2, NONE"
+    })
+    void logConflictsOnlyWithWhatEveryLaterLeaderHolds(String log, String otherLog, int otherTerm, Conflict expected) {
+        assertThat(LogHistories.findConflict(
+                        parseHistory(log).build(),
+                        parseHistory(otherLog).setTerm(otherTerm).build()))
+                .isEqualTo(expected);
+    }
+
+    private static LogHistory.Builder parseHistory(String text) {
+        LogHistory.Builder history = LogHistory.newBuilder();
+        List<String> entries = Splitter.on(' ').splitToList(text);
+        for (int index = 0; index < entries.size(); index++) {
+            String entry = entries.get(index);
+            if (!entry.equals("_")) {
+                long term = Long.parseLong(entry.substring(0, 1));
+                EntryId id = EntryId.newBuilder()
+                        .setTerm(term)
+                        .setWriterId(ByteString.copyFromUtf8(entry.substring(1)))
+                        .build();
+                history.putEntryByIndex(index, id)
+                        .addRunIds(entry.substring(1))
+                        .setLastEntryTerm(term)
+                        .setLastEntryIndex(index);
+            }
+        }
+        return history;
+    }
+}

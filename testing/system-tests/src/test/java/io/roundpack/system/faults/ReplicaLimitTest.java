@@ -1,0 +1,165 @@
+package io.roundpack.system.faults;
+
+import static io.roundpack.system.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import io.grpc.Server;
+import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Rpc;
+import io.roundpack.store.replicated.LeadershipListener;
+import io.roundpack.store.replicated.Replica;
+import io.roundpack.store.replicated.ReplicaOptions;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.ReplicaStatus.Role;
+import io.roundpack.store.replicated.RunCatalog;
+import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.system.harness.ExpectedFailure;
+import io.roundpack.system.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The known issues of three masters, which run in this process. */
+class ReplicaLimitTest {
+    /** Several times as long as an election takes. */
+    private static final Duration ELECTION_WINDOW = Duration.ofSeconds(8);
+
+    @TempDir
+    private Path root;
+
+    private final Credentials credentials = Credentials.createEphemeral();
+    private final List<HostAndPort> addresses =
+            Stream.generate(TestCluster::reserveAddress).limit(3).toList();
+    private final Map<Integer, Replica> replicas = new HashMap<>();
+    private final Map<Integer, Server> servers = new HashMap<>();
+
+    @AfterEach
+    void stopAll() throws IOException, InterruptedException {
+        stopMasters(0, 1, 2);
+    }
+
+    /** No safe design has both this and the restart of the other two (journal/master-exclusion.md). */
+    @Test
+    @ExpectedFailure("a leader of the two live masters")
+    void excludedMasterStandsInForALostOne() throws IOException, InterruptedException {
+        excludeMaster2();
+        stopMasters(0);
+
+        startMaster(2, "original");
+
+        Awaitility.await("a leader of the two live masters")
+                .dontCatchUncaughtExceptions()
+                .atMost(ELECTION_WINDOW)
+                .until(() -> findLeader().isPresent());
+    }
+
+    /** Master 0 alone holds the run, and its entries look like an uncommitted tail. */
+    @Test
+    @ExpectedFailure("the acknowledged runs")
+    void directoryOfARestoredCopyErasesNoRunWhileAMasterIsExcluded() throws IOException, InterruptedException {
+        excludeMaster2();
+        stopAll();
+        try (Stream<Path> paths = Files.walk(root.resolve("original"))) {
+            for (Path path : paths.toList()) {
+                Files.copy(
+                        path,
+                        root.resolve("copy").resolve(root.resolve("original").relativize(path)));
+            }
+        }
+        long originalTerm = createRun("original", "acknowledged");
+        for (long term = 0; term <= originalTerm; ) {
+            term = createRun("copy", "trial");
+        }
+
+        startMaster(0, "original");
+        startMaster(1, "copy");
+        startMaster(2, "original");
+
+        assertThat(callLeader(() -> getLeaderCatalog().listOpenRuns()))
+                .as("the acknowledged runs")
+                .extracting(RunInfo::runId)
+                .contains("acknowledged");
+    }
+
+    private void excludeMaster2() throws IOException, InterruptedException {
+        for (int index = 0; index < 3; index++) {
+            startMaster(index, "original");
+        }
+        waitUntil(
+                "a healthy cluster with an id",
+                () -> Stream.of(0, 1, 2)
+                        .allMatch(index ->
+                                replicas.get(index).getStatus().problem().isEmpty()
+                                        && Files.exists(root.resolve("original/master-" + index + "/cluster-id"))));
+        stopMasters(2);
+        waitUntil(
+                "the exclusion",
+                () -> replicas.values().stream()
+                        .allMatch(replica -> replica.getStatus().problem().contains("The quorum excludes")));
+    }
+
+    /** Starts and stops masters 0 and 1, and returns their last term. */
+    private long createRun(String clusterName, String runId) throws IOException, InterruptedException {
+        startMaster(0, clusterName);
+        startMaster(1, clusterName);
+        var unused =
+                callLeader(() -> getLeaderCatalog().createRun(runId, ByteString.EMPTY, List.of(), Duration.ofHours(1)));
+        long term = replicas.get(0).getStatus().term();
+        stopAll();
+        return term;
+    }
+
+    private static <T> T callLeader(Callable<T> call) {
+        return Awaitility.await()
+                .dontCatchUncaughtExceptions()
+                .ignoreExceptions()
+                .atMost(Duration.ofMinutes(3))
+                .until(call, result -> true);
+    }
+
+    private RunCatalog getLeaderCatalog() {
+        return findLeader().orElseThrow().getCatalog();
+    }
+
+    private Optional<Replica> findLeader() {
+        return replicas.values().stream()
+                .filter(replica -> replica.getStatus().role() == Role.LEADER)
+                .findAny();
+    }
+
+    private void startMaster(int index, String clusterName) throws IOException {
+        Path directory = root.resolve(clusterName).resolve("master-" + index);
+        Replica replica = Replica.open(new ReplicaOptions(directory, addresses, index, StartMode.CREATE), credentials);
+        replicas.put(index, replica);
+        servers.put(index, Rpc.startServer(addresses.get(index), credentials, List.of(replica.getService())));
+        replica.start(new LeadershipListener() {
+            @Override
+            public void onLeadershipGained(long term) {}
+
+            @Override
+            public void onLeadershipLost() {}
+        });
+    }
+
+    private void stopMasters(int... indexes) throws IOException, InterruptedException {
+        for (int index : indexes) {
+            if (replicas.containsKey(index)) {
+                servers.remove(index).shutdownNow().awaitTermination();
+                replicas.remove(index).close();
+            }
+        }
+    }
+}
