@@ -5,7 +5,7 @@ Found by a model that tested the first version of [the cluster's identity](bug-d
 ## How it showed
 
 C was excluded before the upgrade. A and B got an id, stored new runs and deleted the old ones. B was restored from an old backup, and C returned. The two elected a
-leader without the new runs, and A said that its directory belonged to another cluster.
+leader without the new runs, and A said that its directory belonged to another cluster. With an empty B, A and C called each other foreign and nobody was elected.
 
 ## Cause
 

@@ -20,4 +20,4 @@ The outage is the shorter of those that the uptime and the wall clock show, as w
 
 ## Cost
 
-If the wall clock is set back during an outage, open runs get up to the length of that outage as extra time.
+If the wall clock is set back during an outage, open runs get extra time: at most that outage and 10 minutes.

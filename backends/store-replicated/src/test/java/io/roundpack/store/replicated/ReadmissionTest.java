@@ -3,10 +3,14 @@ package io.roundpack.store.replicated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.roundpack.store.Blob;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -95,6 +99,28 @@ class ReadmissionTest extends ReplicaFixture {
 
         cluster.waitForRecovery();
         assertNoCommitIsLost();
+    }
+
+    @Test
+    void returningMasterFetchesLargePacksOneAtATime() throws IOException {
+        int packBytes = 1 << 20;
+        int returning = (startCluster(3) + 1) % 3;
+        cluster.stopMaster(returning);
+        cluster.waitForExclusion(returning);
+        RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+        Blob input = Blob.of(ByteString.copyFrom(new byte[packBytes]));
+        for (int count = 0; count < 6; count++) {
+            catalog.createRun("large " + count, ByteString.EMPTY, List.of(input), TIME_LIMIT);
+        }
+        int leader = cluster.waitForLeader();
+        ReplicaCluster.waitUntilFilesMatch(() ->
+                listPacks(3 - leader - returning).size() == listPacks(leader).size());
+        cluster.delayReplies(ReplicationGrpc.getFetchPackMethod(), Duration.ofMillis(200));
+
+        cluster.startMaster(returning, StartMode.JOIN);
+        cluster.waitForRecovery();
+
+        assertThat(cluster.getMaxFetchBytes()).isBetween((long) packBytes, 3L * packBytes);
     }
 
     /** The safety argument needs Ratis to log a change of priorities, and to end each change before the next. */

@@ -22,6 +22,7 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
@@ -79,6 +80,8 @@ final class ReplicaCluster implements AutoCloseable {
     private final Map<Integer, Predicate<LogEntryProto>> droppedEntries = new ConcurrentHashMap<>();
     private final Set<Integer> invalidReplySenders = ConcurrentHashMap.newKeySet();
     private final BlockingQueue<Path> syncedPaths = new LinkedBlockingQueue<>();
+    private final AtomicLong fetchBytes = new AtomicLong();
+    private final AtomicLong maxFetchBytes = new AtomicLong();
     private volatile boolean probesOmitClusterClock;
     private final AtomicInteger bootCount = new AtomicInteger();
     private final AtomicLong uptimeOffsetMillis = new AtomicLong();
@@ -237,6 +240,11 @@ final class ReplicaCluster implements AutoCloseable {
         probesOmitClusterClock = true;
     }
 
+    /** Returns the most bytes that unfinished replies to fetches have held at one time. */
+    long getMaxFetchBytes() {
+        return maxFetchBytes.get();
+    }
+
     int countCalls(MethodDescriptor<?, ?> method) {
         return calledMethods.count(method);
     }
@@ -352,8 +360,14 @@ final class ReplicaCluster implements AutoCloseable {
                         .getMethod(method.getFullMethodName())
                         .getServerCallHandler();
                 ServerCall<Q, R> delayedCall = new SimpleForwardingServerCall<>(call) {
+                    private long packBytes;
+
                     @Override
                     public void sendMessage(R message) {
+                        if (message instanceof PackContent pack) {
+                            packBytes = pack.getContent().size();
+                            maxFetchBytes.accumulateAndGet(fetchBytes.addAndGet(packBytes), Math::max);
+                        }
                         super.sendMessage(
                                 probesOmitClusterClock && message instanceof ProbeReply reply
                                         ? (R) reply.toBuilder()
@@ -365,6 +379,7 @@ final class ReplicaCluster implements AutoCloseable {
                     @Override
                     public void close(Status status, Metadata trailers) {
                         Uninterruptibles.sleepUninterruptibly(replyDelays.getOrDefault(method, Duration.ZERO));
+                        fetchBytes.addAndGet(-packBytes);
                         super.close(status, trailers);
                     }
                 };
