@@ -6,6 +6,7 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.output.proto.SettingsChange;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
+import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
@@ -50,7 +51,9 @@ final class ClusterResumption {
         String runId = directory.getRunFile().getDefinition().getRunId();
         while (!acknowledged) {
             if (observed == null) {
-                observed = client.getRunStatus(runId);
+                RunStatus current = client.getRunStatus(runId);
+                RunFollower.checkHistory(current, directory.getStore());
+                observed = current;
             }
             RunStatus status = observed;
             if (!status.getResumeIdsList().contains(resumeId)) {

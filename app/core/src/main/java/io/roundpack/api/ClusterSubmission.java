@@ -68,7 +68,7 @@ final class ClusterSubmission {
                 if (resumption != null) {
                     recordCluster();
                 }
-                OutputDirectory.recordSubmission(directory.getPath());
+                directory.recordSubmission();
             }
             if (resumption != null) {
                 resumption.resumeRun(searchDeadline);
@@ -79,7 +79,7 @@ final class ClusterSubmission {
                 throw e;
             }
             // The cluster's tombstone expires.
-            OutputDirectory.recordSubmission(directory.getPath());
+            directory.recordSubmission();
             throw new RunDeletedException(runFile.getDefinition().getRunId(), e);
         }
     }

@@ -41,6 +41,15 @@ final class ExecutionMonitor {
         notifyAll();
     }
 
+    /** Abandons the execution as failed, unless it has stopped. */
+    synchronized void reportFailure(Throwable failure) {
+        LOGGER.error("The listener failed", failure);
+        if (stop == null) {
+            stop = new Stop(StopReason.FAILED, failure.toString());
+            notifyAll();
+        }
+    }
+
     synchronized boolean isStopRequested() {
         return cancelRequested || detachRequested;
     }

@@ -96,6 +96,7 @@ final class FleetDirectory implements Closeable {
 
     /** Returns whether every cluster has a result, and the totals are missing or describe other results. */
     boolean hasStaleTotals() throws IOException {
+        lock.checkHeld();
         return listRunDirectories().stream().allMatch(run -> Files.exists(run.resolve(ResultFiles.RESULT_FILE_NAME)))
                 && !FleetFiles.matchesClusters(path, index);
     }
@@ -106,6 +107,7 @@ final class FleetDirectory implements Closeable {
      * @param fleet the results that the clusters' files hold
      */
     void writeTotals(FleetResult fleet) throws IOException {
+        lock.checkHeld();
         Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(path, index));
         byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
         List<Plan> plans = fleet.listPlans();
@@ -117,7 +119,7 @@ final class FleetDirectory implements Closeable {
                 files.stageFile(table.getKey(), table.getValue());
             }
             ReportFile.stageReport(files, path, () -> formatReport(fleet));
-            files.publishFiles();
+            lock.runWrite(files::publishFiles);
         }
     }
 

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.engine.StopReason;
 import io.roundpack.migration.SitePlans;
@@ -194,11 +195,16 @@ public final class FleetRun implements Closeable {
         List<ProgressListener> clusterListeners =
                 directory.getIndex().clusterNames().stream().map(listeners).toList();
         try {
-            return collectResults(
+            FleetResult fleet = collectResults(
                     directory,
-                    cluster -> orderedRuns.get(cluster).solve(clusterListeners.get(cluster)),
+                    cluster -> orderedRuns.get(cluster).produceResult(clusterListeners.get(cluster)),
                     (cluster, result, hostCount) ->
                             ResultFiles.deliverPlan(orderedRuns.get(cluster).getDirectory(), result, hostCount));
+            runForEachCluster(directory, cluster -> {
+                orderedRuns.get(cluster).awaitListener();
+                return cluster;
+            });
+            return fleet;
         } catch (InterruptedIOException e) {
             if (Thread.interrupted()) {
                 throw new InterruptedException(e.getMessage());
@@ -213,16 +219,17 @@ public final class FleetRun implements Closeable {
         List<RunResult> results;
         try {
             results = runForEachCluster(directory, task);
-        } catch (InterruptedIOException e) {
-            // The runs may still be writing.
-            throw e;
         } catch (IOException | RuntimeException e) {
+            boolean isInterrupted = Thread.interrupted();
             try {
                 if (directory.hasStaleTotals()) {
                     deliverTotals(directory, readDeliveredResults(directory), delivery);
                 }
             } catch (IOException | RuntimeException totalsFailure) {
                 e.addSuppressed(totalsFailure);
+            }
+            if (isInterrupted) {
+                Thread.currentThread().interrupt();
             }
             throw e;
         }
@@ -300,12 +307,17 @@ public final class FleetRun implements Closeable {
         } catch (ExecutionException e) {
             Throwable cause = requireNonNull(e.getCause());
             Throwables.throwIfUnchecked(cause);
-            throw new IOException("Cluster " + quoteText(names.get(results.size())) + ": " + cause.getMessage(), cause);
+            String message = "Cluster " + quoteText(names.get(results.size())) + ": " + cause.getMessage();
+            throw cause instanceof RunDeletedException deletion
+                    ? new RunDeletedException(deletion, message)
+                    : new IOException(message, cause);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("The thread that waits for the clusters' runs was interrupted.");
         } finally {
+            // An interrupt has been passed on to the tasks, which may still be writing.
             executor.shutdown();
+            Uninterruptibles.awaitTerminationUninterruptibly(executor);
         }
     }
 

@@ -7,7 +7,8 @@ import io.roundpack.engine.RoundReport;
 public interface ProgressListener {
     /**
      * Called in round order on a background thread, after {@code round} is durable in the output directory. A slow
-     * listener delays the rounds but not the result.
+     * listener delays neither the result files nor a cluster's rounds, and other rounds by at most 5 s each. An
+     * exception ends a search that is still running as failed.
      */
     void onRoundCommitted(RoundReport round);
 

@@ -123,7 +123,8 @@ final class ResultWriter {
 
     private CheckedPlan preparePlan(ResultFiles files) throws IOException {
         try (CpuPermit unused = acquirePermit()) {
-            return files.preparePlan(workload, deadlines.getTimeForResult());
+            return files.preparePlan(
+                    workload, isCollectedLate ? RunDeadlines.LATE_SPARE_TIME : deadlines.getTimeForResult());
         }
     }
 

@@ -14,6 +14,7 @@ import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.proto.RunStatus;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class Run implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Run.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+    private static final long LISTENER_TIMEOUT_SECONDS = 5;
+    private static final long LATE_LISTENER_TIMEOUT_SECONDS = 1;
+    private static final long LISTENER_POLL_MILLIS = 100;
 
     private final RunSetup setup;
     private final OutputDirectory directory;
@@ -46,11 +51,14 @@ public final class Run implements Closeable {
     private final RunLauncher launcher;
     private final ResultWriter resultWriter;
     private Future<?> executionShutdown = Futures.immediateVoidFuture();
+    private @Nullable ListenerQueue listenerQueue;
+    private Deadline listenerDeadline;
 
     private Run(RunSetup setup) {
         this.setup = setup;
         this.directory = setup.directory();
         this.deadlines = setup.createDeadlines();
+        this.listenerDeadline = deadlines.cutoff();
         this.launcher = new RunLauncher(setup, deadlines);
         this.resultWriter = new ResultWriter(setup, deadlines);
     }
@@ -122,22 +130,47 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
-        Optional<RunResult> storedResult = new ResultFiles(directory, launcher.getDefinition())
-                .readResult(setup.workload())
-                .filter(this::isFinal);
+        RunResult result = produceResult(listener);
+        awaitListener();
+        return result;
+    }
+
+    /** Waits until the listener has received every round, but only briefly beyond the deadline or a request to stop. */
+    void awaitListener() throws InterruptedException {
+        if (listenerQueue == null) {
+            return;
+        }
+        while (!monitor.isStopRequested() && !listenerDeadline.isExpired()) {
+            if (listenerQueue.awaitEmpty(Deadline.after(LISTENER_POLL_MILLIS, TimeUnit.MILLISECONDS))) {
+                return;
+            }
+        }
+        listenerQueue.awaitEmpty(Deadline.after(
+                listenerDeadline.isExpired() ? LATE_LISTENER_TIMEOUT_SECONDS : LISTENER_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS));
+    }
+
+    /** As {@link #solve}, but {@code listener} may not have received all rounds yet. */
+    RunResult produceResult(ProgressListener listener) throws IOException, InterruptedException {
+        ListenerQueue queue = new ListenerQueue(listener, monitor::reportFailure);
+        listenerQueue = queue;
+        ResultFiles files = new ResultFiles(directory, launcher.getDefinition());
+        Optional<RunResult> storedResult = files.readResult(setup.workload()).filter(result -> isFinal(result, queue));
         if (storedResult.isPresent()) {
             RunResult result = storedResult.get();
             // The outcome in result.json must follow a new limit on the gap.
-            return result.isOptimal() || result.maxGap().equals(directory.getMaxGap())
+            return (result.isOptimal() || result.maxGap().equals(directory.getMaxGap()))
+                            && files.holdsIntactFiles(setup.workload())
                     ? result
                     : resultWriter.writeResult(launcher.getDefinition(), result.stop());
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
         boolean hasRound = directory.getStore().countCommits() > 0;
-        Execution execution = launcher.startExecution(listener);
+        Execution execution = launcher.startExecution(queue);
         Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
-            Stop stop = monitor.runExecution(execution, selectCutoff(), hasRound, () -> reportRounds(listener));
+            listenerDeadline = selectCutoff();
+            Stop stop = monitor.runExecution(execution, listenerDeadline, hasRound, () -> reportRounds(queue));
             boolean hasReturned = monitor.hasExecutionReturned();
             if (!hasReturned) {
                 executionShutdown = shutdown.get();
@@ -150,20 +183,8 @@ public final class Run implements Closeable {
                     execution.findBackend().filter(backend -> hasReturned),
                     () -> executionShutdown = shutdown.get(),
                     monitor::isStopRequested);
-        } catch (InterruptedException e) {
-            // The search thread must commit nothing once another command has the directory.
-            fenceExecution(e);
-            throw e;
         } finally {
             executionShutdown = shutdown.get();
-        }
-    }
-
-    private void fenceExecution(InterruptedException interrupt) {
-        try {
-            directory.getStore().acquireEpoch();
-        } catch (IOException e) {
-            interrupt.addSuppressed(e);
         }
     }
 
@@ -201,25 +222,48 @@ public final class Run implements Closeable {
                 : deadlines.cutoff();
     }
 
-    private boolean isFinal(RunResult result) {
+    private boolean isFinal(RunResult result, ProgressListener listener) {
         return switch (result.stop().reason()) {
             case OPTIMAL, TARGET_DECIDED, MAX_MOVES -> true;
             case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
-                setup.mode() == StartMode.RESUME && deadlines.search().isExpired();
+                setup.mode() == StartMode.RESUME && deadlines.search().isExpired() && !isClusterAhead(result, listener);
             default -> false;
         };
     }
 
-    private void reportRounds(ProgressListener listener) {
+    /** The run may have been extended after {@code result}, by another directory or by a command that wrote none. */
+    private boolean isClusterAhead(RunResult result, ProgressListener listener) {
+        ClusterClient client = setup.client();
+        if (client == null) {
+            return false;
+        }
+        try {
+            RunStatus status = client.getRunStatus(getId(), ClusterExecution.createProbeDeadline());
+            return status.getCommitCount() > result.lastRound().round() + 1;
+        } catch (IOException e) {
+            if (!RunDeletedException.isRunMissing(e)) {
+                listener.onWarning("This is the stored result; the cluster may hold a better one. " + e.getMessage());
+            }
+            return false;
+        }
+    }
+
+    private void reportRounds(ListenerQueue queue) {
         try {
             RoundLog log = directory.getRoundLog();
-            log.appendNewRounds().forEach(listener::onRoundCommitted);
+            boolean isListenerIdle = queue.isEmpty();
+            log.appendNewRounds().forEach(queue::onRoundCommitted);
             if (log.getRejection().isPresent()) {
                 // Only this copy may be at fault, so a cluster's run continues for its other clients.
                 detach();
+            } else if (isListenerIdle && setup.client() == null) {
+                // Lets the listener cancel the run before its next round. A cluster waits for no client.
+                queue.awaitEmpty(Deadline.after(LISTENER_TIMEOUT_SECONDS, TimeUnit.SECONDS));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.grpc.Deadline;
 import io.roundpack.model.Instance;
@@ -35,6 +36,10 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     private static final long ASSUMED_START_UP_MILLIS = 2500;
     private static final int ASSUMED_START_UP_DIVISOR = 6;
 
+    // The shortest command that writes a result, in a cold JVM.
+    private static final long MIN_COMMAND_MILLIS = 2000;
+    private static final int COMMAND_START_UP_FACTOR = 3;
+
     static final Duration LATE_SPARE_TIME = Duration.ofSeconds(20);
 
     /** {@code startUpTime} measures how slow this machine is at present. The result takes less time than that. */
@@ -66,6 +71,30 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
                 .sum();
         return Math.max(vmMillis, Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND))
                 + workload.getVms().size() / VMS_PER_REPLAY_MILLISECOND;
+    }
+
+    /** Returns whether a command can compute and write round 0 within {@code commandMillis} of its start. */
+    static boolean isAttainable(long commandMillis, Duration startUpTime) {
+        return commandMillis
+                >= Longs.constrainToRange(
+                        COMMAND_START_UP_FACTOR * startUpTime.toMillis(), MIN_COMMAND_MILLIS, MAX_RESERVE_MILLIS);
+    }
+
+    /** Returns these deadlines, each at least {@code minimum} from now. */
+    RunDeadlines extendTo(Duration minimum) {
+        Deadline earliest = Deadline.after(minimum.toNanos(), NANOSECONDS);
+        return new RunDeadlines(
+                Comparators.max(search, earliest),
+                Comparators.max(cutoff, earliest),
+                Comparators.max(result, earliest));
+    }
+
+    /** Returns the deadline of the result of a search that ends at {@code searchEndUnixMillis}. */
+    static long addReserve(long searchEndUnixMillis, Workload workload, Duration startUpTime) {
+        RunDeadlines deadlines = create(searchEndUnixMillis, workload, startUpTime);
+        return searchEndUnixMillis
+                + deadlines.result.timeRemaining(MILLISECONDS)
+                - deadlines.search.timeRemaining(MILLISECONDS);
     }
 
     /** Returns the time until the result must be on disk, or a fixed allowance if the deadline is long past. */

@@ -14,6 +14,10 @@ public final class RunDeletedException extends IOException {
                 cause);
     }
 
+    RunDeletedException(RunDeletedException cause, String message) {
+        super(message, cause);
+    }
+
     /** Returns whether a call to a cluster failed because the cluster does not have the run. */
     public static boolean isRunMissing(IOException failure) {
         return Status.fromThrowable(failure).getCode() == Status.Code.NOT_FOUND;

@@ -2,6 +2,7 @@ package io.roundpack.api;
 
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
+import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
@@ -9,11 +10,13 @@ import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.DataLossException;
 import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 
@@ -33,32 +36,21 @@ final class RunFetcher {
         try (ClusterClient client = cluster.openClient()) {
             RunDefinition definition = client.getRunDefinition(runId);
             RunStatus status = client.getRunStatus(runId);
-            RunFile.Builder builder = RunFiles.createRunFile(
-                    definition,
-                    cluster,
-                    System.currentTimeMillis() + status.getRemainingMillis(),
-                    status.getMaxRound(),
-                    status.getMaxWorkerSeconds())
-                    .toBuilder();
-            stored.filter(RunFile::hasMaxGap).ifPresent(file -> builder.setMaxGap(file.getMaxGap()));
+            Workload workload = RunSetup.parseWorkload(definition);
+            RunFile.Builder builder = createRunFile(cluster, definition, workload, status, stored);
             newMaxGap.ifPresent(builder::setMaxGap);
             RunFile runFile = builder.build();
             try (OutputDirectory directory = stored.isPresent()
-                    ? OutputDirectory.openRun(outputDirectory, runFile)
+                    ? OutputDirectory.openRun(outputDirectory, stored.get(), runFile)
                     : OutputDirectory.createRun(outputDirectory, runFile)) {
-                OutputDirectory.recordSubmission(directory.getPath());
+                directory.recordSubmission();
                 RunSetup setup = new RunSetup(
-                        RunSetup.parseWorkload(definition),
-                        runFile,
-                        cluster,
-                        StartMode.RESUME,
-                        System.nanoTime(),
-                        client,
-                        directory,
-                        null);
-                ResultWriter writer = new ResultWriter(setup, setup.createDeadlines());
+                        workload, runFile, cluster, StartMode.RESUME, System.nanoTime(), client, directory, null);
+                // The run's deadline does not apply to this command.
+                ResultWriter writer =
+                        new ResultWriter(setup, setup.createDeadlines().extendTo(RunDeadlines.LATE_SPARE_TIME));
                 RunFollower follower = new RunFollower(client, runId, directory.getStore(), () -> {});
-                Stop stop = Stop.fromStatus(follower.copyResult());
+                Stop stop = copyRounds(follower);
                 // A run has no round while it is queued, nor if it was cancelled then.
                 if (directory.getStore().countCommits() == 0 && stop.reason() != StopReason.FAILED) {
                     ClusterExecution.computeInitialRound(follower, definition.getSpec());
@@ -66,10 +58,44 @@ final class RunFetcher {
                 ResultFiles files = new ResultFiles(directory, definition);
                 Optional<RunResult> storedResult = files.readResult(setup.workload())
                         .filter(result -> result.maxGap().equals(directory.getMaxGap()));
-                return storedResult.isPresent() && status.hasStop() && files.matchesStop(storedResult.get(), stop)
+                return storedResult.isPresent()
+                                && status.hasStop()
+                                && files.matchesStop(storedResult.get(), stop)
+                                && files.holdsIntactFiles(workload)
                         ? storedResult.get()
                         : writer.writeResult(definition, stop);
             }
         }
+    }
+
+    /** A round that the cluster has lost costs only itself and the later ones. */
+    private static Stop copyRounds(RunFollower follower) throws IOException {
+        try {
+            return Stop.fromStatus(follower.copyResult());
+        } catch (DataLossException e) {
+            return new Stop(StopReason.FAILED, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Takes the limits from the cluster, and keeps what only the {@code stored} run file knows. */
+    private static RunFile.Builder createRunFile(
+            Backend.Cluster cluster,
+            RunDefinition definition,
+            Workload workload,
+            RunStatus status,
+            Optional<RunFile> stored) {
+        // The cluster knows only the end of the search, which precedes the deadline by a reserve.
+        long searchEndMillis = System.currentTimeMillis() + status.getRemainingMillis();
+        long deadlineMillis = stored.map(RunFile::getDeadlineUnixMillis)
+                .filter(millis -> millis >= searchEndMillis)
+                .orElseGet(() -> status.getRemainingMillis() > 0
+                        ? RunDeadlines.addReserve(searchEndMillis, workload, Duration.ZERO)
+                        : searchEndMillis);
+        RunFile.Builder runFile = RunFiles.createRunFile(
+                definition, cluster, deadlineMillis, status.getMaxRound(), status.getMaxWorkerSeconds())
+                .toBuilder();
+        stored.filter(RunFile::hasMaxGap).ifPresent(file -> runFile.setMaxGap(file.getMaxGap()));
+        stored.ifPresent(file -> runFile.addAllUnsentChanges(file.getUnsentChangesList()));
+        return runFile;
     }
 }

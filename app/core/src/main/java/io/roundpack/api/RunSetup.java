@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
@@ -126,10 +127,17 @@ record RunSetup(
                 builder.clearUnsentChanges();
             } else if (mode == StartMode.RESUME
                     && status.stop().filter(RunSetup::isFinal).isEmpty()) {
-                adoptLaterDeadline(builder, client, workload, Duration.ofNanos(System.nanoTime() - startNanos));
+                Duration startUpTime = Duration.ofNanos(System.nanoTime() - startNanos);
+                long startMillis = System.currentTimeMillis() - startUpTime.toMillis();
+                adoptLaterDeadline(builder, client, workload, startUpTime);
+                if (!RunDeadlines.isAttainable(builder.getDeadlineUnixMillis() - startMillis, startUpTime)) {
+                    // Round 0 would be late too. After the deadline, the command has the time to collect all rounds.
+                    Uninterruptibles.sleepUninterruptibly(
+                            builder.getDeadlineUnixMillis() + 1 - System.currentTimeMillis(), MILLISECONDS);
+                }
             }
             RunFile runFile = builder.build();
-            OutputDirectory directory = OutputDirectory.openRun(outputDirectory, runFile);
+            OutputDirectory directory = OutputDirectory.openRun(outputDirectory, status.runFile(), runFile);
             SlurmBackends.removeAbandonedJobs(outputDirectory, status.runFile(), selectRemovalTimeout(runFile));
             StartMode startMode =
                     runFile.getDeadlineUnixMillis() == knownDeadlineMillis ? mode : StartMode.RESUME_WITH_NEW_DEADLINE;
@@ -166,10 +174,7 @@ record RunSetup(
                             : timeout.minimum(ClusterExecution.selectFallbackTime(cutoff)));
             long searchEndMillis = nowMillis + status.getRemainingMillis();
             if (searchEndMillis > runFile.getDeadlineUnixMillis()) {
-                RunDeadlines deadlines = RunDeadlines.create(searchEndMillis, workload, startUpTime);
-                runFile.setDeadlineUnixMillis(searchEndMillis
-                        + deadlines.result().timeRemaining(MILLISECONDS)
-                        - deadlines.search().timeRemaining(MILLISECONDS));
+                runFile.setDeadlineUnixMillis(RunDeadlines.addReserve(searchEndMillis, workload, startUpTime));
             }
         } catch (IOException e) {
             // The execution repeats the call, and reports its failure.

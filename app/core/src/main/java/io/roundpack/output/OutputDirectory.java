@@ -17,6 +17,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A locked output directory. It holds a run as soon as run.pb exists; every other file derives from it or the store. */
 public final class OutputDirectory implements Closeable {
@@ -31,20 +32,23 @@ public final class OutputDirectory implements Closeable {
     private final RoundLog roundLog;
     private volatile RunFile runFile;
 
-    private OutputDirectory(Path path, RunFile runFile, boolean isNew) throws IOException {
+    /** {@code previous} is absent for a new run. */
+    private OutputDirectory(Path path, @Nullable RunFile previous, RunFile runFile) throws IOException {
         this.path = path;
         this.runFile = runFile;
         this.lock = DirectoryLock.acquireLock(path);
         try {
-            if (isNew) {
+            if (previous == null) {
                 checkNoRunFiles(path);
                 writeRunFile(runFile);
+            } else if (!readRunFile(path).equals(previous)) {
+                throw new IOException("Another command has just changed the run in " + path + ". Repeat this one.");
             } else {
                 var unused = StoredRounds.readLastRound(path);
             }
-            store = DirectoryRunStore.open(path.resolve(STORE_NAME));
+            store = new LockedRunStore(DirectoryRunStore.open(path.resolve(STORE_NAME)), lock);
             // It audits the store, so a damaged run is refused before its settings change.
-            roundLog = new RoundLog(path, store, StoredRounds.countReportedRounds(path));
+            roundLog = new RoundLog(path, lock, store, StoredRounds.countReportedRounds(path));
             writeRunFile(runFile);
             AtomicFiles.updateFile(
                     path.resolve(InstanceJson.FILE_NAME),
@@ -60,12 +64,17 @@ public final class OutputDirectory implements Closeable {
     public static OutputDirectory createRun(Path path, RunFile runFile) throws IOException {
         checkAvailable(path);
         AtomicFiles.createDirectories(path);
-        return new OutputDirectory(path, runFile, true);
+        return new OutputDirectory(path, null, runFile);
     }
 
     /** Opens the run in {@code path} and replaces its settings with those of {@code runFile}. */
     public static OutputDirectory openRun(Path path, RunFile runFile) throws IOException {
-        return new OutputDirectory(path, runFile, false);
+        return openRun(path, readRunFile(path), runFile);
+    }
+
+    /** As {@link #openRun(Path, RunFile)}, but throws unless run.pb still is {@code previous}, the source of {@code runFile}. */
+    public static OutputDirectory openRun(Path path, RunFile previous, RunFile runFile) throws IOException {
+        return new OutputDirectory(path, previous, runFile);
     }
 
     /** Throws what {@link #createRun} would throw for a directory that is in use, without writing anything. */
@@ -84,10 +93,10 @@ public final class OutputDirectory implements Closeable {
         return Files.exists(path.resolve(RUN_FILE_NAME));
     }
 
-    /** Records that a cluster has stored the run in {@code path}. */
-    public static void recordSubmission(Path path) throws IOException {
+    /** Records that a cluster has stored the run. */
+    public void recordSubmission() throws IOException {
         if (!wasSubmitted(path)) {
-            AtomicFiles.createFile(path.resolve(SUBMISSION_MARKER_NAME), ByteString.EMPTY);
+            lock.runWrite(() -> AtomicFiles.createFile(path.resolve(SUBMISSION_MARKER_NAME), ByteString.EMPTY));
         }
     }
 
@@ -141,9 +150,9 @@ public final class OutputDirectory implements Closeable {
 
     /** Replaces run.pb. The attachment must not change, nor the spec once a round is committed. */
     public void writeRunFile(RunFile runFile) throws IOException {
-        AtomicFiles.updateFile(
+        lock.runWrite(() -> AtomicFiles.updateFile(
                 path.resolve(RUN_FILE_NAME),
-                ChecksummedFiles.encodeMessage(runFile).toByteArray());
+                ChecksummedFiles.encodeMessage(runFile).toByteArray()));
         this.runFile = runFile;
     }
 
@@ -164,13 +173,16 @@ public final class OutputDirectory implements Closeable {
         return store;
     }
 
+    DirectoryLock getLock() {
+        return lock;
+    }
+
     public RoundLog getRoundLog() {
         return roundLog;
     }
 
     @Override
     public void close() throws IOException {
-        roundLog.closeLog();
         lock.close();
     }
 

@@ -7,6 +7,7 @@ import static io.roundpack.verifier.VerificationException.checkValue;
 import com.google.common.collect.Sets;
 import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
@@ -71,6 +72,11 @@ public final class ResultAudit {
         } catch (BadInputException e) {
             throw new VerificationException(e, StoredResult.FILE_NAME);
         }
+        checkCondition(
+                !record.hasBound() || result.stop().reason() != StopReason.OPTIMAL || result.isOptimal(),
+                "%s: stop_reason is optimal, but the gap is %d",
+                RESULT_FILE_NAME,
+                result.getGap());
         Map<String, Object> expected = Json.parseObject(Json.formatDocument(
                 ResultJson.describeResult(result, definition, store, PlanCsv.formatPlacement(result.plan()))));
         Map<String, Object> actual = Json.readObject(directory.resolve(RESULT_FILE_NAME));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.check.PlanCheck;
 import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.StopReason;
 import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.MoveSummary;
@@ -63,6 +64,12 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                 .moves();
     }
 
+    /** A result of a release before 0.3.0 has only the stop reason. */
+    private static boolean isSearchMissing(ResultRecord record) {
+        return record.getSearchMissing()
+                || (record.getStop().getReason() == StopReason.DEADLINE_WITHOUT_SEARCH && !record.getSearchWaived());
+    }
+
     RunResult createResult(DeliveredPlan delivered, ResultRecord record) throws IOException {
         RoundReport round = rounds.get(rounds.size() - 1);
         OptionalInt maxHosts =
@@ -71,7 +78,8 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                         .findFirst();
         CheckedBound bound =
                 StoredResult.findBound(record).orElseGet(() -> CheckedBound.createUnchecked(round.lowerBound()));
-        Optional<MoveSummary> moves = applyCertificates(delivered, bound);
+        // A release before 0.3.0 read no certificate, although a later leader may have stored some.
+        Optional<MoveSummary> moves = record.hasBound() ? applyCertificates(delivered, bound) : delivered.moves();
         MigrationPhase phase = MigrationPhase.fromRounds(rounds);
         // A run of release 0.1.0 has no migration phase that could be continued.
         boolean isMoveSearchMissing = moves.isPresent()
@@ -90,7 +98,7 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
                 Duration.ofNanos(record.getWallNanos()),
                 maxHosts,
                 record.hasMaxGap() ? OptionalInt.of(record.getMaxGap()) : OptionalInt.empty(),
-                record.getSearchMissing(),
+                isSearchMissing(record),
                 isMoveSearchMissing,
                 moves,
                 workload.hasCurrentHosts() ? Optional.of(phase) : Optional.empty());

@@ -45,9 +45,13 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The files that present a run's result. While result.json exists, all of them describe the same round. */
 public final class ResultFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResultFiles.class);
+
     /** In an idle client without the optimizing compiler. A busy one takes several times as long, and times out. */
     private static final int FALLBACK_NANOS_PER_WORK_UNIT = 10;
 
@@ -93,7 +97,7 @@ public final class ResultFiles {
 
     /**
      * Returns the plan of the last round. A plan that was delivered for that round may be in use, so it is never derived
-     * again. After a full migration round, it depends only on the store.
+     * again. After a full migration round, it depends only on the store, unless an earlier result is better.
      *
      * @param remainingTime the time until the files must be on disk
      * @throws IOException also if the verifier rejects the plan
@@ -101,15 +105,15 @@ public final class ResultFiles {
     public CheckedPlan preparePlan(Workload workload, Duration remainingTime) throws IOException {
         List<RoundReport> rounds = directory.getRoundLog().getReports();
         RoundReport round = rounds.get(rounds.size() - 1);
-        Optional<ResultRecord> stored =
-                StoredResult.readLastRecord(directory.getPath()).filter(record -> record.getRound() == round.round());
+        Optional<ResultRecord> earlier = StoredResult.readLastRecord(directory.getPath());
+        Optional<ResultRecord> stored = earlier.filter(record -> record.getRound() == round.round());
         if (stored.isPresent() && !stored.get().getPlans().isEmpty()) {
             return checkPlan(
                     workload,
                     stored.get().getPlans(),
                     OptionalInt.of(stored.get().getHostCount()));
         }
-        if (stored.isPresent() && holdsFile(RESULT_FILE_NAME) && holdsFile(PlanCsv.PLACEMENT_FILE_NAME)) {
+        if (stored.isPresent() && holdsIntactFiles(workload)) {
             return new CheckedPlan(
                     createDecoder(workload, rounds).readPlan(directory.getPath(), stored.get()), ByteString.EMPTY);
         }
@@ -128,7 +132,35 @@ public final class ResultFiles {
                     fallbackNanos / FALLBACK_NANOS_PER_WORK_UNIT,
                     timeout::isDone);
         }
+        if (earlier.isPresent()) {
+            plans = DeliveredPlan.retainBetterPlans(
+                    workload,
+                    problem,
+                    plans,
+                    earlier.get().getPlans(),
+                    earlier.get().getHostCount());
+        }
         return checkPlan(workload, plans, OptionalInt.empty());
+    }
+
+    /** Returns whether the files of the stored result are complete, and the verifier accepts them. */
+    public boolean holdsIntactFiles(Workload workload) throws IOException {
+        try {
+            var unused = AuditedOutput.auditFiles(
+                    directory.getPath(), directory.getRoundLog().getAuditedRun());
+        } catch (VerificationException e) {
+            LOGGER.info("The result files in {} are not intact: {}", directory.getPath(), e.getMessage());
+            return false;
+        }
+        // Releases before 0.3.0 wrote no next hosts.
+        return holdsFile(NextHostsCsv.FILE_NAME)
+                || !hasNextHosts(workload)
+                || StoredResult.readLastBound(directory.getPath()).isEmpty();
+    }
+
+    /** A fleet has one file for all its clusters. */
+    private static boolean hasNextHosts(Workload workload) {
+        return workload.hasCurrentHosts() && workload.getSource().clusterCount() == 1;
     }
 
     private boolean holdsFile(String name) {
@@ -191,6 +223,7 @@ public final class ResultFiles {
                 .confirmPlacement(workload, round.lowerBound(), countFewestHosts(delivered));
         ResultRecord.Builder record = ResultRecord.newBuilder()
                 .setSearchMissing(RunOutcomes.isSearchMissing(directory))
+                .setSearchWaived(RunOutcomes.isSearchWaived(directory))
                 .setRound(round.round())
                 .setHostCount(delivered.plan().getHostCount())
                 .setBound(StoredResult.encodeBound(bound))
@@ -218,8 +251,9 @@ public final class ResultFiles {
 
     private boolean holdsResultWithoutFailure(RoundReport round, Workload workload) throws IOException {
         return findRecord(Optional.of(round), workload)
-                .filter(record -> record.getStop().getReason() != StopReason.FAILED)
-                .isPresent();
+                        .filter(record -> record.getStop().getReason() != StopReason.FAILED)
+                        .isPresent()
+                && holdsIntactFiles(workload);
     }
 
     /** Returns whether writing {@code stored} again for the end of the search, {@code stop}, would keep its stop reason. */
@@ -243,7 +277,7 @@ public final class ResultFiles {
     }
 
     /** Replaces the stop of the search, which {@code result} has, by one that is true of the result. */
-    private static Stop selectStop(RunResult result, ProblemRecord problem) {
+    private Stop selectStop(RunResult result, ProblemRecord problem) {
         if (result.bound().status() == CheckedBound.Status.FAILED) {
             return new Stop(
                     StopReason.FAILED, StoredProof.describeDefect(result.bound().defect()));
@@ -255,8 +289,16 @@ public final class ResultFiles {
                 || round.refinement().getFinished()
                 || result.plan().listMigrations().size()
                         == result.moves().orElseThrow().unavoidableMoveCount();
-        if (isPlanFinal && result.isOptimal()) {
+        // The caller must learn that its cluster does not have the run.
+        boolean isRefused = stop.reason() == StopReason.FAILED
+                && directory.getRunFile().hasCluster()
+                && !OutputDirectory.wasSubmitted(directory.getPath());
+        if (isPlanFinal && result.isOptimal() && !isRefused) {
             return new Stop(StopReason.OPTIMAL, stop.cause());
+        }
+        if (stop.reason() == StopReason.OPTIMAL && !round.isOptimal()) {
+            return new Stop(
+                    StopReason.FAILED, "The search ended as optimal, but round " + round.round() + " has a gap.");
         }
         return switch (stop.reason()) {
             case DEADLINE, DEADLINE_WITHOUT_SEARCH ->
@@ -276,6 +318,7 @@ public final class ResultFiles {
     private void writeFiles(RunResult result, ResultRecord record, NodeCertificate rootCertificate) throws IOException {
         Plan plan = result.plan();
         Path path = directory.getPath();
+        directory.getLock().checkHeld();
         byte[] placement = PlanCsv.formatPlacement(plan);
         Map<String, Object> fields = ResultJson.describeResult(result, definition, directory.getStore(), placement);
         // The tables of release 0.1.0 are the only copy of its plan.
@@ -296,7 +339,7 @@ public final class ResultFiles {
                     StoredResult.FILE_NAME,
                     ChecksummedFiles.encodeMessage(record).toByteArray());
             ReportFile.stageReport(files, path, () -> formatReport(result, rootCertificate));
-            files.publishFiles();
+            directory.getLock().runWrite(files::publishFiles);
         }
     }
 
@@ -305,10 +348,9 @@ public final class ResultFiles {
         if (plan.getWorkload().hasCurrentHosts()) {
             files.stageFile(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
             files.stageFile(PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(plan));
-            // A fleet has one file for all its clusters.
-            if (plan.getWorkload().getSource().clusterCount() == 1) {
-                files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
-            }
+        }
+        if (hasNextHosts(plan.getWorkload())) {
+            files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
         }
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
             files.stageFile(PlanCsv.UNPLANNED_FILE_NAME, PlanCsv.formatUnplannedVms(plan));
@@ -337,10 +379,12 @@ public final class ResultFiles {
     }
 
     private Optional<ResultRecord> findRecord(Optional<RoundReport> lastRound, Workload workload) throws IOException {
-        return StoredResult.readRecord(directory.getPath(), lastRound)
-                .filter(record -> holdsFile(PlanCsv.PLACEMENT_FILE_NAME)
-                        && !ResultDecoder.hasRoundedClaims(record, workload)
-                        && !hasPlannedSizeClaims(workload));
+        Optional<ResultRecord> stored = StoredResult.readRecord(directory.getPath(), lastRound)
+                .filter(record -> !ResultDecoder.hasRoundedClaims(record, workload) && !hasPlannedSizeClaims(workload));
+        // Release 0.1.0 stored its plan only in the tables.
+        return stored.isPresent() && stored.get().getPlans().isEmpty() && !holdsIntactFiles(workload)
+                ? Optional.empty()
+                : stored;
     }
 
     /** A release up to 0.3.0 answered --max-hosts for the smallest of unequal hosts, so its result is written again. */

@@ -28,6 +28,7 @@ public final class RoundLog {
     static final String FILE_NAME = "rounds.jsonl";
 
     private final Path file;
+    private final DirectoryLock lock;
     private final CommittedRun run;
     private final AuditedRounds audit;
     private final List<RoundReport> reports = new ArrayList<>();
@@ -37,7 +38,8 @@ public final class RoundLog {
     private boolean finished;
 
     /** Changes no file if it throws because one of the first {@code reportedCount} rounds is unreadable or rejected. */
-    RoundLog(Path directory, RunReader store, int reportedCount) throws IOException {
+    RoundLog(Path directory, DirectoryLock lock, RunReader store, int reportedCount) throws IOException {
+        this.lock = lock;
         file = directory.resolve(FILE_NAME);
         run = new CommittedRun(store);
         audit = new AuditedRounds(store);
@@ -63,7 +65,7 @@ public final class RoundLog {
     public synchronized List<RoundReport> appendNewRounds() throws IOException {
         List<RoundReport> newReports = finished ? List.of() : readNewReports();
         if (!newReports.isEmpty()) {
-            appendLines(formatLines(newReports).getBytes(UTF_8));
+            lock.runWrite(() -> appendLines(formatLines(newReports).getBytes(UTF_8)));
             reports.addAll(newReports);
         }
         return newReports;
@@ -81,11 +83,6 @@ public final class RoundLog {
                 throw new IOException("Cannot write " + file + ": " + e.getMessage(), e);
             }
         }
-    }
-
-    /** Ends all appends. Call it before the directory's lock is released. */
-    synchronized void closeLog() {
-        finished = true;
     }
 
     /** Appends new rounds for the last time, and returns all rounds. */

@@ -2,10 +2,14 @@ package io.roundpack.output;
 
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.StopReason;
+import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.UnplannedAction;
 import io.roundpack.output.RunResult.Answer;
+import io.roundpack.output.proto.RunFile;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /** The condition of each {@link Outcome} for one run. */
@@ -20,7 +24,7 @@ final class RunOutcomes {
     }
 
     /** Computes {@link RunResult#searchMissing}. The tasks of the migration phase are no search for fewer hosts. */
-    static boolean isSearchMissing(OutputDirectory directory) {
+    static boolean isSearchMissing(OutputDirectory directory) throws IOException {
         long previousTaskCount = 0;
         for (RoundReport round : directory.getRoundLog().getReports()) {
             if (round.totalCompleteTaskCount() > previousTaskCount
@@ -29,7 +33,19 @@ final class RunOutcomes {
             }
             previousTaskCount = round.totalCompleteTaskCount();
         }
-        return directory.getRunFile().getMaxRound() > 0;
+        return !isSearchWaived(directory);
+    }
+
+    /** Returns whether the run's options ask for no further search for fewer hosts. */
+    static boolean isSearchWaived(OutputDirectory directory) throws IOException {
+        RunFile runFile = directory.getRunFile();
+        List<RoundReport> rounds = directory.getRoundLog().getReports();
+        int hostCount = rounds.get(rounds.size() - 1).incumbentObjective();
+        return runFile.getMaxRound() == 0
+                || PlanningOptions.parseFrom(runFile.getDefinition().getSpec().getPlanningOptions())
+                        .objectiveTarget()
+                        .stream()
+                        .anyMatch(target -> hostCount <= target);
     }
 
     private static boolean meetsCondition(RunResult result, Outcome outcome) {
@@ -38,9 +54,8 @@ final class RunOutcomes {
         return switch (outcome) {
             case FAILED -> reason == StopReason.FAILED;
             case CANCELLED -> result.stop().isRemoteCancellation();
-            // A stored result of a release before 0.3.0 has only the stop reason.
             case NOT_SEARCHED ->
-                (result.searchMissing() || reason == StopReason.DEADLINE_WITHOUT_SEARCH)
+                result.searchMissing()
                         && !result.lastRound().isOptimal()
                         && result.getPlannedSizeAnswer().orElse(Answer.UNKNOWN) == Answer.UNKNOWN;
             case MOVES_NOT_SEARCHED -> result.moveSearchMissing();

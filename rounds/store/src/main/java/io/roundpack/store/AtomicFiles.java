@@ -5,7 +5,8 @@ import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -101,9 +102,16 @@ public final class AtomicFiles {
 
     /** Flushes the content of a file, or the entries of a directory, to the disk. An interrupt does not abort it. */
     public static void syncPath(Path path) throws IOException {
-        // A FileChannel would be closed by an interrupt, between the steps of a replacement.
-        try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
+        } catch (ClosedByInterruptException e) {
+            // The caller may be between the steps of a replacement.
+            var unused = Thread.interrupted();
+            try {
+                syncPath(path);
+            } finally {
+                Thread.currentThread().interrupt();
+            }
         }
     }
 

@@ -62,6 +62,44 @@ public record DeliveredPlan(Plan plan, Optional<MoveSummary> moves) {
                 .toByteString();
     }
 
+    /**
+     * Returns {@code content}, unless it would deliver a worse plan than {@code earlierContent}, possibly empty, did on
+     * {@code earlierHostCount} hosts. It then adds the earlier plans.
+     */
+    public static ByteString retainBetterPlans(
+            Workload workload,
+            ProblemRecord stored,
+            ByteString content,
+            ByteString earlierContent,
+            int earlierHostCount) {
+        if (!workload.hasCurrentHosts() || earlierContent.isEmpty()) {
+            // Without moves the only criterion is the host count, which no round increases.
+            return content;
+        }
+        MigrationRecord record = PackingRecords.parseMessage(
+                MigrationRecord.parser(), completeRecord(workload, stored).getMigration());
+        MigrationState state = PackingRecords.parseMessage(MigrationState.parser(), content);
+        PlanSet plans = new PlanSet(state, record);
+        PlanSet earlier = new PlanSet(PackingRecords.parseMessage(MigrationState.parser(), earlierContent), record);
+        PlanRecord delivered = earlier.findPlan(earlierHostCount).orElseGet(earlier::selectPlan);
+        PlanGoal goal = plans.goal();
+        // Under limits on the totals, the site may select the earlier host count again.
+        boolean isWorse = record.getGoal().getSharesLimits()
+                ? plans.findPlan(earlierHostCount)
+                        .filter(plan -> goal.orderByCost().compare(plan, delivered) <= 0)
+                        .isEmpty()
+                : goal.orderScores(Integer.MAX_VALUE)
+                                .compare(goal.computeScore(plans.selectPlan()), goal.computeScore(delivered))
+                        > 0;
+        return isWorse
+                ? state.toBuilder()
+                        .clearPlans()
+                        .addAllPlans(plans.addPlans(earlier.plans()).plans())
+                        .build()
+                        .toByteString()
+                : content;
+    }
+
     /** Selects the plan to deliver from {@code content}, and names its VMs and hosts. Its bounds on moves are 0 until the verifier states them. */
     public static DeliveredPlan fromContent(Workload workload, ProblemRecord stored, ByteString content) {
         return fromContent(workload, stored, content, OptionalInt.empty());

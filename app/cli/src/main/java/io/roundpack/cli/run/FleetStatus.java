@@ -5,7 +5,6 @@ import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.ClaimLimits;
 import io.roundpack.output.OutputDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,9 +22,9 @@ final class FleetStatus {
 
     private FleetStatus() {}
 
-    /** Until the totals are written, the runs' results need not be the selection for the limits on them. */
+    /** Until the totals describe them, the runs' results need not be the selection for the limits on them. */
     static List<RunState> limitClaims(Path directory, FleetIndex index, List<RunState> runs) throws IOException {
-        if (Files.exists(directory.resolve(FleetFiles.RESULT_FILE_NAME))) {
+        if (FleetFiles.matchesClusters(directory, index)) {
             return runs;
         }
         List<RunState> limited = new ArrayList<>();

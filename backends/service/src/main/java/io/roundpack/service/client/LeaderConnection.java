@@ -148,6 +148,11 @@ final class LeaderConnection implements AutoCloseable {
         String cluster = "The cluster at " + Joiner.on(',').join(monitor.getMasters());
         if (isFinal(failure)) {
             return new IOException(Status.fromThrowable(failure).getDescription(), failure);
+        } else if (Status.fromThrowable(failure).getCode() == Status.Code.DATA_LOSS) {
+            return new DataLossException(
+                    cluster + " has no intact copy of a part of the run: "
+                            + Status.fromThrowable(failure).getDescription(),
+                    failure);
         } else if (LeaderMonitor.isCertificateFailure(failure)) {
             return new IOException(cluster + " is not trusted: " + describeCause(failure) + ".", failure);
         }

@@ -2,6 +2,7 @@ package io.roundpack.service.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.roundpack.engine.CommittedRun;
 import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.store.Blob;
@@ -77,6 +78,7 @@ public final class RunFollower {
                 watch = null;
                 lastStatus = null;
                 RunUpdate update = connection.awaitResponse(response);
+                checkHistory(update.getStatus(), target);
                 copyCommits(update);
                 if (update.getStatus().getCommitCount() <= target.countCommits()) {
                     lastStatus = update.getStatus();
@@ -88,11 +90,34 @@ public final class RunFollower {
         }
     }
 
+    /** Throws if {@code status} shows that the cluster lacks a round of {@code mirror}. Round 0 may be the client's own. */
+    public static void checkHistory(RunStatus status, RunReader mirror) throws IOException {
+        int commitCount = mirror.countCommits();
+        if (commitCount > 1
+                && (status.getCommitCount() < commitCount
+                        || (status.getCommitCount() == commitCount
+                                && status.hasLastManifest()
+                                && !status.getLastManifest()
+                                        .equals(new CommittedRun(mirror).readManifest(commitCount - 1))))) {
+            throw createDivergenceException(status.getRunId());
+        }
+    }
+
+    private static IOException createDivergenceException(String runId) {
+        return new IOException("The output directory holds rounds of run " + runId + " that its cluster lacks, as after"
+                + " a restore of the masters. Continue the directory with resume --backend local, or fetch the"
+                + " cluster's run into a new directory.");
+    }
+
     private void copyCommits(RunUpdate update) throws IOException {
         Map<BlobId, Blob> blobs = new HashMap<>();
         update.getBlobContentsList().stream().map(Blob::of).forEach(blob -> blobs.put(blob.id(), blob));
         for (CommitRecord record : update.getCommitsList()) {
             Commit commit = Commit.fromRecord(record);
+            if (commit.round() > 1
+                    && !target.readCommit(commit.round() - 1).manifestId().equals(commit.parentManifestId())) {
+                throw createDivergenceException(runId);
+            }
             List<BlobId> missingIds = commit.blobIds().stream()
                     .filter(id -> !blobs.containsKey(id))
                     .toList();

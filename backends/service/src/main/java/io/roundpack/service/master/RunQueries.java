@@ -103,13 +103,20 @@ final class RunQueries {
         RunUpdate.Builder update = RunUpdate.newBuilder().setStatus(describeRun(run, store));
         int endRound = Math.min(run.commitCount(), request.getFirstRound() + MAX_COMMITS_PER_RESPONSE);
         List<BlobId> blobIds = new ArrayList<>();
-        for (int round = request.getFirstRound(); round < endRound; round++) {
-            Commit commit = store.readCommit(round);
-            update.addCommits(commit.toRecord());
-            blobIds.addAll(commit.blobIds());
+        try {
+            for (int round = request.getFirstRound(); round < endRound; round++) {
+                Commit commit = store.readCommit(round);
+                update.addCommits(commit.toRecord());
+                blobIds.addAll(commit.blobIds());
+            }
+            update.addAllBlobContents(readFirstBlobs(store, blobIds, MAX_INLINE_BLOB_BYTES));
+        } catch (BlobUnavailableException e) {
+            // The client then reads the blobs round by round, so it receives the rounds before the damaged one.
+            if (update.getCommitsCount() == 0) {
+                throw e;
+            }
         }
-        return update.addAllBlobContents(readFirstBlobs(store, blobIds, MAX_INLINE_BLOB_BYTES))
-                .build();
+        return update.build();
     }
 
     BlobList readBlobs(ReadBlobsRequest request) throws IOException {

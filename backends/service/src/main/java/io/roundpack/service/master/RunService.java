@@ -32,6 +32,7 @@ import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.service.proto.WatchRunRequest;
+import io.roundpack.store.BlobUnavailableException;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.DiskFullException;
 import java.io.IOException;
@@ -269,8 +270,10 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
             return Status.FAILED_PRECONDITION.withDescription(failure.getMessage());
         } else if (failure instanceof DiskFullException full && full.isMajorityFull()) {
             return Status.RESOURCE_EXHAUSTED.withDescription(failure.getMessage());
+        } else if (failure instanceof BlobUnavailableException) {
+            // Clients repeat the call until its timeout, because a master that holds the blob may return.
+            return Status.DATA_LOSS.withDescription(failure.getMessage());
         } else if (failure instanceof IOException) {
-            // A missing blob too: a master that holds it may return.
             return Status.UNAVAILABLE.withDescription(failure.getMessage());
         } else if (failure instanceof IllegalArgumentException) {
             return Status.INVALID_ARGUMENT.withDescription(failure.getMessage());

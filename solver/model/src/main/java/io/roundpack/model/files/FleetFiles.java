@@ -2,15 +2,18 @@ package io.roundpack.model.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.jr.ob.JSON;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.SkippedCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,15 +87,20 @@ public final class FleetFiles {
         return contents;
     }
 
-    /** Returns whether {@code directory} holds the files of {@link #deriveFiles}. Each cluster must have a result. */
+    /** Returns whether {@code directory} holds the files of {@link #deriveFiles}. */
     public static boolean matchesClusters(Path directory, FleetIndex index) throws IOException {
-        for (Map.Entry<String, byte[]> expected : deriveFiles(directory, index).entrySet()) {
-            Path file = directory.resolve(expected.getKey());
-            if (Files.notExists(file) || !Arrays.equals(Files.readAllBytes(file), expected.getValue())) {
-                return false;
+        try {
+            for (Map.Entry<String, byte[]> expected :
+                    deriveFiles(directory, index).entrySet()) {
+                if (!Arrays.equals(Files.readAllBytes(directory.resolve(expected.getKey())), expected.getValue())) {
+                    return false;
+                }
             }
+            return true;
+        } catch (NoSuchFileException | JsonProcessingException | BadInputException e) {
+            // A file is missing or damaged.
+            return false;
         }
-        return true;
     }
 
     /** Concatenates the tables with a further column, cluster. Rows with a step are merged in its order. */

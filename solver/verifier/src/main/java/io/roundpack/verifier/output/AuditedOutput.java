@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Instance;
 import io.roundpack.model.Plan;
@@ -72,7 +73,10 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         RunSpec spec = run.records().readMessage(output.manifest.getSpec(), RunSpec.parser());
         boolean requiresOrder =
                 !ProblemRecord.parseFrom(spec.getProblem()).getMigration().isEmpty();
-        MoveBoundCheck bounds = new MoveBoundCheck(output.plan.getWorkload(), run.readRefinement(output.manifest));
+        // A release before 0.3.0 read no certificate, although a later leader may have stored some.
+        MoveBoundCheck bounds = new MoveBoundCheck(
+                output.plan.getWorkload(),
+                result.hasField("proof_check") ? run.readRefinement(output.manifest) : ByteString.EMPTY);
         return new AuditedOutput(
                 PlanAudit.auditFiles(directory, result, output.plan, requiresOrder, bounds),
                 output.manifest,

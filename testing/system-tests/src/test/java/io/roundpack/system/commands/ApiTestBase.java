@@ -1,6 +1,7 @@
 package io.roundpack.system.commands;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
@@ -15,11 +16,18 @@ import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 
 /** Runs of the hard instance through the Java API, in the test's process. */
 abstract class ApiTestBase extends CommandTestBase {
+    static final InputOptions HOST =
+            InputOptions.forHost(Map.of("a", "1000", "b", "1000", "c", "1000", "d", "1000", "e", "1000"));
+
     Run createRun(SolveOptions options) throws IOException {
         Workload workload = WorkloadReader.readWorkload(harness.resolvePath("hard.vbp"), InputOptions.NONE);
         return Run.create(
@@ -58,5 +66,23 @@ abstract class ApiTestBase extends CommandTestBase {
         RunReader store = DirectoryRunStore.openReadOnly(directory.resolve("store"));
         AuditedRun run = LedgerAudit.auditRun(store);
         var unused = ResultAudit.auditResult(directory, store, run, AuditedOutput.auditFiles(directory, run));
+    }
+
+    /** Returns VMs on half-empty hosts of each of {@code clusterCount} clusters. Round 0 leaves a gap. */
+    Path writeCurrentHosts(int clusterCount, int vmCount) throws IOException {
+        Random random = new Random(1);
+        List<String> lines = new ArrayList<>(List.of("name,a,b,c,d,e,current_host,cluster"));
+        for (int index = 0; index < clusterCount * vmCount; index++) {
+            lines.add("vm%d,%s,esx%d,c%d"
+                    .formatted(index, Ints.join(",", random.ints(5, 50, 333).toArray()), index / 3, index / vmCount));
+        }
+        return Files.write(harness.resolvePath("current-hosts.csv"), lines);
+    }
+
+    Run createRunWithCurrentHosts(int vmCount, SolveOptions options) throws IOException {
+        return Run.create(
+                WorkloadReader.readWorkload(writeCurrentHosts(1, vmCount), HOST),
+                output.directory(),
+                options.setWorkerCount(1));
     }
 }

@@ -16,6 +16,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
@@ -187,6 +188,43 @@ class ClusterResumeTest extends InProcessMasterTestBase {
         try (Run run = createRun(new SolveOptions())) {
             assertThat(run.solve(round -> run.cancel()).stop().reason()).isEqualTo(StopReason.CLUSTER_UNREACHABLE);
         }
+    }
+
+    @Test
+    void aFetchKeepsTheChangesThatTheClusterHasNotReceived() throws Exception {
+        String runId = submitRun(new SolveOptions());
+        Run.open(
+                        output.directory(),
+                        new SolveOptions().setDeadline(Duration.ofHours(3)).setMaxRounds(7))
+                .close();
+        var unused = Run.fetch(proxy.getBackend(), runId, output.directory());
+
+        resumeAndDetach(new SolveOptions());
+
+        assertThat(client.getRunStatus(runId).getRemainingMillis()).isGreaterThan(2 * HOUR_MILLIS);
+        assertThat(client.getRunStatus(runId).getMaxRound()).isEqualTo(7);
+        assertThat(OutputDirectory.readRunFile(output.directory()).getDeadlineUnixMillis())
+                .isGreaterThan(System.currentTimeMillis() + 2 * HOUR_MILLIS);
+    }
+
+    @Test
+    void aRefusedSubmissionFailsTheRunEvenIfItsInitialPlacementIsOptimal() throws Exception {
+        Path input = Files.writeString(harness.resolvePath("two.vbp"), "1\n10\n1\n6 2\n");
+        proxy.setRequestHook("SubmitRun", () -> {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("The disks are full.")
+                    .asRuntimeException();
+        });
+
+        try (Run run = createRun(input, new SolveOptions())) {
+            assertThat(run.solve(round -> {}).stop()).isEqualTo(new Stop(StopReason.FAILED, "The disks are full."));
+        }
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("failed");
+
+        proxy.setRequestHook("SubmitRun", () -> {});
+        harness.runCommand("resume", output);
+        assertThat(client.listRuns()).hasSize(1);
+        harness.runCommand("verify", output);
     }
 
     private Run createRun(SolveOptions options) throws IOException {

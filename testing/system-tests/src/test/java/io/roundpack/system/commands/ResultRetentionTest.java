@@ -8,15 +8,21 @@ import io.roundpack.api.Backend;
 import io.roundpack.api.FleetRun;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.RunDriver;
+import io.roundpack.engine.RunLimits;
+import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.StopReason;
+import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.RunResult;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.TestCluster;
 import io.roundpack.verifier.ledger.LedgerAudit;
@@ -24,6 +30,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +164,96 @@ class ResultRetentionTest extends ApiTestBase {
                 assertThat(hashOutput("run\\.pb")).isEqualTo(runFile);
             }
         }
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void aResumeWithoutTimeKeepsThePlanWithinTheLimitOnMoves() throws IOException, InterruptedException {
+        try (Run run = createRunWithCurrentHosts(600, new SolveOptions().setMaxMoves(200))) {
+            run.solve(round -> run.cancel());
+        }
+        Map<Path, String> tables = hashOutput(".*\\.csv");
+
+        resumeRun(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+
+        assertThat(hashOutput(".*\\.csv")).isEqualTo(tables);
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void aLaterRoundWithoutTimeForItsMovesDeliversNoWorsePlan() throws IOException, InterruptedException {
+        RunResult first;
+        try (Run run = createRunWithCurrentHosts(
+                600,
+                new SolveOptions()
+                        .setMaxMoves(200)
+                        .setPlanningOverride(planning -> planning.withBudgetRange(1, 1000)))) {
+            first = run.solve(round -> run.cancel());
+        }
+        // As a command that is killed after its first round.
+        Path path = output.directory();
+        RunDriver driver = new InProcessBackend(TaskCode.createTaskFunction(), 1, InProcessBackend.Faults.NONE)
+                .createDriver(DirectoryRunStore.open(path.resolve("store")));
+        driver.startRun(
+                RunOptions.fromSpec(
+                        OutputDirectory.readRunFile(path).getDefinition().getSpec()),
+                RunLimits.NONE,
+                report -> driver.cancelRun());
+
+        RunResult second = resumeRun(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+
+        assertThat(second.lastRound().round()).isGreaterThan(first.lastRound().round());
+        assertThat(second.getHostCount()).isLessThanOrEqualTo(first.getHostCount());
+        assertThat(second.plan().listMigrations()).hasSizeLessThanOrEqualTo(200);
+        auditDirectory(path);
+    }
+
+    @Test
+    void aResumeOfAFinalResultRestoresEachMissingOrTruncatedFile() throws IOException, InterruptedException {
+        Path input =
+                Files.writeString(harness.resolvePath("vms.csv"), "name,cpu,current_host\na,4,h1\nb,4,h2\nc,6,h3\n");
+        try (Run run = Run.create(
+                WorkloadReader.readWorkload(input, InputOptions.forHost(Map.of("cpu", "10"))),
+                output.directory(),
+                new SolveOptions().setWorkerCount(1))) {
+            assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.OPTIMAL);
+        }
+        Map<Path, String> tables = hashOutput(".*\\.csv|root-prices\\.json");
+        assertThat(tables).hasSize(5);
+
+        for (Path table : List.copyOf(tables.keySet())) {
+            byte[] content = Files.readAllBytes(table);
+            Files.write(table, Arrays.copyOf(content, content.length / 2));
+            resumeRun(new SolveOptions());
+            assertThat(hashFiles(output.directory())).containsAllEntriesOf(tables);
+
+            Files.delete(table);
+            resumeRun(new SolveOptions());
+            assertThat(hashFiles(output.directory())).containsAllEntriesOf(tables);
+        }
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    @ExpectedFailure("the placement of release 0.2.0")
+    void theRoundOfAnEarlierReleaseGivesTheSamePlacementInANewDirectory() throws IOException, InterruptedException {
+        copyDirectory(RESOURCES.resolve("release-0.2.0/count-tree"));
+        Map<Path, String> placement = hashOutput("placement\\.csv");
+        for (Path file : hashOutput("placement\\.csv|result\\..*").keySet()) {
+            Files.delete(file);
+        }
+
+        resumeRun(new SolveOptions());
+
+        assertThat(hashOutput("placement\\.csv"))
+                .as("the placement of release 0.2.0")
+                .isEqualTo(placement);
+    }
+
+    @Test
+    void theResultOfAnEarlierClientVerifiesBesideTheMoveCertificatesOfALaterLeader() throws IOException {
+        copyDirectory(RESOURCES.resolve("release-0.2.0/later-leader"));
+
         auditDirectory(output.directory());
     }
 }

@@ -3,6 +3,7 @@ package io.roundpack.system.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.roundpack.check.BoundCheck;
 import io.roundpack.check.CheckedBound;
 import io.roundpack.check.CheckedBound.Status;
@@ -13,15 +14,22 @@ import io.roundpack.engine.SearchTaskFunction;
 import io.roundpack.packing.PackingProblem;
 import io.roundpack.records.ledger.NodeCertificate;
 import io.roundpack.runtime.TaskCode;
+import io.roundpack.store.BlobId;
+import io.roundpack.store.Commit;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunReader;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
+import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +62,42 @@ class BoundCheckTest {
 
         assertThat(checkBound(commitRounds(TaskCode.getVersion()), runner, AMPLE_TIME, false))
                 .isEqualTo(Status.PASSED);
+    }
+
+    @Test
+    void readErrorDuringTheCheckIsNoVerdict() throws Exception {
+        commitRounds(TaskCode.getVersion());
+        RunReader store = DirectoryRunStore.openReadOnly(run.directory().resolve("store"));
+        Thread caller = Thread.currentThread();
+        AtomicInteger readsUntilError = new AtomicInteger(-1);
+        RunReader failingStore = new RunReader() {
+            @Override
+            public int countCommits() throws IOException {
+                return store.countCommits();
+            }
+
+            @Override
+            public Commit readCommit(int round) throws IOException {
+                return store.readCommit(round);
+            }
+
+            @Override
+            public ByteString readBlob(BlobId id) throws IOException {
+                if (!Thread.currentThread().equals(caller) && readsUntilError.getAndDecrement() == 0) {
+                    throw new IOException("Input/output error");
+                }
+                return store.readBlob(id);
+            }
+        };
+        List<Status> statuses = new ArrayList<>();
+
+        while (!statuses.contains(Status.PASSED)) {
+            AuditedRun audited = replaceBounds(LedgerAudit.auditRun(failingStore), List.of());
+            readsUntilError.set(statuses.size());
+            statuses.add(checkBound(audited, FAILING_RUNNER, AMPLE_TIME, false));
+        }
+
+        assertThat(statuses).containsOnly(Status.OWED, Status.PASSED);
     }
 
     @Test

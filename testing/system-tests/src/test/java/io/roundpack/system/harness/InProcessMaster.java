@@ -16,9 +16,17 @@ public final class InProcessMaster {
 
     /** Returns the master once it leads. The caller closes it. */
     public static MasterNode startMaster(TestCluster cluster) throws IOException {
+        return startMaster(cluster, ReplicaOptions.StartMode.CREATE);
+    }
+
+    /** As {@link #startMaster(TestCluster)}, on the data of an earlier master. */
+    public static MasterNode restartMaster(TestCluster cluster) throws IOException {
+        return startMaster(cluster, ReplicaOptions.StartMode.JOIN);
+    }
+
+    private static MasterNode startMaster(TestCluster cluster, ReplicaOptions.StartMode mode) throws IOException {
         Backend.Cluster backend = cluster.getBackend();
-        ReplicaOptions replica = new ReplicaOptions(
-                cluster.getDataDirectory(0), backend.masters(), 0, ReplicaOptions.StartMode.CREATE, 0);
+        ReplicaOptions replica = new ReplicaOptions(cluster.getDataDirectory(0), backend.masters(), 0, mode, 0);
         MasterNode master = MasterNode.start(
                 new MasterNode.Options(backend.masters().get(0), replica, SchedulerOptions.DEFAULT, RunPolicy.DEFAULT),
                 Credentials.readFiles(backend.credentialsDirectory()),

@@ -1,0 +1,247 @@
+package io.roundpack.system.commands;
+
+import static io.roundpack.system.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.roundpack.api.Backend;
+import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.Outcome;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.RunResult;
+import io.roundpack.output.Stop;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.service.master.MasterNode;
+import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.store.Commit;
+import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunReader;
+import io.roundpack.system.harness.InProcessMaster;
+import io.roundpack.system.harness.RunServiceProxy;
+import io.roundpack.system.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What fetch and resume collect from a single master in this process, which has no worker unless a test starts one. */
+class CollectedResultTest extends ApiTestBase {
+    private TestCluster cluster;
+    private MasterNode master;
+
+    @BeforeEach
+    void startMaster() throws IOException {
+        cluster = new TestCluster(harness, 1);
+        master = InProcessMaster.startMaster(cluster);
+    }
+
+    @AfterEach
+    void stopMaster() throws IOException {
+        cluster.close();
+        master.close();
+    }
+
+    @Test
+    void fetchKeepsTheDeadlineAndTheChangesThatTheClusterHasNotReceived() throws IOException {
+        String runId = submitRun(new SolveOptions());
+        long deadlineMillis = OutputDirectory.readRunFile(output.directory()).getDeadlineUnixMillis();
+        Run.open(output.directory(), new SolveOptions().setMaxRounds(7)).close();
+        Path copy = harness.resolvePath("copy");
+
+        var unused = Run.fetch(cluster.getBackend(), runId, output.directory());
+        unused = Run.fetch(cluster.getBackend(), runId, copy);
+
+        assertThat(OutputDirectory.readRunFile(output.directory()).getDeadlineUnixMillis())
+                .isEqualTo(deadlineMillis);
+        assertThat(OutputDirectory.readRunFile(copy).getDeadlineUnixMillis()).isGreaterThan(deadlineMillis - 1000);
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            run.submit();
+        }
+        assertThat(cluster.getClient().getRunStatus(runId).getMaxRound()).isEqualTo(7);
+    }
+
+    @Test
+    void aRunWithoutRoundsOfSearchIsNeverReportedAsNotSearched() throws IOException, InterruptedException {
+        try (Run run = createRunWithCurrentHosts(
+                90,
+                new SolveOptions()
+                        .setBackend(cluster.getBackend())
+                        .setMaxRounds(0)
+                        .setDeadline(Duration.ofSeconds(3)))) {
+            RunResult result = run.solve(round -> {});
+
+            assertThat(result.getGap()).isPositive();
+            assertThat(result.getOutcome()).isIn(Outcome.EXECUTABLE, Outcome.MOVES_NOT_SEARCHED);
+        }
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void aLimitOnHostsThatRoundZeroMeetsNeedsNoSearch() throws IOException, InterruptedException {
+        try (Run run =
+                createRunWithCurrentHosts(90, new SolveOptions().setMaxHosts(27).setMaxMoves(2))) {
+            RunResult result = run.solve(round -> {});
+
+            assertThat(result.lastRound().isOptimal()).isFalse();
+            assertThat(result.getOutcome()).isEqualTo(Outcome.MAX_HOSTS_UNKNOWN);
+        }
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void aFetchJustAfterTheDeadlineDerivesTheSamePlanAsOneBeforeIt() throws IOException {
+        String runId;
+        try (Run run = createRunWithCurrentHosts(300, new SolveOptions().setBackend(cluster.getBackend()))) {
+            run.submit();
+            runId = run.getId();
+        }
+        RunResult early = Run.fetch(cluster.getBackend(), runId, output.directory());
+        cluster.getClient().cancelRun(runId);
+        cluster.getClient()
+                .resumeRun(
+                        runId,
+                        Deadline.after(0, TimeUnit.SECONDS),
+                        RunMetadata.newBuilder().setMaxRound(Integer.MAX_VALUE).build());
+        waitUntil("the deadline", () -> cluster.getClient().getRunStatus(runId).hasStop());
+
+        RunResult late = Run.fetch(cluster.getBackend(), runId, harness.resolvePath("copy"));
+
+        assertThat(late.plan().listMigrations()).isEqualTo(early.plan().listMigrations());
+    }
+
+    /** The directory's two rounds are committed locally, so the cluster has as many other rounds, fewer or more. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aDirectoryWithRoundsThatTheClusterLacksKeepsItsResult(int clusterRound) throws Exception {
+        cluster.startWorker(1);
+        String runId = submitRun(new SolveOptions().setWorkerCount(1).setMaxRounds(clusterRound));
+        waitUntil(
+                "the end of the run",
+                () -> cluster.getClient().getRunStatus(runId).hasStop());
+        RunFile runFile = OutputDirectory.readRunFile(output.directory());
+        resumeRun(new SolveOptions().setBackend(Backend.createDefault()).setMaxRounds(1));
+        OutputDirectory.openRun(output.directory(), runFile).close();
+        Map<Path, String> files = hashResultFiles();
+
+        assertThatThrownBy(() -> Run.fetch(cluster.getBackend(), runId, output.directory()))
+                .hasMessageContaining("that its cluster lacks");
+        Stop stop = resumeRun(new SolveOptions().setMaxRounds(2)).stop();
+
+        assertThat(stop.reason()).isEqualTo(StopReason.FAILED);
+        assertThat(stop.cause()).contains("that its cluster lacks");
+        assertThat(hashResultFiles()).isEqualTo(files);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fetchDeliversTheRoundsBeforeOneThatTheClusterHasLost(boolean losesCommitRecord) throws Exception {
+        cluster.startWorker(1);
+        RunResult solved =
+                solveRun(new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(2));
+        String runId = output.readResult().get("run_id").textValue();
+        RunReader store = DirectoryRunStore.openReadOnly(output.directory().resolve("store"));
+        master.close();
+        Commit commit = store.readCommit(solved.lastRound().round());
+        damageBlob(losesCommitRecord ? commit.toRecord().toByteString() : store.readBlob(commit.manifestId()));
+        master = InProcessMaster.restartMaster(cluster);
+        Path copy = harness.resolvePath("copy");
+
+        RunResult fetched = Run.fetch(cluster.getBackend(), runId, copy);
+
+        assertThat(fetched.lastRound().round()).isOne();
+        assertThat(fetched.stop().reason()).isEqualTo(StopReason.FAILED);
+        assertThat(fetched.stop().cause()).contains("no intact copy");
+        auditDirectory(copy);
+    }
+
+    @Test
+    void aResumeThatStartsJustBeforeTheDeadlineCollectsTheLastRound() throws Exception {
+        String runId = finishRun();
+        try (RunServiceProxy proxy = new RunServiceProxy(cluster.getBackend())) {
+            proxy.setRequestHook("WatchRun", () -> Thread.sleep(1500));
+            storeDeadline(System.currentTimeMillis() + 1000);
+
+            RunResult result = resumeRun(new SolveOptions().setBackend(proxy.getBackend()));
+
+            assertThat(result.lastRound().round())
+                    .isEqualTo(cluster.getClient().getRunStatus(runId).getCommitCount() - 1)
+                    .isPositive();
+        }
+    }
+
+    @Test
+    void aLateResumeCollectsTheRoundsOfAnExtensionByAnotherClient() throws Exception {
+        solveRun(new SolveOptions().setBackend(cluster.getBackend()).setDeadline(Duration.ofSeconds(2)));
+        String runId = output.readResult().get("run_id").textValue();
+        waitUntil("the deadline", () -> cluster.getClient().getRunStatus(runId).hasStop());
+        RunResult first = Run.fetch(cluster.getBackend(), runId, output.directory());
+        int lastRound = first.lastRound().round() + 1;
+        cluster.startWorker(1);
+        extendRun(runId, Deadline.after(1, TimeUnit.HOURS), lastRound);
+        extendRun(runId, Deadline.after(0, TimeUnit.SECONDS), lastRound);
+        storeDeadline(0);
+
+        assertThat(resumeRun(new SolveOptions()).lastRound().round()).isGreaterThanOrEqualTo(lastRound);
+    }
+
+    /** Returns the id of a run that has stopped after round 1, and whose deadline has passed on the cluster. */
+    private String finishRun() throws IOException {
+        cluster.startWorker(1);
+        String runId = submitRun(new SolveOptions().setWorkerCount(1).setMaxRounds(1));
+        waitUntil(
+                "the end of the run",
+                () -> cluster.getClient().getRunStatus(runId).hasStop());
+        extendRun(runId, Deadline.after(0, TimeUnit.SECONDS), 1);
+        return runId;
+    }
+
+    /** Returns when the run has stopped again. */
+    private void extendRun(String runId, Deadline deadline, int maxRound) throws IOException {
+        cluster.getClient()
+                .resumeRun(
+                        runId,
+                        deadline,
+                        RunMetadata.newBuilder().setMaxRound(maxRound).build());
+        waitUntil(
+                "the end of the run",
+                () -> cluster.getClient().getRunStatus(runId).hasStop());
+    }
+
+    private void storeDeadline(long unixMillis) throws IOException {
+        RunFile stored = OutputDirectory.readRunFile(output.directory());
+        OutputDirectory.openRun(
+                        output.directory(),
+                        stored.toBuilder().setDeadlineUnixMillis(unixMillis).build())
+                .close();
+    }
+
+    private void damageBlob(ByteString blob) throws IOException {
+        for (Path file : hashFiles(cluster.getDataDirectory(0).resolve("packs")).keySet()) {
+            byte[] content = Files.readAllBytes(file);
+            int offset = Bytes.indexOf(content, blob.toByteArray());
+            if (offset >= 0) {
+                content[offset] ^= 1;
+                Files.write(file, content);
+            }
+        }
+    }
+
+    private String submitRun(SolveOptions options) throws IOException {
+        try (Run run = createRun(options.setBackend(cluster.getBackend()))) {
+            run.submit();
+            return run.getId();
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.roundpack.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.api.FleetRun;
+import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.files.FleetIndex;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.DirectoryLock;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.proto.RunFile;
+import io.roundpack.store.Blob;
+import io.roundpack.store.RunStore;
+import io.roundpack.store.WriteRejectedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+
+/** A run changes only the directory that it has locked, and only until it is closed. */
+class DirectoryOwnershipTest extends ApiTestBase {
+    @Test
+    void aRunWhoseDirectoryIsMovedLeavesTheNextRunAtThatPathAlone() throws IOException, InterruptedException {
+        Path path = output.directory();
+        Path next = harness.resolvePath("next");
+        Path moved = harness.resolvePath("moved");
+        createRun(new SolveOptions()).close();
+        Files.move(path, next);
+        Map<Path, String> files = new ConcurrentHashMap<>();
+
+        try (Run run = createRun(new SolveOptions().setWorkerCount(1).setMaxRounds(3))) {
+            assertThatThrownBy(() -> run.solve(round -> {
+                        try {
+                            if (round.round() == 1) {
+                                Files.move(path, moved);
+                                Files.move(next, path);
+                                files.putAll(hashFiles(path));
+                            }
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    }))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("was moved or deleted");
+            assertThat(DirectoryLock.isLocked(moved)).isTrue();
+            assertThat(DirectoryLock.isLocked(path)).isFalse();
+        }
+
+        assertThat(hashFiles(path)).isEqualTo(files);
+        try (Run run = Run.open(moved, new SolveOptions().setMaxRounds(1))) {
+            assertThat(run.solve(round -> {}).lastRound().round()).isPositive();
+        }
+        auditDirectory(moved);
+    }
+
+    @Test
+    void aThreadThatOutlivesItsRunChangesNoFile() throws IOException {
+        createRun(new SolveOptions()).close();
+        RunFile runFile = OutputDirectory.readRunFile(output.directory());
+        OutputDirectory directory = OutputDirectory.openRun(output.directory(), runFile);
+        RunStore store = directory.getStore();
+        long epoch = store.acquireEpoch();
+        directory.close();
+        Map<Path, String> files = hashFiles(output.directory());
+
+        assertThatThrownBy(() -> store.putBlobs(epoch, List.of(Blob.of(ByteString.copyFromUtf8("late")))))
+                .isInstanceOf(WriteRejectedException.class);
+        assertThatThrownBy(store::acquireEpoch).isInstanceOf(WriteRejectedException.class);
+        assertThatThrownBy(() ->
+                        directory.writeRunFile(runFile.toBuilder().setMaxGap(7).build()))
+                .isInstanceOf(WriteRejectedException.class);
+
+        assertThat(hashFiles(output.directory())).isEqualTo(files);
+    }
+
+    @Test
+    void aDirectoryStaysLockedWhileItsOwnerCopiesIt() throws IOException {
+        Path copy = harness.resolvePath("copy");
+        try (Run unused = createRun(new SolveOptions().setMaxRounds(0))) {
+            for (Path path : listPaths(output.directory())) {
+                Files.copy(path, copy.resolve(output.directory().relativize(path)));
+            }
+
+            assertThat(harness.startCommand("resume", output).expectExit(1).readStderr())
+                    .contains("is locked");
+            assertThat(readStatus(copy).get("state").textValue()).isEqualTo("interrupted");
+        }
+    }
+
+    @Test
+    void aCommandThatReadItsSettingsBeforeAnotherOneChangedThemIsRefused() throws IOException {
+        createRun(new SolveOptions()).close();
+        SolveOptions options = new SolveOptions().setBackendSelector(backend -> {
+            Run.open(output.directory(), new SolveOptions().setMaxGap(7)).close();
+            return backend;
+        });
+
+        assertThatThrownBy(() -> Run.open(output.directory(), options).close()).hasMessageContaining("Another command");
+
+        assertThat(OutputDirectory.readRunFile(output.directory()).getMaxGap()).isEqualTo(7);
+    }
+
+    @Test
+    void anInterruptedFleetKeepsItsTotals() throws IOException, InterruptedException {
+        solveFleet();
+
+        try (FleetRun fleet = FleetRun.open(output.directory(), new SolveOptions())) {
+            Thread caller = Thread.currentThread();
+            assertThatThrownBy(() -> fleet.solve(name -> {
+                        caller.interrupt();
+                        return round -> {};
+                    }))
+                    .isInstanceOf(InterruptedException.class);
+        }
+
+        harness.runCommand("verify", output);
+        assertThat(output.directory().resolve("next-hosts.csv")).exists();
+    }
+
+    @Test
+    void statusAsksForNewTotalsAfterACommandOnOneCluster() throws IOException, InterruptedException {
+        solveFleet();
+        for (Path cluster : FleetIndex.readIndex(output.directory()).listRunDirectories(output.directory())) {
+            try (Run run = Run.open(cluster, new SolveOptions())) {
+                assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.OPTIMAL);
+            }
+        }
+
+        assertThat(readStatus(output).get("next_command").textValue()).contains(" resume ");
+    }
+
+    /** Leaves the results of round 0. */
+    private void solveFleet() throws IOException, InterruptedException {
+        try (FleetRun fleet = FleetRun.create(
+                WorkloadReader.readFleet(writeCurrentHosts(2, 12), HOST),
+                output.directory(),
+                new SolveOptions().setWorkerCount(1))) {
+            fleet.cancel();
+            fleet.solve(name -> round -> {});
+        }
+    }
+}
