@@ -25,14 +25,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A task result that would break the ledger fails the run before its round is committed. */
 class InvalidResultTest {
     enum Defect {
-        RESULT_OF_ANOTHER_TASK("another task"),
-        DROPPED_SUBTREE("is invalid"),
-        CLOSED_BELOW_THE_INCUMBENT("below the incumbent"),
-        SOLUTION_WITH_A_FALSE_OBJECTIVE("is not a leaf");
+        RESULT_OF_ANOTHER_TASK(IllegalStateException.class, "another task"),
+        DROPPED_SUBTREE(IllegalStateException.class, "is invalid"),
+        CLOSED_BELOW_THE_INCUMBENT(IllegalStateException.class, "below the incumbent"),
+        SOLUTION_WITH_A_FALSE_OBJECTIVE(IllegalArgumentException.class, "is not a leaf");
 
+        final Class<? extends RuntimeException> expectedType;
         final String expectedMessage;
 
-        Defect(String expectedMessage) {
+        Defect(Class<? extends RuntimeException> expectedType, String expectedMessage) {
+            this.expectedType = expectedType;
             this.expectedMessage = expectedMessage;
         }
 
@@ -90,6 +92,7 @@ class InvalidResultTest {
         });
 
         assertThatThrownBy(() -> driver.startRun(run.options, RunLimits.NONE.withMaxRound(1), report -> {}))
+                .isExactlyInstanceOf(defect.expectedType)
                 .hasMessageContaining(defect.expectedMessage);
         assertThat(run.store.countCommits()).isEqualTo(1);
     }

@@ -1,6 +1,7 @@
 package io.roundpack.system.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
@@ -69,8 +70,21 @@ class PoolTreeProofTest {
                         .toArray());
         List<NodeCertificate> stream = new ArrayList<>();
 
-        List<RoundReport> rounds = solveAndVerify(new Instance(new long[] {100}, demands, groups), 0.5, 1, 1, stream);
+        InMemoryRunStore store = new InMemoryRunStore();
 
+        List<RoundReport> rounds =
+                solveAndVerify(new Instance(new long[] {100}, demands, groups), 0.5, 1, 1, store, stream);
+
+        assertThat(rounds.get(1).estimates().relaxationValue())
+                .as("the root LP")
+                .hasValueCloseTo(6.0, within(0.05));
+        assertThat(LedgerAudit.auditRun(store).listPriceBounds())
+                .map(bound -> PackingRecords.parseMessage(
+                        BoundCertificate.parser(), bound.certificate().getCertificate()))
+                .filteredOn(certificate -> certificate.getBound() > 6)
+                .isNotEmpty()
+                .allSatisfy(certificate ->
+                        assertThat(certificate.getPrices().getCutsList()).isNotEmpty());
         assertThat(rounds).extracting(RoundReport::lowerBound).startsWith(5).endsWith(8);
         assertThat(stream).as("certificates of the packing tree").isEmpty();
     }
@@ -81,12 +95,22 @@ class PoolTreeProofTest {
         long[][] demands = new long[110][];
         Arrays.setAll(demands, item -> random.longs(5, 100, 501).toArray());
         return solveAndVerify(
-                new Instance(new long[] {1000, 1000, 1000, 1000, 1000}, demands), 100, seed, slotCount, stream);
+                new Instance(new long[] {1000, 1000, 1000, 1000, 1000}, demands),
+                100,
+                seed,
+                slotCount,
+                new InMemoryRunStore(),
+                stream);
     }
 
     /** Adds the certificates of the proof to {@code stream}. */
     private static List<RoundReport> solveAndVerify(
-            Instance instance, double maxPoolGap, int seed, int slotCount, List<NodeCertificate> stream)
+            Instance instance,
+            double maxPoolGap,
+            int seed,
+            int slotCount,
+            InMemoryRunStore store,
+            List<NodeCertificate> stream)
             throws Exception {
         List<RoundReport> rounds = new ArrayList<>();
         ProblemRecord problem = PackingRecords.toRecord(instance).toBuilder()
@@ -97,7 +121,6 @@ class PoolTreeProofTest {
                         .setPoolTreeBudget(1))
                 .build();
         SearchTaskFunction function = new SearchTaskFunction("test", PackingProblem::parse);
-        InMemoryRunStore store = new InMemoryRunStore();
         PlanningOptions planning = PlanningOptions.DEFAULT;
 
         RunOutcome outcome = new InProcessBackend(function, slotCount, InProcessBackend.Faults.NONE)
