@@ -97,13 +97,24 @@ final class TaskSelector {
     /** Returns up to about {@code taskCount} tasks, or none if further work is unlikely to pay. */
     List<MigrationTask> selectTasks(int taskCount) {
         if (plans.plans().isEmpty()) {
-            return effort.usesRelaxation() ? selectOpenings(Effort.OPENING_COUNT) : selectFirstAnnealings(taskCount);
+            return selectFirstTasks(taskCount);
         }
         List<MigrationTask> rowTasks = selectRowTasks(taskCount);
         List<MigrationTask> tasks =
                 new ArrayList<>(selectPlanTasks(Math.max(SEARCH_TASK_COUNT, taskCount - rowTasks.size())));
         tasks.addAll(rowTasks);
-        return tasks;
+        // Round 1 is planned again only if it was shortened. A small gap is final only after a round with its whole
+        // budget.
+        return tasks.isEmpty() && round == 1 && hasGap() ? selectFirstTasks(taskCount) : tasks;
+    }
+
+    private List<MigrationTask> selectFirstTasks(int taskCount) {
+        return effort.usesRelaxation() ? selectOpenings(Effort.OPENING_COUNT) : selectFirstAnnealings(taskCount);
+    }
+
+    private boolean hasGap() {
+        int hostCount = Math.max(minHostCount, plans.selectPlan().getHostCount());
+        return computeCost(hostCount) > bounds.computeBound(hostCount);
     }
 
     /** Spreads the tasks over the open rows of a decisive table. Successive rounds take other rows. */

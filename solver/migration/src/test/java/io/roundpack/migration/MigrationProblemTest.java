@@ -151,6 +151,25 @@ class MigrationProblemTest {
         });
     }
 
+    /** The engine does not count a shortened round, so it plans round 1 again. */
+    @Test
+    void smallGapEndsThePhaseOnlyAfterARoundWithItsWholeBudget() throws Exception {
+        Phase phase = new Phase(createFleet(30, 10, 450));
+        phase.runRound(phase.planRound(4).stream()
+                .map(task -> new HeuristicTask(task.kind(), task.input(), 200_000))
+                .toList());
+        int shortenedGap = phase.parseState().getPlans(0).getMovesCount() - phase.computeBound();
+        assertThat(shortenedGap).isPositive();
+        assertThat(phase.planRound(4)).as("the tasks after a whole round").isEmpty();
+
+        phase.roundCount = 0;
+        phase.runAllRounds(4);
+
+        assertThat(phase.roundCount).isEqualTo(1);
+        assertThat(phase.parseState().getPlans(0).getMovesCount() - phase.computeBound())
+                .isLessThan(shortenedGap);
+    }
+
     @Test
     void proofThatLosesAPartRaisesNoBound() throws Exception {
         Phase phase = new Phase(createFleet(150, 50, 450));
