@@ -95,7 +95,9 @@ public final class CountProver {
         boolean isFinished = repair.repairPrices(threshold, (long) (DISCOUNT_SHARE * slack), pass, lp::addColumn);
         int provenBound = prices.computeBound(threshold);
         if (!isFinished) {
-            if (provenBound > bound && provenBound >= unfinishedCertificate.getBound()) {
+            // The frontier has no limit on the depth of its paths, so it must not get a tree that is known to be too
+            // deep.
+            if (!repair.isTooDeep() && provenBound > bound && provenBound >= unfinishedCertificate.getBound()) {
                 unfinishedCertificate = repair.createCertificate(provenBound, budget);
             }
             return false;

@@ -77,6 +77,11 @@ public final class CountRepair {
         return !isOpen;
     }
 
+    /** Returns whether the last pass stopped at the limit on its depth. */
+    public boolean isTooDeep() {
+        return search.depth >= CountSearch.MAX_DESCENT;
+    }
+
     /** Returns whether the VMs have the size classes that make a count tree small. */
     public boolean hasCatalogue() {
         return classes.hasCatalogue;

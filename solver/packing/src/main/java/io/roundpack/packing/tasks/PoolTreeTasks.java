@@ -179,11 +179,16 @@ final class PoolTreeTasks implements TaskKind {
                 : PoolRoot.solveRoot(task.root, task.getRootStart(), part, task.random, budget);
         task.summary.setPoolTree(result);
         if (part.getPartCount() == 0 && result.hasRoot()) {
-            CutProof.createCertificate(task.root, result.getRoot(), budget).ifPresent(certificate -> {
-                task.reportProposal(new Proposal(certificate, 0, false));
-                // Only a failed attempt delays the next one.
-                task.summary.clearPoolTree();
-            });
+            int claimedBound = Math.max(
+                    task.incumbent.getLowerBound(),
+                    task.getHints().getProof().getCertificate().getBound());
+            CutProof.createCertificate(task.root, result.getRoot(), budget)
+                    .filter(certificate -> certificate.getBound() > claimedBound)
+                    .ifPresent(certificate -> {
+                        task.reportProposal(new Proposal(certificate, 0, false));
+                        // Only a failed attempt delays the next one.
+                        task.summary.clearPoolTree();
+                    });
         }
     }
 
