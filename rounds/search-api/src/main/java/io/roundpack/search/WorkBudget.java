@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 public final class WorkBudget {
     public static final long UNITS_PER_SECOND = 1_000_000_000L;
 
+    /** The fixed steps of a task may cost this much, however low its limit is. */
+    private static final long MIN_OVERRUN = UNITS_PER_SECOND / 4;
+
     private final @Nullable WorkBudget parent;
-    private final long limit;
+    private long limit;
     private final BooleanSupplier isTimedOut;
     private long used;
 
@@ -40,6 +43,15 @@ public final class WorkBudget {
         }
     }
 
+    /** Records {@code units} that a task cannot avoid or divide, and leaves {@link #getRemaining} as it was. */
+    public void chargeFixedWork(long units) {
+        used += units;
+        limit = limit > Long.MAX_VALUE - units ? Long.MAX_VALUE : limit + units;
+        if (parent != null) {
+            parent.chargeFixedWork(units);
+        }
+    }
+
     /**
      * Returns whether the search must stop and return its open subtrees.
      *
@@ -48,6 +60,20 @@ public final class WorkBudget {
     public boolean isExhausted() {
         checkInterrupt();
         return used >= limit || isTimedOut.getAsBoolean();
+    }
+
+    /**
+     * Returns whether the whole task has exceeded its limit by that limit again, and by at least a quarter of a second. A step that
+     * goes on after {@link #isExhausted} to complete its result must stop then.
+     *
+     * @throws CancellationException if the thread is interrupted
+     */
+    public boolean isOverrun() {
+        if (parent != null) {
+            return parent.isOverrun();
+        }
+        checkInterrupt();
+        return used - limit >= Math.max(limit, MIN_OVERRUN);
     }
 
     /**

@@ -7,6 +7,17 @@ import org.junit.jupiter.api.Test;
 
 final class WorkBudgetTest {
     @Test
+    void aSliceIsOverrunOnceItsTaskHasUsedTwiceItsLimit() {
+        WorkBudget slice = new WorkBudget(WorkBudget.UNITS_PER_SECOND).createSlice(10);
+
+        slice.charge(2 * WorkBudget.UNITS_PER_SECOND - 1);
+        assertThat(slice.isOverrun()).isFalse();
+
+        slice.charge(1);
+        assertThat(slice.isOverrun()).isTrue();
+    }
+
+    @Test
     void aTimeoutExhaustsTheBudgetAndItsSlices() {
         AtomicBoolean isTimedOut = new AtomicBoolean();
         WorkBudget budget = new WorkBudget(100, isTimedOut::get);

@@ -95,7 +95,7 @@ final class PackingTask implements SearchTask {
             TreeNode node = root.followPath(tree.nodePath());
             BoundCertificate certificate = PackingRecords.parseMessage(BoundCertificate.parser(), tree.definition());
             CertificateTrees.Searcher searcher = certificate.getPrices().getCutsCount() > 0
-                    ? CutProof.createSearcher(node.getProblem(), certificate)
+                    ? CutProof.createSearcher(node.getProblem(), certificate, budget)
                     : CertificateTrees.createSearcher(node.getProblem(), certificate);
             lastBoundTree = new LoadedBoundTree(tree, node, searcher);
         }

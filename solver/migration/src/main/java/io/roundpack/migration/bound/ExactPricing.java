@@ -156,6 +156,10 @@ public final class ExactPricing {
 
     private long computeValue(int host, long startMargin, long workPerMargin, WorkBudget budget) {
         long knownValue = host < knownValues.length ? knownValues[host] : 0;
+        if (budget.isOverrun()) {
+            // The root of a tree cannot stop at a budget, and no pattern is worth more than all items.
+            return Arrays.stream(computeDualValues(host)).sum();
+        }
         budget.charge(100L * itemPrices.length);
         return knapsacks
                 .openTree(computeDualValues(host))

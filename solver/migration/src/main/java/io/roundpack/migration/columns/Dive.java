@@ -52,7 +52,7 @@ final class Dive {
     }
 
     /**
-     * Returns whether it reached the end. It takes larger steps to stay near its budget.
+     * Returns whether it reached the end. It takes larger steps to stay near its budget, and after an overrun it fixes all that it can at once.
      *
      * @param reserve the part of a host that is held back at first. It shrinks with the root of the hosts that are left
      * @param minStayCount it gives up if the relaxation cannot keep that many VMs, net of the ceilings of items left out
@@ -64,7 +64,7 @@ final class Dive {
                 iterationCount = ITERATIONS_PER_STEP) {
             long initialWork = budget.getUsed();
             relaxation.reserve = reserve * Math.sqrt((relaxation.hostLimit - 1.0) / hostCount);
-            for (int iteration = 0; iteration < iterationCount; iteration++) {
+            for (int iteration = 0; iteration < iterationCount && !budget.isOverrun(); iteration++) {
                 relaxation.improvePrices(TEMPERATURE, PROXIMITY, MASTER_STEP_COUNT, budget);
                 relaxation.generateColumns(PRICING_STEP_COUNT, TEMPERATURE, random, budget);
             }
@@ -72,6 +72,10 @@ final class Dive {
                 return false;
             }
             relaxation.improvePrices(TEMPERATURE, PROXIMITY, MASTER_STEP_COUNT * 4 / 3, budget);
+            if (budget.isOverrun()) {
+                fixHeaviestColumns(relaxation.hostLimit);
+                break;
+            }
             double affordableStepCount = STEP_SPEEDUP
                     * iterationCount
                     / ITERATIONS_PER_STEP

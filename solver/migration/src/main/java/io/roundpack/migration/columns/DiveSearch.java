@@ -253,6 +253,7 @@ public final class DiveSearch {
                 }
             }
         }
-        budget.charge(60L * placement.length + 5L * unplacedItems.length * patterns.length);
+        budget.charge(Math.max(
+                60L * placement.length + 5L * unplacedItems.length * patterns.length, column.takeConflictWork()));
     }
 }

@@ -87,7 +87,8 @@ final class HostPricer {
             work += 120 + 12L * column.size + 6L * ownItems.length;
         }
         leaveHost(host);
-        budget.charge(work + ranked.work);
+        // The constants above include the conflict tests of sparse groups.
+        budget.charge(Math.max(work + ranked.work, column.takeConflictWork()));
         ranked.work = 0;
     }
 

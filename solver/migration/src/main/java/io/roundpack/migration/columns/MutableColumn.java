@@ -1,14 +1,19 @@
 package io.roundpack.migration.columns;
 
+import io.roundpack.packing.node.PackingNode;
 import java.util.Arrays;
 
 /** A feasible pattern under construction. */
 final class MutableColumn {
+    /** The mispredicted branches of a candidate that fits but has a conflict. */
+    private static final long REJECTION_WORK = 16;
+
     final long[] residuals;
     /** The first {@link #size} are the pattern. */
     int[] members = new int[16];
 
     int size;
+    private long conflictWork;
     private final HostModel model;
     private final int dimensionCount;
     private final boolean[] isMember;
@@ -59,11 +64,21 @@ final class MutableColumn {
     /** Returns the index of a member that conflicts with {@code item}, or -1. */
     int findConflict(int item) {
         for (int index = model.node.hasAnyConflict(item) ? 0 : size; index < size; index++) {
-            if (model.node.hasConflict(item, members[index])) {
+            conflictWork += PackingNode.CONFLICT_TEST_WORK;
+            // The rows of the members stay in the cache, unlike those of the candidates.
+            if (model.node.hasConflict(members[index], item)) {
+                conflictWork += REJECTION_WORK;
                 return index;
             }
         }
         return -1;
+    }
+
+    /** Returns the work of {@link #findConflict} since the last call. */
+    long takeConflictWork() {
+        long work = conflictWork;
+        conflictWork = 0;
+        return work;
     }
 
     /** {@code item} must fit. */

@@ -5,12 +5,17 @@ import java.util.Arrays;
 
 /** The items that are worth adding to any host, highest price first, with the queries that fill a pattern. */
 final class RankedItems {
+    /** With dense conflicts, or demands below the index's resolution, nearly every pair passes the index and fails the exact test. */
+    private static final int MAX_REJECTED_PARTNER_COUNT = 8192;
+
     final int[] items;
     long work;
 
     private final double[] prices;
     private final FitIndex index;
     private final boolean[] isBlocked;
+    /** In the current call of {@link #addBestPair}. */
+    private int rejectedPartnerCount;
 
     /** The queries skip the items that the caller marks in {@code isBlocked}. */
     RankedItems(Relaxation relaxation, boolean[] isBlocked) {
@@ -59,19 +64,24 @@ final class RankedItems {
                 && column.canAdd(items[rank]);
     }
 
-    /** Adds the one or two items with the highest total price, if that is above {@code minTotal}. */
+    /** Adds the one or two items with the highest total price, if that is above {@code minTotal}. After too many rejected partners, it adds the best so far. */
     void addBestPair(MutableColumn column, double minTotal) {
+        rejectedPartnerCount = 0;
         long residual = index.packResidual(column.residuals);
         double bestTotal = minTotal;
         int bestRank = -1;
         int bestPartner = -1;
-        for (int first = 0; first < items.length && 2 * prices[first] > bestTotal; first += Long.SIZE) {
+        for (int first = 0;
+                first < items.length
+                        && 2 * prices[first] > bestTotal
+                        && rejectedPartnerCount < MAX_REJECTED_PARTNER_COUNT;
+                first += Long.SIZE) {
             work += 6;
             for (long candidates = index.findCandidates(residual, first);
                     candidates != 0;
                     candidates &= candidates - 1) {
                 int rank = first + Long.numberOfTrailingZeros(candidates);
-                if (2 * prices[rank] <= bestTotal) {
+                if (2 * prices[rank] <= bestTotal || rejectedPartnerCount >= MAX_REJECTED_PARTNER_COUNT) {
                     break;
                 }
                 work += 15;
@@ -116,6 +126,9 @@ final class RankedItems {
                         && !isBlocked[items[partner]]
                         && column.canAddBoth(items[rank], items[partner])) {
                     return partner;
+                }
+                if (++rejectedPartnerCount >= MAX_REJECTED_PARTNER_COUNT) {
+                    return -1;
                 }
             }
         }

@@ -229,10 +229,13 @@ public final class Relaxation {
         }
     }
 
-    /** Adds columns that are within a few temperatures of the best of their host, with {@code stepCount} steps for each host. */
+    /** Adds columns that are within a few temperatures of the best of their host, with {@code stepCount} steps for each host. An overrun skips the remaining hosts. */
     void generateColumns(int stepCount, double temperature, SeededRandom random, WorkBudget budget) {
         HostPricer pricer = new HostPricer(this, temperature, random, budget);
         for (int host : hosts) {
+            if (budget.isOverrun()) {
+                return;
+            }
             pricer.searchHost(host, stepCount);
         }
     }

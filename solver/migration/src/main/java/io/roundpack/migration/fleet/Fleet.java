@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 public final class Fleet {
     public static final int NO_HOST = -1;
 
+    private static final long MERGE_STEP_WORK = 2;
+    private static final int INCLUDED_MERGE_STEP_COUNT = 8;
+
     /**
      * What the annealing pays for a move.
      *
@@ -173,8 +176,16 @@ public final class Fleet {
                 && haveCommonGroup(conflictGroups[firstItem], conflictGroups[secondItem]);
     }
 
+    /** Returns the work of {@link #hasConflict}, which merges the groups of both items. */
+    public long estimateConflictWork(int firstItem, int secondItem) {
+        int stepCount = countConflictGroups(firstItem) + countConflictGroups(secondItem);
+        return 1
+                + countConflictGroups(firstItem)
+                + MERGE_STEP_WORK * Math.max(0, stepCount - INCLUDED_MERGE_STEP_COUNT);
+    }
+
     /** Both arrays must be ascending. */
-    public static boolean haveCommonGroup(int[] firstGroups, int[] secondGroups) {
+    private static boolean haveCommonGroup(int[] firstGroups, int[] secondGroups) {
         for (int first = 0, second = 0; first < firstGroups.length && second < secondGroups.length; ) {
             if (firstGroups[first] == secondGroups[second]) {
                 return true;

@@ -7,10 +7,13 @@ import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.HostSize;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** The VMs on each host, with exact loads. A VM may be on two hosts at once. */
 final class HostLoads {
+    private static final int GROUPS_PER_CHECK = 32;
+
     private final int dimensionCount;
     /** By host. The last entry is for all hosts that do not exist. */
     private final long[][] usableCapacities;
@@ -22,6 +25,10 @@ final class HostLoads {
     /** The higher bits, which only a host that is overloaded to begin with can have. */
     private int[] carries = new int[0];
 
+    /** The groups of the VM that was tested last. One VM is tested on many hosts in a row. */
+    private final BitSet markedGroups = new BitSet();
+
+    private int markedVmIndex = -1;
     private long checkCount;
 
     HostLoads(Fleet fleet) {
@@ -105,10 +112,20 @@ final class HostLoads {
     }
 
     private boolean hasConflict(RunningVm vm, int host) {
+        if (vm.index != markedVmIndex) {
+            markedVmIndex = vm.index;
+            markedGroups.clear();
+            for (int group : vm.groups) {
+                markedGroups.set(group);
+            }
+            checkCount += vm.groups.length / GROUPS_PER_CHECK;
+        }
         for (RunningVm other : groupedVms.get(host)) {
-            checkCount += 1 + vm.groups.length / 8;
-            if (Fleet.haveCommonGroup(vm.groups, other.groups)) {
-                return true;
+            checkCount += 1 + other.groups.length / GROUPS_PER_CHECK;
+            for (int group : other.groups) {
+                if (markedGroups.get(group)) {
+                    return true;
+                }
             }
         }
         return false;

@@ -37,6 +37,7 @@ public final class MoveOrder {
         MoveOrder order = new MoveOrder(
                 fleet, remaining.stream().mapToInt(Transfer::targetHost).max().orElse(0) + 1);
         for (int step = 1; !remaining.isEmpty(); step++) {
+            WorkBudget.checkInterrupt();
             budget.charge(10L * remaining.size());
             remaining = order.addStep(remaining, step, plan);
         }

@@ -137,6 +137,7 @@ final class MoveSequencer {
     private List<Unit> completeUnits(Deque<Integer> changedHosts, boolean usesHeadroom, IntConsumer hostListener) {
         List<Unit> completed = new ArrayList<>();
         while (!changedHosts.isEmpty()) {
+            WorkBudget.checkInterrupt();
             int host = changedHosts.remove();
             hostListener.accept(host);
             for (Unit unit : getArrivals(host)) {
@@ -212,6 +213,7 @@ final class MoveSequencer {
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.score()));
         List<Integer> hosts = sampleStagingHosts(hostLimit);
         for (Candidate candidate : candidates) {
+            WorkBudget.checkInterrupt();
             for (boolean usesHeadroom : new boolean[] {false, true}) {
                 for (int host : hosts) {
                     if (canStage(candidate.unit(), host, usesHeadroom)) {

@@ -210,7 +210,7 @@ final class Block {
         int groupCount = items[entry] < 0 ? 0 : fleet.countConflictGroups(items[entry]);
         for (int index = 1; groupCount > 0 && index < memberCounts[bin]; index++) {
             int member = members[bin][index];
-            conflictWork += 1 + groupCount;
+            conflictWork += fleet.estimateConflictWork(items[entry], items[member]);
             if (member != entry && fleet.hasConflict(items[entry], items[member]) && !isIgnored.test(member)) {
                 return true;
             }

@@ -72,14 +72,19 @@ public final class HeadroomBalancer {
         int[] entries = partners.clone();
         double previousRisk;
         do {
-            previousRisk = Arrays.stream(risks).sum();
+            previousRisk = sumInOrder(risks);
             random.shuffle(entries, entries.length);
             for (int entry : entries) {
                 if (block.isDisplaced(entry) && risks[block.getBin(entry)] > 0 && !budget.isExhausted()) {
                     exchangeEntry(entry, random.nextInt(partners.length), budget);
                 }
             }
-        } while (Arrays.stream(risks).sum() < STALLED_RISK_FRACTION * previousRisk);
+        } while (sumInOrder(risks) < STALLED_RISK_FRACTION * previousRisk);
+    }
+
+    /** Unlike {@link java.util.stream.DoubleStream#sum}, whose error compensation is unspecified, this is equal on every JDK. */
+    private static double sumInOrder(double[] values) {
+        return Arrays.stream(values).reduce(0, Double::sum);
     }
 
     /** Makes each exchange of {@code entry} with the partners from {@code firstIndex} on that reduces the risk. */

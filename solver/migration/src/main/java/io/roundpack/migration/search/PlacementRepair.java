@@ -92,12 +92,13 @@ public final class PlacementRepair {
         return fleet.selectHosts(costs.length, hostCount, host -> costs[host]);
     }
 
-    /** Removes the conflicts and assigns every entry. Returns false if one conflicts with every bin. */
+    /** Removes the conflicts and assigns every entry. Returns false if one conflicts with every bin, or after an overrun. */
     private static boolean assignEntries(Block block, SeededRandom random, WorkBudget budget) {
         int[] entries =
                 IntStream.range(0, block.entryCount).filter(block::isMovable).toArray();
         random.shuffle(entries, entries.length);
         for (int entry : entries) {
+            WorkBudget.checkInterrupt();
             if (block.getBin(entry) != Block.NONE
                     && block.hasConflict(entry, block.getBin(entry), Block.NONE, Block.NONE)) {
                 block.moveEntry(entry, Block.NONE);
@@ -108,7 +109,7 @@ public final class PlacementRepair {
                 block.moveEntry(entry, selectBin(block, entry, random.nextInt(block.binCount)));
                 budget.charge(2L * Math.min(MAX_SAMPLED_BIN_COUNT, block.binCount) * block.dimensionCount
                         + block.takeConflictWork());
-                if (block.getBin(entry) == Block.NONE) {
+                if (block.getBin(entry) == Block.NONE || budget.isOverrun()) {
                     return false;
                 }
             }

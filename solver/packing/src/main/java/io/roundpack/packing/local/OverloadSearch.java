@@ -24,6 +24,9 @@ final class OverloadSearch {
 
     private static final int ENTRIES_PER_BLOCK = 1024;
 
+    /** With dense conflicts no exchange is sufficient, and a scan of all of them could take seconds. */
+    private static final long MAX_STEP_WORK = WorkBudget.UNITS_PER_SECOND / 10;
+
     private final Assignment assignment;
     private final ScaledItems items;
     private final int dimensionCount;
@@ -40,6 +43,7 @@ final class OverloadSearch {
     private final IntList incoming = new IntList();
     private long stepCount;
     private long unchargedWork;
+    private long chargedConflictWork;
     private float bestScore;
     private int bestOutgoing;
     private int bestIncoming;
@@ -48,7 +52,7 @@ final class OverloadSearch {
         this.assignment = assignment;
         this.random = random;
         items = assignment.items;
-
+        chargedConflictWork = items.getConflictWork();
         dimensionCount = items.dimensionCount;
         int hostCount = assignment.getHostCount();
         weights = new float[hostCount][dimensionCount + 1];
@@ -73,6 +77,7 @@ final class OverloadSearch {
         int[] unassignedItems = assignment.getItems(Assignment.NO_HOST).toArray();
         Arrays.sort(unassignedItems);
         for (int item : unassignedItems) {
+            WorkBudget.checkInterrupt();
             assignGreedily(item);
         }
         updateAllHosts();
@@ -83,8 +88,9 @@ final class OverloadSearch {
         IntList violatedHosts = new IntList();
         for (collectViolatedHosts(violatedHosts); !violatedHosts.isEmpty(); collectViolatedHosts(violatedHosts)) {
             for (int index = 0; index < violatedHosts.size(); index++) {
-                budget.charge(unchargedWork);
+                budget.charge(computeUnchargedWork());
                 unchargedWork = 0;
+                chargedConflictWork = items.getConflictWork();
                 if (budget.isExhausted()) {
                     return false;
                 }
@@ -94,6 +100,11 @@ final class OverloadSearch {
             }
         }
         return true;
+    }
+
+    /** The constants in {@link #unchargedWork} include the conflict tests of small subsets on hosts of similar sizes. */
+    private long computeUnchargedWork() {
+        return Math.max(unchargedWork, items.getConflictWork() - chargedConflictWork);
     }
 
     private void assignGreedily(int item) {
@@ -135,7 +146,9 @@ final class OverloadSearch {
         int firstBlock = random.nextInt(blockCount);
         double sufficientScore = (1 - SUFFICIENT_GAIN) * cost;
         for (int offset = 0; offset < blockCount && bestScore > sufficientScore; offset++) {
-            for (int slot = 1; slot < entryCounts[host] && bestScore > 0; slot++) {
+            for (int slot = 1;
+                    slot < entryCounts[host] && bestScore > 0 && computeUnchargedWork() < MAX_STEP_WORK;
+                    slot++) {
                 scoreExchanges(host * slotsPerHost + slot, (firstBlock + offset) % blockCount);
             }
         }

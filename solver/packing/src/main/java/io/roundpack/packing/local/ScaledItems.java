@@ -39,6 +39,8 @@ final class ScaledItems {
     /** The sum of each item's squared relative demands, a measure of how hard it is to assign. */
     final double[] squaredNorms;
 
+    private long conflictTestCount;
+
     ScaledItems(PackingNode node) {
         this(node, null);
     }
@@ -91,12 +93,18 @@ final class ScaledItems {
         if (!hasConflicts || !node.hasAnyConflict(types[item])) {
             return 0;
         }
+        conflictTestCount += others.size();
         int count = 0;
         for (int index = 0; index < others.size(); index++) {
             int other = others.get(index);
             count += other != item && node.hasConflict(types[item], types[other]) ? 1 : 0;
         }
         return count;
+    }
+
+    /** Returns the work of all calls of {@link #countConflicts} so far. */
+    long getConflictWork() {
+        return PackingNode.CONFLICT_TEST_WORK * conflictTestCount;
     }
 
     /** Returns the number of ordered conflicting pairs with one item from each list. */

@@ -68,6 +68,7 @@ public final class ColumnGeneration {
         long initialWork = budget.getUsed();
         long remainingWork = budget.getRemaining();
         for (int type = 0; type < prices.length; type++) {
+            WorkBudget.checkInterrupt();
             if (node.getCount(type) > 0) {
                 boolean isCovered = coverage[type] > 0;
                 Pattern start = isCovered ? columns.getPattern(startColumns[type]) : Pattern.of(type);

@@ -36,6 +36,7 @@ final class ProximalMaster {
         initializeSteps(stepSize);
         ActiveColumns active = new ActiveColumns(columns, steps);
         for (int update = 0; update < updateCount; update++) {
+            WorkBudget.checkInterrupt();
             if (update % FULL_SWEEP_PERIOD == 0) {
                 active.selectColumns(unclippedPrices, random, budget);
             }

@@ -8,6 +8,9 @@ import java.util.BitSet;
  * allows one copy per host. All feasibility decisions are exact.
  */
 public final class PackingNode {
+    /** The work units of one {@link #hasConflict} in a loop over the members of a host. */
+    public static final long CONFLICT_TEST_WORK = 2;
+
     private final long[] capacities;
     private final long[][] demands;
     private final int[] counts;

@@ -27,9 +27,13 @@ public final class CutProof {
                 : Optional.empty();
     }
 
-    /** Searches the whole tree once for all its subtrees. That is not charged, so that one task closes all its inputs. */
-    public static CertificateTrees.Searcher createSearcher(PackingNode root, BoundCertificate certificate) {
-        return isClosed(root, certificate, new WorkBudget(Long.MAX_VALUE))
+    /** Searches the whole tree once for all its subtrees. That is fixed work of {@code taskBudget}, so that one task closes all its inputs. */
+    public static CertificateTrees.Searcher createSearcher(
+            PackingNode root, BoundCertificate certificate, WorkBudget taskBudget) {
+        WorkBudget enumerationBudget = new WorkBudget(Long.MAX_VALUE);
+        boolean isClosed = isClosed(root, certificate, enumerationBudget);
+        taskBudget.chargeFixedWork(enumerationBudget.getUsed());
+        return isClosed
                 ? (subtree, budget, counterexamples) -> new BoundTreeResult.Searched(List.of(subtree), List.of(), 1)
                 : (subtree, budget, counterexamples) -> new BoundTreeResult.Refuted(1);
     }

@@ -103,9 +103,9 @@ final class PoolLp {
                 Arrays.stream(columns).mapToDouble(column -> values[column]).toArray());
     }
 
-    /** Replaces the slack cuts with violated ones and solves again, up to {@code roundCount} times. */
+    /** Replaces the slack cuts with violated ones and solves again, up to {@code roundCount} times or until an overrun. */
     void addCuts(int roundCount, int maxDenominator, WorkBudget budget) {
-        for (int round = 0; round < roundCount && isOptimal && !isInfeasible(); round++) {
+        for (int round = 0; round < roundCount && isOptimal && !isInfeasible() && !budget.isOverrun(); round++) {
             List<RankOneCutRecord> newCuts =
                     RankOneSeparator.findCuts(pool, computeSolution(), CUTS_PER_ROUND, maxDenominator, budget);
             if (newCuts.isEmpty()) {

@@ -75,7 +75,7 @@ public final class PoolRoot {
         CertificateDraft draft = new CertificateDraft(PriceVector.roundPrices(root, prices), random);
         double gap = Math.max(0, target - master.getObjective());
         double coreGap = selectCoreGap(draft, gap + NodeRelaxation.CORE_MARGIN, budget);
-        if (coreGap < Math.min(gap, MIN_CORE_GAP)) {
+        if (coreGap < Math.min(gap, MIN_CORE_GAP) || budget.isOverrun()) {
             return result.build();
         }
         double work = draft.estimateWork(EnumeratedPool.computeMinDualValue(TYPICAL_GAP), budget);
@@ -182,7 +182,9 @@ public final class PoolRoot {
         draft.selectMultipliers(EnumeratedPool.computeMinDualValue(Math.min(maxGap, TYPICAL_GAP)), budget);
         double maxWork = ENUMERATION_SHARE * (double) budget.getRemaining();
         double gap = maxGap;
-        while (gap >= MIN_CORE_GAP && draft.estimateWork(EnumeratedPool.computeMinDualValue(gap), budget) > maxWork) {
+        while (gap >= MIN_CORE_GAP
+                && !budget.isOverrun()
+                && draft.estimateWork(EnumeratedPool.computeMinDualValue(gap), budget) > maxWork) {
             gap *= CORE_GAP_FACTOR;
         }
         return gap;

@@ -43,6 +43,9 @@ final class MultiplierSelector {
         KnapsackRelaxation relaxation = new KnapsackRelaxation(knapsack);
         List<LagrangianBound> candidates = new ArrayList<>(knownCandidates);
         for (TreeSample.Node node : TreeSample.resampleNodes(nodes, CANDIDATES_PER_VECTOR * (maxCount + 1), random)) {
+            if (budget.isOverrun()) {
+                break;
+            }
             int[] path = Arrays.copyOf(node.path(), node.path().length - random.nextInt(node.path().length));
             LagrangianBound candidate = relaxation.computeBound(path, knapsack.findFirstChild(path), budget);
             candidates.add(candidate);
@@ -78,6 +81,7 @@ final class MultiplierSelector {
 
     private static BitSet findPrunedNodes(
             Knapsack knapsack, LagrangianBound bound, long threshold, List<TreeSample.Node> nodes, WorkBudget budget) {
+        WorkBudget.checkInterrupt();
         BitSet pruned = new BitSet(nodes.size());
         long work = 0;
         for (int index = 0; index < nodes.size(); index++) {

@@ -30,10 +30,23 @@ class CutProofTest {
         assertThat(createCertificate(6, 0)).isEmpty();
     }
 
-    private static Optional<BoundCertificate> createCertificate(int bound, long budget) {
+    @Test
+    void searcherReportsItsEnumerationAndLeavesTheBudgetForFurtherSubtrees() {
+        WorkBudget budget = new WorkBudget(1);
+
+        CutProof.createSearcher(createRoot(), createCertificate(5, AMPLE_BUDGET).orElseThrow(), budget.createSlice(1));
+
+        assertThat(budget.getUsed()).isPositive();
+        assertThat(budget.getRemaining()).isEqualTo(1);
+    }
+
+    private static PackingNode createRoot() {
         long[][] demands = new long[TYPE_COUNT][];
         Arrays.setAll(demands, type -> new long[] {2100 + type});
-        PackingNode root = new RootTypes(new Instance(new long[] {10_000}, demands)).getNode();
+        return new RootTypes(new Instance(new long[] {10_000}, demands)).getNode();
+    }
+
+    private static Optional<BoundCertificate> createCertificate(int bound, long budget) {
         long[] prices = new long[TYPE_COUNT];
         Arrays.fill(prices, 1);
         PoolRootRecord.Builder record = PoolRootRecord.newBuilder()
@@ -41,6 +54,6 @@ class CutProofTest {
                 .setDuals(new PoolPrices(prices, List.of(), new long[0]).toFilter());
         IntStream.range(0, TYPE_COUNT)
                 .forEach(type -> record.getPricingBuilder().addPrices(1).addOrder(type));
-        return CutProof.createCertificate(root, record.build(), new WorkBudget(budget));
+        return CutProof.createCertificate(createRoot(), record.build(), new WorkBudget(budget));
     }
 }

@@ -79,7 +79,7 @@ class PoolTreeSearchTest {
                 assertThat(certificate.get().getBound()).as("seed %d", seed).isLessThanOrEqualTo(optimum);
                 BoundCertificate forged =
                         certificate.get().toBuilder().setBound(optimum + 1).build();
-                assertThat(CutProof.createSearcher(root, forged).search(Subtree.ROOT, budget, pattern -> {}))
+                assertThat(CutProof.createSearcher(root, forged, budget).search(Subtree.ROOT, budget, pattern -> {}))
                         .isInstanceOf(BoundTreeResult.Refuted.class);
                 cutCertificateCount += forged.getPrices().getCutsCount() > 0 ? 1 : 0;
             }
