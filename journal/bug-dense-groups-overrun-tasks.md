@@ -28,4 +28,4 @@ the budget. It also interrupts tasks at a fixed test. Eight of its 72 cases fail
 **Cost.** Twelve hosting nights of 1,000 VMs (seed 71, random first-fit current hosts, 2 workers) kept their hosts and bounds on hosts. Four were
 identical. In total the moves went from 2,891 to 2,872, and their bounds stayed at 2,720. The worst changes were 2 more moves, and a bound 9 lower.
 
-**What remains.** The order of a plan and the path to a count tree's first node must finish, so they can exceed a short budget. With dense groups that path took 1.3 s.
+**What remains.** The order of a plan and the path to a count tree's first node must finish, so they can exceed a short budget. With dense groups that path took 1.3 s. Stopping either would leave the task without a result. `UnboundedStepTest` shows both as expected failures.

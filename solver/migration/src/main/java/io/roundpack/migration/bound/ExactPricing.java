@@ -158,7 +158,7 @@ public final class ExactPricing {
         long knownValue = host < knownValues.length ? knownValues[host] : 0;
         if (budget.isOverrun()) {
             // The root of a tree cannot stop at a budget, and no pattern is worth more than all items.
-            return Arrays.stream(computeDualValues(host)).sum();
+            return Arrays.stream(computeDualValues(host)).sum() + startMargin;
         }
         budget.charge(100L * itemPrices.length);
         return knapsacks
