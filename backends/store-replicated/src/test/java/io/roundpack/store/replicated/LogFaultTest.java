@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -34,7 +35,7 @@ class LogFaultTest extends ReplicaFixture {
     @CsvSource({"1, 1, 9", "1, 0, 1", "3, 1, 9", "3, 0, 1", "3, 1, 2"})
     void mastersRestartAfterATornWriteOnEachOfThem(int masterCount, int firstLostSector, int endSector)
             throws IOException {
-        startCluster(masterCount);
+        startWithoutSnapshots(masterCount);
         cluster.stopAll();
         for (int index = 0; index < masterCount; index++) {
             LogEntryProto lastEntry = Iterables.getLast(readLogEntries(index));
@@ -63,12 +64,15 @@ class LogFaultTest extends ReplicaFixture {
     @ValueSource(booleans = {false, true})
     void singleMasterRefusesTheLossOfItsLastAcknowledgedEntry(boolean losesWholeEntry) throws IOException {
         startCluster(1);
+        int lastIndex = Math.toIntExact(cluster.getStatus(0).appliedIndex());
         Path appliedFile = cluster.getDirectory(0).resolve("applied");
         byte[] applied = Files.readAllBytes(appliedFile);
         cluster.stopAll();
         Files.write(appliedFile, applied);
-        int lostBytes = losesWholeEntry ? encodeEntry(Iterables.getLast(readLogEntries(0))).length : 20;
-        overwriteLog(0, findEndOfEntries(0) - lostBytes, new byte[lostBytes]);
+        byte[] lastRecord = encodeEntry(readLogEntries(0).get(lastIndex));
+        int offset = Bytes.indexOf(Files.readAllBytes(findOpenSegment(0)), lastRecord)
+                + (losesWholeEntry ? 0 : lastRecord.length / 2);
+        overwriteLog(0, offset, new byte[findEndOfEntries(0) - offset]);
         byte[] damagedLog = Files.readAllBytes(findOpenSegment(0));
 
         assertThatThrownBy(() -> cluster.startAll(StartMode.JOIN))
@@ -81,7 +85,7 @@ class LogFaultTest extends ReplicaFixture {
 
     @Test
     void damageBeforeIntactEntriesIsNoTornWrite() throws IOException {
-        startCluster(3);
+        startWithoutSnapshots(3);
         cluster.stopAll();
         for (int index = 0; index < 3; index++) {
             Damage.FLIPPED_BYTE.applyTo(listFiles(index, LOG_SEGMENTS));
@@ -113,8 +117,7 @@ class LogFaultTest extends ReplicaFixture {
     @ParameterizedTest
     @CsvSource({"DELETION," + LOG_SEGMENTS, "FLIPPED_BYTE," + LOG_SEGMENTS, "DELETION,raft-meta"})
     void runningFollowerRestoresItsLog(Damage damage, String namePattern) throws IOException {
-        int follower = (startCluster(3) + 1) % 3;
-        waitForPacks(follower);
+        int follower = (startWithoutSnapshots(3) + 1) % 3;
 
         damage.applyTo(listFiles(follower, namePattern));
 
@@ -152,6 +155,16 @@ class LogFaultTest extends ReplicaFixture {
 
         waitForProblem(0, findOpenSegment(0).toString());
         assertNoCommitIsLost();
+    }
+
+    /** Returns the leader's index once every master has the first commit in its only segment. */
+    private int startWithoutSnapshots(int masterCount) throws IOException {
+        cluster = new ReplicaCluster(root, masterCount, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+        int leader = startMasters();
+        long lastIndex = cluster.getStatus(leader).appliedIndex();
+        ReplicaCluster.waitUntil(() -> IntStream.range(0, masterCount)
+                .allMatch(index -> cluster.getStatus(index).appliedIndex() >= lastIndex));
+        return leader;
     }
 
     private void waitForLogReplacement(int index) {
