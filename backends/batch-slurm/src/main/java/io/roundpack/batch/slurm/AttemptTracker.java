@@ -1,5 +1,7 @@
 package io.roundpack.batch.slurm;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.protobuf.ByteString;
 import io.roundpack.batch.Attempt;
 import io.roundpack.batch.Attempt.Outcome;
@@ -19,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class AttemptTracker {
     private final List<Task> tasks;
     private final List<List<AttemptState>> attemptsByTask = new ArrayList<>();
     private final Map<Integer, TaskOutput> outputs = new HashMap<>();
-    private final Set<String> failedNodes = new TreeSet<>();
+    private final Multiset<String> failedNodes = TreeMultiset.create();
     private final Set<String> successfulNodes = new HashSet<>();
     private boolean hasMismatch;
 
@@ -103,19 +104,25 @@ final class AttemptTracker {
     }
 
     private boolean mayAttempt(int taskIndex) {
-        int nodeFailureCount = (int) attemptsByTask.get(taskIndex).stream()
-                .filter(attempt -> attempt.outcome == Outcome.FAILED && isFaulty(attempt.node))
-                .count();
+        List<String> faultyNodes = attemptsByTask.get(taskIndex).stream()
+                .filter(attempt -> attempt.outcome == Outcome.FAILED)
+                .map(attempt -> attempt.node)
+                .filter(this::isFaulty)
+                .toList();
+        // A faulty node can fail any number of attempts within seconds, so it counts as one loss.
         return !outputs.containsKey(taskIndex)
                 && countAttempts(taskIndex, Outcome.CANCELLED) == 0
                 && AttemptPolicy.allowsRetry(
-                        countAttempts(taskIndex, Outcome.FAILED) - nodeFailureCount,
-                        countAttempts(taskIndex, Outcome.LOST) + nodeFailureCount);
+                        countAttempts(taskIndex, Outcome.FAILED) - faultyNodes.size(),
+                        countAttempts(taskIndex, Outcome.LOST)
+                                + Set.copyOf(faultyNodes).size());
     }
 
-    /** Returns the nodes on which all attempts have failed, if one has succeeded elsewhere. They count as losses. */
-    List<String> listFaultyNodes() {
-        return failedNodes.stream().filter(this::isFaulty).toList();
+    /** Returns the nodes with {@code minFailureCount} failures and no success, if an attempt has succeeded elsewhere. */
+    List<String> listFaultyNodes(int minFailureCount) {
+        return failedNodes.elementSet().stream()
+                .filter(node -> isFaulty(node) && failedNodes.count(node) >= minFailureCount)
+                .toList();
     }
 
     private boolean isFaulty(String node) {
@@ -171,11 +178,11 @@ final class AttemptTracker {
         return getAttempt(claim.attempt()).runTime != null;
     }
 
-    void recordOutput(Claim claim, AttemptOutput output, Duration now) {
+    void recordOutput(Claim claim, AttemptOutput output, String node, Duration now) {
         recordClaim(claim, now);
         AttemptState attempt = getAttempt(claim.attempt());
         attempt.runTime = Duration.ofNanos(output.getRunNanos());
-        attempt.node = output.getNode();
+        attempt.node = node;
         (output.getError().isEmpty() ? successfulNodes : failedNodes).add(attempt.node);
         if (!output.getError().isEmpty()) {
             attempt.recordOutcome(Outcome.FAILED, output.getError(), now);

@@ -40,9 +40,7 @@ public final class ElementRunner {
                 Claim claim = new Claim(queue.get(arrayIndex % window), element);
                 window *= 2;
                 if (directory.claimAttempt(claim)) {
-                    AttemptOutput output = runAttempt(directory, claim, function)
-                            .setNode(environment.getOrDefault("SLURMD_NODENAME", ""))
-                            .build();
+                    AttemptOutput output = runAttempt(directory, claim, function);
                     directory.writeOutput(claim, output);
                     failureCount = output.getError().isEmpty() ? 0 : failureCount + 1;
                     window = 1;
@@ -53,7 +51,7 @@ public final class ElementRunner {
         }
     }
 
-    private static AttemptOutput.Builder runAttempt(JobDirectory directory, Claim claim, TaskFunction function)
+    private static AttemptOutput runAttempt(JobDirectory directory, Claim claim, TaskFunction function)
             throws InterruptedException {
         AttemptOutput.Builder output = AttemptOutput.newBuilder();
         Stopwatch stopwatch = Stopwatch.createStarted();
@@ -68,6 +66,6 @@ public final class ElementRunner {
         } catch (IOException | RuntimeException e) {
             output.setError(e.toString());
         }
-        return output.setRunNanos(stopwatch.elapsed().toNanos());
+        return output.setRunNanos(stopwatch.elapsed().toNanos()).build();
     }
 }

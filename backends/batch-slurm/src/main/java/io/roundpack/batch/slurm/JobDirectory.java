@@ -31,12 +31,15 @@ import java.util.stream.Stream;
 record JobDirectory(Path path) implements BlobReader {
     /**
      * The element command is passed as the arguments, the last of which is this directory, so no shell parses a path.
-     * The script opens the log, because sbatch's --output cannot name a path with a backslash.
+     * The script opens the log, because sbatch's --output cannot name a path with a backslash. It also records
+     * the node, on which the element command may be that of another release.
      */
     private static final String SCRIPT = """
             #!/bin/sh
             for directory; do :; done
-            exec >>"$directory/logs/${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID.log" 2>&1
+            prefix=$directory/logs/${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
+            exec >>"$prefix.log" 2>&1
+            echo "$SLURMD_NODENAME" >"$prefix-${SLURM_RESTART_COUNT:-0}.node"
             %s
             exec "$@"
             """;
@@ -138,6 +141,15 @@ record JobDirectory(Path path) implements BlobReader {
             return ChecksummedFiles.readMessage(resolveFile(FINISHED, claim), AttemptOutput.parser());
         } catch (IOException e) {
             return AttemptOutput.newBuilder().setError(e.toString()).build();
+        }
+    }
+
+    /** Returns the name of an element's node, or an empty string if the file is unreadable. */
+    String readNode(ElementId element) {
+        try {
+            return Files.readString(resolveFile("logs", element + ".node")).strip();
+        } catch (IOException e) {
+            return "";
         }
     }
 

@@ -3,6 +3,7 @@ package io.roundpack.batch.slurm;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import io.roundpack.batch.AttemptPolicy;
 import io.roundpack.batch.Job;
 import io.roundpack.batch.JobResult;
 import io.roundpack.batch.slurm.JobDirectory.Claim;
@@ -87,6 +88,10 @@ final class JobMonitor {
             enqueueAttempts();
             Optional<JobResult.Status> status = tracker.findFinalStatus().or(this::findStopReason);
             if (status.isPresent()) {
+                if (status.get() == JobResult.Status.COMPLETE) {
+                    // The tasks that failed on these nodes have succeeded on others.
+                    capacity.recordFaultyNodes(tracker.listFaultyNodes(AttemptPolicy.MAX_FAILURE_COUNT));
+                }
                 return tracker.createResult(status.get(), stopwatch.elapsed());
             }
             if (queried) {
@@ -118,7 +123,8 @@ final class JobMonitor {
         }
         for (Claim claim : directory.listFinishedClaims()) {
             if (!tracker.hasOutput(claim)) {
-                tracker.recordOutput(claim, directory.readOutput(claim), stopwatch.elapsed());
+                tracker.recordOutput(
+                        claim, directory.readOutput(claim), directory.readNode(claim.element()), stopwatch.elapsed());
             }
         }
     }
@@ -250,7 +256,9 @@ final class JobMonitor {
             client.submitArray(
                     directory,
                     countMissingElements(),
-                    Stream.concat(tracker.listFaultyNodes().stream(), unusedArrays.listFailedNodes().stream())
+                    Stream.of(capacity.listFaultyNodes(), tracker.listFaultyNodes(1), unusedArrays.listFailedNodes())
+                            .flatMap(List::stream)
+                            .distinct()
                             .toList(),
                     Comparators.min(elementTime, getRemainingTime()),
                     getRemainingTime());

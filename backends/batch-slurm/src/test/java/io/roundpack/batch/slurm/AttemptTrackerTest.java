@@ -38,8 +38,8 @@ class AttemptTrackerTest {
 
         Claim duplicate = new Claim(tracker.createAttempts(lateTime).get(0), new ElementId("2_0", 0));
         assertThat(tracker.createAttempts(lateTime)).isEmpty();
-        tracker.recordOutput(duplicate, createOutput("a"), lateTime);
-        tracker.recordOutput(straggler, createOutput(lateResult), lateTime);
+        tracker.recordOutput(duplicate, createOutput("a"), "node", lateTime);
+        tracker.recordOutput(straggler, createOutput(lateResult), "node", lateTime);
 
         assertThat(tracker.findFinalStatus()).contains(expectedStatus);
         assertThat(tracker.createResult(expectedStatus, lateTime).attempts())
@@ -52,25 +52,25 @@ class AttemptTrackerTest {
         AttemptTracker tracker = new AttemptTracker(Collections.nCopies(2, new Task(ByteString.EMPTY, Duration.ZERO)));
         List<AttemptId> attempts = tracker.createAttempts(Duration.ZERO);
         Claim healthyClaim = new Claim(attempts.get(1), new ElementId("1_1", 0));
-        for (int count = 0; count < AttemptPolicy.MAX_FAILURE_COUNT; count++) {
-            tracker.recordOutput(
-                    new Claim(attempts.get(0), new ElementId("1_0", 0)),
-                    AttemptOutput.newBuilder()
-                            .setError("I/O error")
-                            .setNode("faulty")
-                            .build(),
-                    Duration.ZERO);
-            attempts = tracker.createAttempts(Duration.ZERO);
-        }
-        assertThat(attempts).isEmpty();
-        assertThat(tracker.listFaultyNodes()).isEmpty();
+        assertThat(failAttempts(tracker, attempts, AttemptPolicy.MAX_FAILURE_COUNT))
+                .isEmpty();
+        assertThat(tracker.listFaultyNodes(1)).isEmpty();
 
-        tracker.recordOutput(
-                healthyClaim, createOutput("a").toBuilder().setNode("healthy").build(), Duration.ZERO);
+        tracker.recordOutput(healthyClaim, createOutput("a"), "healthy", Duration.ZERO);
 
-        assertThat(tracker.createAttempts(Duration.ZERO))
+        assertThat(failAttempts(tracker, tracker.createAttempts(Duration.ZERO), AttemptPolicy.MAX_LOSS_COUNT))
                 .extracting(AttemptId::taskIndex)
                 .containsExactly(0);
-        assertThat(tracker.listFaultyNodes()).containsExactly("faulty");
+        assertThat(tracker.listFaultyNodes(1)).containsExactly("faulty");
+    }
+
+    /** Fails the first of {@code attempts} and its retries, and returns the attempts that follow. */
+    private static List<AttemptId> failAttempts(AttemptTracker tracker, List<AttemptId> attempts, int failureCount) {
+        AttemptOutput failure = AttemptOutput.newBuilder().setError("I/O error").build();
+        for (int count = 0; count < failureCount; count++) {
+            tracker.recordOutput(new Claim(attempts.get(0), new ElementId("1_0", 0)), failure, "faulty", Duration.ZERO);
+            attempts = tracker.createAttempts(Duration.ZERO);
+        }
+        return attempts;
     }
 }

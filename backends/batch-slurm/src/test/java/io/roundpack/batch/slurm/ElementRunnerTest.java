@@ -54,10 +54,8 @@ class ElementRunnerTest {
             directory.enqueueAttempt(new AttemptId(taskIndex, 0), AttemptInput.getDefaultInstance());
         }
 
-        ElementRunner.runElement(jobPath, Map.of("SLURMD_NODENAME", "faulty"), new EchoElement());
+        ElementRunner.runElement(jobPath, Map.of(), new EchoElement());
 
-        assertThat(directory.listFinishedClaims())
-                .hasSize(4)
-                .allMatch(claim -> directory.readOutput(claim).getNode().equals("faulty"));
+        assertThat(directory.listFinishedClaims()).hasSize(4);
     }
 }

@@ -372,6 +372,25 @@ class SlurmBackendTest {
                 .contains("Requested node configuration is not available");
     }
 
+    @Test
+    void batchScriptRecordsTheNodeOfAnElement() throws Exception {
+        JobDirectory directory = new JobDirectory(sharedDirectory);
+        directory.stageInputs(List.of());
+        directory.writeScript();
+
+        String jobId = cluster.runCommand(
+                "sbatch",
+                "--parsable",
+                "--array=0",
+                "--output=/dev/null",
+                directory.getScript().toString(),
+                "true",
+                sharedDirectory.toString());
+        cluster.waitUntilQueueIsEmpty();
+
+        assertThat(directory.readNode(new ElementId(jobId + "_0", 0))).isEqualTo("compute");
+    }
+
     private String submitPendingJob(String name) throws Exception {
         return cluster.runCommand("sbatch", "--parsable", "--hold", "--job-name=" + name, "--wrap=true");
     }
