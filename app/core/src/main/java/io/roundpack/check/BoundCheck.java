@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -52,6 +54,9 @@ public final class BoundCheck implements AutoCloseable {
 
     private final FutureTask<Optional<Duration>> moveProof;
 
+    /** Completes when the budget ends or the check is closed. */
+    private final CompletableFuture<Void> expiration = new CompletableFuture<>();
+
     /** The estimate of the proofs that fit. */
     private Duration plannedTime = Duration.ZERO;
 
@@ -84,6 +89,10 @@ public final class BoundCheck implements AutoCloseable {
             THREAD_FACTORY
                     .newThread(() -> List.of(hostProof, moveProof).forEach(FutureTask::run))
                     .start();
+            // The caller may be busy with the plan when the budget ends, and then needs the cores.
+            var unused = expiration
+                    .orTimeout(deadline.timeRemaining(NANOSECONDS), NANOSECONDS)
+                    .whenComplete((ignored, timeout) -> cancelProofs());
         }
     }
 
@@ -226,6 +235,8 @@ public final class BoundCheck implements AutoCloseable {
                 throw failure;
             }
             LOGGER.info("The proof check has no result: {}", e.getMessage());
+        } catch (CancellationException e) {
+            LOGGER.info("The proof check has used its budget");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -235,6 +246,10 @@ public final class BoundCheck implements AutoCloseable {
     /** Cancels the searches and the job of an unfinished check. */
     @Override
     public void close() {
+        expiration.complete(null);
+    }
+
+    private void cancelProofs() {
         // In this order, so that the second proof cannot start.
         moveProof.cancel(true);
         hostProof.cancel(true);

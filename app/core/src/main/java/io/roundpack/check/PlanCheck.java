@@ -17,10 +17,17 @@ import io.roundpack.verifier.output.MoveBoundCheck;
 import io.roundpack.verifier.output.UnplannedAudit;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Applies the verifier's placement check and replay to the plans of a result. */
 public final class PlanCheck {
     private PlanCheck() {}
+
+    /** Applies {@link #checkFiles} and {@link #checkTradeOffs}, but replays the delivered plan only once. */
+    public static void checkPlans(DeliveredPlan delivered, ByteString content) {
+        checkFiles(delivered);
+        checkTradeOffs(delivered, content, row -> !row.delivered());
+    }
 
     /**
      * Checks the plan that a reader gets from the files of {@code delivered}.
@@ -56,6 +63,11 @@ public final class PlanCheck {
      * @param content the stored plans from which {@code delivered} was selected
      */
     public static void checkTradeOffs(DeliveredPlan delivered, ByteString content) {
+        checkTradeOffs(delivered, content, row -> true);
+    }
+
+    private static void checkTradeOffs(
+            DeliveredPlan delivered, ByteString content, Predicate<MoveSummary.TradeOff> needsReplay) {
         if (delivered.moves().isEmpty()) {
             return;
         }
@@ -78,8 +90,10 @@ public final class PlanCheck {
                         "the lower bound on moves (%d) exceeds the moved VMs (%d)",
                         row.lowerBound(),
                         plan.countMovedVms());
-                var unused =
-                        MigrationReplay.replayMigrations(plan, moves.limits().maxParallelMoves());
+                if (needsReplay.test(row)) {
+                    var unused = MigrationReplay.replayMigrations(
+                            plan, moves.limits().maxParallelMoves());
+                }
             } catch (VerificationException e) {
                 throw new VerificationException(e, "the plan for " + row.hostCount() + " hosts");
             }

@@ -1,6 +1,6 @@
 package io.roundpack.migration;
 
-import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.roundpack.migration.PlanGoal.Score;
 import io.roundpack.migration.proto.MigrationRecord;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Selects one stored plan for each cluster of a site, so that their sum is the best under the limits on the totals. */
 public final class SitePlans {
@@ -34,7 +35,17 @@ public final class SitePlans {
         }
     }
 
-    private record Combination(Score score, List<Integer> hostCounts) {}
+    /** A plan on {@code hostCount} hosts for one more cluster than {@code previous}, which is null for no cluster. */
+    private record Combination(
+            Score score, int hostCount, @Nullable Combination previous) {
+        List<Integer> listHostCounts() {
+            List<Integer> hostCounts = new ArrayList<>();
+            for (Combination last = this; last.previous != null; last = last.previous) {
+                hostCounts.add(last.hostCount);
+            }
+            return List.copyOf(Lists.reverse(hostCounts));
+        }
+    }
 
     private SitePlans() {}
 
@@ -56,24 +67,20 @@ public final class SitePlans {
     static List<Integer> selectHostCounts(List<List<Score>> scores, Comparator<Score> order) {
         List<Combination> combinations = new ArrayList<>();
         PARTIAL_ORDERS.forEach(partialOrder -> combinations.addAll(combinePlans(scores, partialOrder)));
-        return Collections.min(combinations, Comparator.comparing(Combination::score, order)).hostCounts;
+        return Collections.min(combinations, Comparator.comparing(Combination::score, order))
+                .listHostCounts();
     }
 
     /** Returns the first combination in {@code order} for each total of hosts, by dynamic programming. */
     private static List<Combination> combinePlans(List<List<Score>> scores, Comparator<Score> order) {
         BinaryOperator<Combination> selectBetter =
                 BinaryOperator.minBy(Comparator.comparing(Combination::score, order));
-        List<Combination> combinations = List.of(new Combination(new Score(0, 0, 0, 0), List.of()));
+        List<Combination> combinations = List.of(new Combination(new Score(0, 0, 0, 0), 0, null));
         for (List<Score> clusterScores : scores) {
             Map<Integer, Combination> bestByHostCount = new TreeMap<>();
             for (Combination previous : combinations) {
                 for (Score score : clusterScores) {
-                    Combination next = new Combination(
-                            previous.score.addScore(score),
-                            ImmutableList.<Integer>builder()
-                                    .addAll(previous.hostCounts)
-                                    .add(score.hostCount())
-                                    .build());
+                    Combination next = new Combination(previous.score.addScore(score), score.hostCount(), previous);
                     bestByHostCount.merge(next.score.hostCount(), next, selectBetter);
                 }
             }

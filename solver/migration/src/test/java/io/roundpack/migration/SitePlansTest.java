@@ -3,9 +3,12 @@ package io.roundpack.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.sun.management.ThreadMXBean;
 import io.roundpack.migration.PlanGoal.Score;
 import io.roundpack.migration.proto.MigrationRecord;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -22,6 +25,21 @@ class SitePlansTest {
             front.add(new Score(hostCount, Math.max(0, hostCount - hostLimit), moveCount, moveCount));
         }
         return front;
+    }
+
+    @Test
+    void aCombinationCopiesNoHostCountsOfEarlierClusters() {
+        int clusterCount = 1000;
+        List<List<Score>> fronts =
+                Collections.nCopies(clusterCount, List.of(new Score(1, 0, 1, 1), new Score(2, 0, 0, 0)));
+        long combinationCount = 3L * clusterCount * clusterCount;
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        List<Integer> hostCounts = SitePlans.selectHostCounts(fronts, Comparator.comparingInt(Score::moveCount));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(500 * combinationCount);
+        assertThat(hostCounts).hasSize(clusterCount).containsOnly(2);
     }
 
     @Test

@@ -67,6 +67,11 @@ public final class ConflictGroups {
         return items[offsets[group] + index];
     }
 
+    /** Returns the indexes of the groups of {@code item}. */
+    int[] copyGroups(int item) {
+        return groupsByItem[item].clone();
+    }
+
     /** Returns the first of the groups with the most items. */
     public OptionalInt findLargestGroup() {
         int largest = 0;

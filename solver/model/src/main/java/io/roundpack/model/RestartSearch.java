@@ -5,16 +5,17 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
-import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +28,9 @@ final class RestartSearch {
     /** The comparisons of a demand with a free capacity that one failure may take, for each item of its host. */
     private static final long WORK_PER_ITEM = 10_000;
 
+    /** From this size on, a bitset of a group's hosts is faster to add than its members. */
+    private static final int MIN_BITSET_GROUP_SIZE = 128;
+
     /** An item of the failed host, and the hosts on which it fits if no other item goes there. */
     private record Candidates(int item, int[] hosts) {}
 
@@ -34,9 +38,14 @@ final class RestartSearch {
     /** By host, then dimension. The spare hosts follow those of the placement. */
     private final long[][] freeCapacities;
 
-    private final List<Set<Integer>> groupsByHost = new ArrayList<>();
+    private final int[] hostByItem;
+    /** The hosts of each large conflict group. */
+    private final Map<Integer, BitSet> hostsByGroup = new HashMap<>();
+
     private final List<List<Integer>> unpinnedItemsByHost = new ArrayList<>();
     private long remainingWork;
+    /** The dimension in which the last item did not fit. It usually rejects the next host too. */
+    private int bindingDimension;
 
     private RestartSearch(Plan plan, int[] pinnedHosts) {
         Workload workload = plan.getWorkload();
@@ -49,15 +58,16 @@ final class RestartSearch {
         long[] plannedLimits = listLoadLimits(workload.getResources());
         for (String name : hostNames) {
             List<Resource> resources = workload.getHostResources(name);
-            freeCapacities[groupsByHost.size()] =
+            freeCapacities[unpinnedItemsByHost.size()] =
                     resources.equals(workload.getResources()) ? plannedLimits.clone() : listLoadLimits(resources);
-            groupsByHost.add(new HashSet<>());
             unpinnedItemsByHost.add(new ArrayList<>());
         }
+        hostByItem = IntStream.range(0, instance.getItemCount())
+                .map(plan::getHostIndexOfItem)
+                .toArray();
         for (int item = 0; item < instance.getItemCount(); item++) {
-            int host = plan.getHostIndexOfItem(item);
+            int host = hostByItem[item];
             addDemands(item, host, -1);
-            groupsByHost.get(host).addAll(Ints.asList(instance.copyConflictGroups(item)));
             if (pinnedHosts[item] == Workload.NO_HOST) {
                 unpinnedItemsByHost.get(host).add(item);
             }
@@ -137,17 +147,41 @@ final class RestartSearch {
 
     /** The spare hosts come first, so that the search needs no backtracking if one of them has room for all items. */
     private int[] listCandidateHosts(int item, int failedHost, int maxCount) {
-        int[] groups = instance.copyConflictGroups(item);
+        BitSet excludedHosts = findConflictingHosts(item);
+        excludedHosts.set(failedHost);
         int[] hosts = new int[Math.min(maxCount, freeCapacities.length)];
         int count = 0;
-        for (int host = freeCapacities.length - 1; host >= 0 && count < hosts.length; host--) {
-            if (host != failedHost
-                    && fitsHost(item, host)
-                    && (groups.length == 0 || Arrays.stream(groups).noneMatch(groupsByHost.get(host)::contains))) {
+        for (int host = excludedHosts.previousClearBit(freeCapacities.length - 1);
+                host >= 0 && count < hosts.length;
+                host = excludedHosts.previousClearBit(host - 1)) {
+            if (fitsHost(item, host)) {
                 hosts[count++] = host;
             }
         }
         return Arrays.copyOf(hosts, count);
+    }
+
+    /** Returns the hosts that run a member of one of the groups of {@code item}. */
+    private BitSet findConflictingHosts(int item) {
+        ConflictGroups groups = instance.getConflictGroups();
+        BitSet hosts = new BitSet();
+        for (int group : groups.copyGroups(item)) {
+            if (groups.getSize(group) < MIN_BITSET_GROUP_SIZE) {
+                addHosts(group, hosts);
+            } else {
+                hosts.or(hostsByGroup.computeIfAbsent(group, unused -> addHosts(group, new BitSet())));
+            }
+        }
+        return hosts;
+    }
+
+    @CanIgnoreReturnValue
+    private BitSet addHosts(int group, BitSet hosts) {
+        ConflictGroups groups = instance.getConflictGroups();
+        for (int index = 0; index < groups.getSize(group); index++) {
+            hosts.set(hostByItem[groups.getItem(group, index)]);
+        }
+        return hosts;
     }
 
     private double computeSize(int item) {
@@ -211,8 +245,12 @@ final class RestartSearch {
 
     private boolean fitsHost(int item, int host) {
         long[] capacities = freeCapacities[host];
+        if (instance.getDemand(item, bindingDimension) > capacities[bindingDimension]) {
+            return false;
+        }
         for (int dimension = 0; dimension < capacities.length; dimension++) {
             if (instance.getDemand(item, dimension) > capacities[dimension]) {
+                bindingDimension = dimension;
                 return false;
             }
         }

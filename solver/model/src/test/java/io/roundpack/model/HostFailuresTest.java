@@ -2,10 +2,13 @@ package io.roundpack.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +72,23 @@ class HostFailuresTest {
             unabsorbedCount += expectedHosts.size();
         }
         assertThat(List.of(absorbedCount, unabsorbedCount)).allMatch(count -> count > 100);
+    }
+
+    @Test
+    void theHostsOfALargeGroupAreExcludedWithoutAVisitToEach() {
+        int hostCount = 3000;
+        Plan plan = keepPlacement(
+                IntStream.range(0, hostCount)
+                        .mapToObj(vm -> "v" + vm + "," + (1 + vm % 9) + ",1,all,,,h" + vm + "\n")
+                        .collect(Collectors.joining()),
+                0);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        HostFailures failures = plan.getHostFailures();
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(4L * hostCount * hostCount);
+        assertThat(failures.unabsorbedHosts()).hasSize(hostCount);
     }
 
     @Test

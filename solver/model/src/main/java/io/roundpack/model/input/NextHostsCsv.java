@@ -20,8 +20,10 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts as a plan leaves them, in a table that {@link HostsFile} reads under the options of the plan's own input. */
@@ -90,6 +92,10 @@ public final class NextHostsCsv {
         List<HostRecord> ownRecords = workload.getSource().hostRecords().stream()
                 .filter(record -> states.containsKey(record.name()))
                 .toList();
+        List<Optional<BigDecimal>> minCapacities = IntStream.range(
+                        0, workload.getResources().size())
+                .mapToObj(dimension -> findMinCapacity(ownRecords, dimension))
+                .toList();
         for (HostAction action : plan.listHostActions()) {
             String name = action.hostName();
             HostRecord record = states.containsKey(name) ? records.get(name) : null;
@@ -105,7 +111,7 @@ public final class NextHostsCsv {
             entries.add(new Entry(
                     record == null
                             ? deriveRecord(
-                                    new Host(name, state, listCapacities(workload, name, ownRecords)),
+                                    new Host(name, state, listCapacities(workload, name, minCapacities)),
                                     ownRecords.isEmpty()
                                             ? List.of()
                                             : ownRecords.get(0).location(),
@@ -117,18 +123,23 @@ public final class NextHostsCsv {
     }
 
     /** An added host has the size of its cluster's smallest. The planned size is larger if that lacks a resource that no VM needs. */
-    private static List<BigDecimal> listCapacities(Workload workload, String hostName, List<HostRecord> records) {
+    private static List<BigDecimal> listCapacities(
+            Workload workload, String hostName, List<Optional<BigDecimal>> minCapacities) {
         List<BigDecimal> capacities = new ArrayList<>();
         for (Resource resource : workload.getHostResources(hostName)) {
-            int dimension = capacities.size();
-            capacities.add(records.stream()
-                    .filter(record -> record.state().acceptsVms()
-                            && !record.capacities().isEmpty()
-                            && isNumber(record.capacities().get(dimension)))
-                    .map(record -> new BigDecimal(record.capacities().get(dimension)))
-                    .reduce(resource.hostCapacity(), BigDecimal::min));
+            BigDecimal capacity = resource.hostCapacity();
+            capacities.add(capacity.min(minCapacities.get(capacities.size()).orElse(capacity)));
         }
         return capacities;
+    }
+
+    private static Optional<BigDecimal> findMinCapacity(List<HostRecord> records, int dimension) {
+        return records.stream()
+                .filter(record -> record.state().acceptsVms()
+                        && !record.capacities().isEmpty()
+                        && isNumber(record.capacities().get(dimension)))
+                .map(record -> new BigDecimal(record.capacities().get(dimension)))
+                .reduce(BigDecimal::min);
     }
 
     /** A capacity that --host gives stays empty, so that the file does not cap a later, larger --host. */

@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
@@ -21,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +48,9 @@ final class UnplannedRows {
     /** The rows that are selected or name a planned host. */
     private final Table relevantRows;
 
-    private final UnplannedRules rules;
+    /** It reads the rules of all rows, so it is created only if a row is removed. */
+    private final Supplier<UnplannedRules> rules;
+
     private final List<Clusters.UnplannedRow> clusterRows = new ArrayList<>();
     private final Map<Integer, Optional<String>> hostByRow = new LinkedHashMap<>();
 
@@ -101,12 +105,18 @@ final class UnplannedRows {
                 .filter(index -> !hostKeys.get(index).isEmpty() && !plannedHosts.containsKey(hostKeys.get(index)))
                 .forEach(index -> relevantNumbers.remove(names.get(index).row()));
         relevantRows = allRows.selectRows(relevantNumbers::contains);
-        rules = new UnplannedRules(relevantRows, headers, listHosts(relevantRows), this::needsRules, options, errors);
+        rules = Suppliers.memoize(() ->
+                new UnplannedRules(relevantRows, headers, listHosts(relevantRows), this::needsRules, options, errors));
+        if (!removedRows.isEmpty()) {
+            // It reports errors, and must read the cells before they are replaced.
+            var unused = rules.get();
+        }
         keepPinnedRows(table, removedRows);
         removedRows.stream()
                 .filter(relevantNumbers::contains)
                 .sorted()
-                .forEach(row -> clusterRows.add(new Clusters.UnplannedRow(row, getHost(row), rules.getLocation(row))));
+                .forEach(row -> clusterRows.add(
+                        new Clusters.UnplannedRow(row, getHost(row), rules.get().getLocation(row))));
         hostCells.ifPresent(cells -> {
             HostNameChecks.checkDomains(cells, plannedHosts.keySet(), errors);
             HostNameChecks.checkOutline(
@@ -135,7 +145,7 @@ final class UnplannedRows {
     }
 
     private boolean isPinned(int row) {
-        return roles.hasRole(row, Role.PINNED) || rules.getRules(row).pinned();
+        return roles.hasRole(row, Role.PINNED) || rules.get().getRules(row).pinned();
     }
 
     /** A pinned VM can start only on its host, so it is placed there with its storage, and keeps that host on. */
@@ -281,8 +291,11 @@ final class UnplannedRows {
     /** Returns the VMs in file order. An agent's demands must be valid, and so must a stopped VM's storage if it is given. */
     List<UnplannedVm> readVms(
             List<ResourceColumn> columns, List<Cell> placedNames, List<RuleReader.RowRules> placedRules) {
+        if (vms.isEmpty()) {
+            return List.of();
+        }
         for (int index = 0; index < placedNames.size(); index++) {
-            rules.addPlacedGroups(placedNames.get(index).row(), placedRules.get(index));
+            rules.get().addPlacedGroups(placedNames.get(index).row(), placedRules.get(index));
         }
         Table rows = allRows.selectRows(vms::containsKey);
         List<UnplannedVm> rowVms = List.copyOf(vms.values());
@@ -323,8 +336,8 @@ final class UnplannedRows {
                         vm.kind(),
                         vm.host(),
                         demands.get(index),
-                        hasRules ? rules.getAffinityGroup(vm.row()) : null,
-                        hasRules ? rules.getAntiAffinityGroups(vm.row()) : List.of(),
+                        hasRules ? rules.get().getAffinityGroup(vm.row()) : null,
+                        hasRules ? rules.get().getAntiAffinityGroups(vm.row()) : List.of(),
                         vm.kind() == Kind.STOPPED && isPinned(vm.row())));
             }
         }

@@ -4,8 +4,10 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.verifier.VerificationException.checkCondition;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.model.Host;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,9 +45,20 @@ public final class MigrationReplay {
     /** By host, the VMs that have an anti-affinity group. */
     private final SetMultimap<String, String> groupedVms = HashMultimap.create();
 
+    /** By host that a move has entered, the anti-affinity groups of its VMs. */
+    private final Map<String, Multiset<String>> groupsByTarget = new HashMap<>();
+
+    private final Map<String, List<Resource>> resourcesByTarget = new HashMap<>();
+    private final IdentityHashMap<List<Resource>, List<LoadLimits>> limitsByResources = new IdentityHashMap<>();
     private final SetMultimap<String, String> affinityGroups = HashMultimap.create();
     private final Map<String, String> finalHosts = new HashMap<>();
     private int headroomMoveCount;
+
+    private record LoadLimits(BigInteger maxLoad, BigInteger usableLoad) {
+        LoadLimits(Resource resource) {
+            this(resource.computeLoadLimit(), resource.scaleQuantity(resource.computeUsableQuantity()));
+        }
+    }
 
     private MigrationReplay(Plan plan, int maxParallelMoves) {
         this.workload = plan.getWorkload();
@@ -173,31 +187,51 @@ public final class MigrationReplay {
 
     private void enterHost(Vm vm, String host) {
         checkCondition(!closedHosts.contains(host), "host %s is in maintenance or unavailable", quoteText(host));
-        Set<String> groups = Set.copyOf(vm.antiAffinityGroups());
-        for (String name : groups.isEmpty() ? Set.<String>of() : groupedVms.get(host)) {
-            checkCondition(
-                    Collections.disjoint(
-                            groups, Objects.requireNonNull(vmsByName.get(name)).antiAffinityGroups()),
-                    "VM %s joins VM %s of the same anti_affinity_group",
-                    quoteText(vm.name()),
-                    quoteText(name));
-        }
+        checkAntiAffinity(vm, host);
         BigInteger[] load = changeLoad(vm, host, true);
         BigInteger[] peakLoad = peakLoads.computeIfAbsent(host, unused -> load.clone());
         Arrays.setAll(peakLoad, dimension -> peakLoad[dimension].max(load[dimension]));
         boolean usesHeadroom = false;
-        List<Resource> resources = workload.getHostResources(host);
+        List<Resource> resources = resourcesByTarget.computeIfAbsent(host, workload::getHostResources);
+        List<LoadLimits> hostLimits = limitsByResources.computeIfAbsent(
+                resources, unused -> resources.stream().map(LoadLimits::new).toList());
         for (int dimension = 0; dimension < load.length; dimension++) {
             Resource resource = resources.get(dimension);
-            checkCondition(
-                    load[dimension].compareTo(resource.computeLoadLimit()) <= 0,
-                    "VM %s takes the %s of host %s above capacity x overcommit",
-                    quoteText(vm.name()),
-                    resource.name(),
-                    quoteText(host));
-            usesHeadroom |= load[dimension].compareTo(resource.scaleQuantity(resource.computeUsableQuantity())) > 0;
+            LoadLimits limits = hostLimits.get(dimension);
+            if (load[dimension].compareTo(limits.maxLoad()) > 0) {
+                throw new VerificationException(
+                        "VM %s takes the %s of host %s above capacity x overcommit",
+                        quoteText(vm.name()), resource.name(), quoteText(host));
+            }
+            usesHeadroom |= load[dimension].compareTo(limits.usableLoad()) > 0;
         }
         headroomMoveCount += usesHeadroom ? 1 : 0;
+    }
+
+    /** Takes time for the groups of {@code vm} only, however many VMs {@code host} has. */
+    private void checkAntiAffinity(Vm vm, String host) {
+        if (vm.antiAffinityGroups().isEmpty()) {
+            return;
+        }
+        Multiset<String> groups = groupsByTarget.computeIfAbsent(host, this::collectGroups);
+        if (vm.antiAffinityGroups().stream().anyMatch(groups::contains)) {
+            String otherName = groupedVms.get(host).stream()
+                    .filter(name -> !Collections.disjoint(Set.copyOf(vm.antiAffinityGroups()), getGroups(name)))
+                    .findFirst()
+                    .orElseThrow();
+            throw new VerificationException(
+                    "VM %s joins VM %s of the same anti_affinity_group", quoteText(vm.name()), quoteText(otherName));
+        }
+    }
+
+    private Multiset<String> collectGroups(String host) {
+        Multiset<String> groups = HashMultiset.create();
+        groupedVms.get(host).forEach(name -> groups.addAll(getGroups(name)));
+        return groups;
+    }
+
+    private List<String> getGroups(String vmName) {
+        return Objects.requireNonNull(vmsByName.get(vmName)).antiAffinityGroups();
     }
 
     private void checkParallelMoves(String host, List<Vm> vms) {
@@ -221,6 +255,10 @@ public final class MigrationReplay {
             long demand = vm.demands().get(dimension);
             return load[dimension].add(BigInteger.valueOf(enters ? demand : -demand));
         });
+        Multiset<String> groups = groupsByTarget.get(host);
+        if (groups != null) {
+            vm.antiAffinityGroups().forEach(enters ? groups::add : groups::remove);
+        }
         if (!enters) {
             groupedVms.remove(host, vm.name());
         } else if (!vm.antiAffinityGroups().isEmpty()) {

@@ -3,6 +3,9 @@ package io.roundpack.verifier.output;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.roundpack.model.ExactDemands;
@@ -23,6 +26,10 @@ import java.util.stream.Stream;
  * code with the search, and holds for the exact demands if {@link #listClaims} are true.
  */
 public final class MoveBoundCheck {
+    /** A result needs several checks of one workload, and these counts take a pass over all its demands and groups. */
+    private static final LoadingCache<Workload, List<Long>> STAYING_COUNTS =
+            CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(MoveBoundCheck::listStayingCounts));
+
     private final long runningCount;
     /** For each host, the most VMs that can stay on it, in descending order. */
     private final List<Long> stayingCounts;
@@ -47,13 +54,8 @@ public final class MoveBoundCheck {
         List<Vm> runningVms = workload.getVms().stream()
                 .filter(vm -> vm.currentHost() != null)
                 .toList();
-        Map<String, List<Vm>> vmsByHost = runningVms.stream().collect(groupingBy(Vm::currentHost));
         runningCount = runningVms.size();
-        stayingCounts = workload.getHosts().stream()
-                .filter(Host::acceptsVms)
-                .map(host -> countStayingVms(workload, vmsByHost.getOrDefault(host.name(), List.of())))
-                .sorted(Comparator.reverseOrder())
-                .toList();
+        stayingCounts = STAYING_COUNTS.getUnchecked(workload);
         splitCount =
                 runningVms.stream()
                         .filter(vm -> vm.affinityGroup() != null)
@@ -74,6 +76,17 @@ public final class MoveBoundCheck {
     /** Returns the claims of the certificates that only a search can prove. */
     public List<HostClaims> listClaims() {
         return certificates.listClaims();
+    }
+
+    private static List<Long> listStayingCounts(Workload workload) {
+        Map<String, List<Vm>> vmsByHost = workload.getVms().stream()
+                .filter(vm -> vm.currentHost() != null)
+                .collect(groupingBy(Vm::currentHost));
+        return workload.getHosts().stream()
+                .filter(Host::acceptsVms)
+                .map(host -> countStayingVms(workload, vmsByHost.getOrDefault(host.name(), List.of())))
+                .sorted(Comparator.reverseOrder())
+                .toList();
     }
 
     private static long countStayingVms(Workload workload, List<Vm> vms) {
