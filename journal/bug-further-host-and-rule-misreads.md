@@ -23,3 +23,19 @@ without them.
 **Test.** Cases in `HostCapacitiesTest`, `HostStatesTest`, `RuleValueTest` and `NextNightTest`.
 
 **Cost.** A placeholder that both files use for an unknown value must be corrected in the hosts file.
+
+## Found afterwards by a model that tested these fixes
+
+| Input | Effect | Fix |
+|---|---|---|
+| A host reports 12 VMs, and one row names it | It is powered off | `HostVmCounts.checkCounts` refuses a count that exceeds the rows by more than one. An exact comparison refused a real export of RVTools, so one missing VM stays undetected (`UnlistedVmTest`) |
+| `topology.kubernetes.io/zone` or `Pool` in the hosts file | VMs cross it | Such a column is refused if it differs within a cluster |
+| `spec.taints`, `accepts_vms`, `HA State`, `Max VMs` | A closed host is filled | They are refused |
+| `gpu` in both files, with demands of 0 | `next-hosts.csv` drops it | It is refused like any other demand, until it is planned or ignored |
+| A failed formula, or an empty `memory` beside `RAM` | The capacity or count is ignored | A failed formula counts as a number, and an empty cell makes the other columns suspect |
+| `VM pinned`, `pin=HOST`, `anti_affinity_web=true` or `=false` | A rule is lost or invented | They are read or refused |
+| `VMotion support`, `vSAN Fault Domain Name`, a row `All hosts` | A VM migrates where it cannot, or a total is a host | The columns are refused if they differ, and the row is dropped |
+| One row without the trailing comma | A false refusal of all others | The width of the header and most rows is the reference |
+| `Days up`, `Inventory No` | A false refusal | They are attributes, and cores have no adjacent unit |
+
+`verify --input` also accepts a run of 0.3.0 that lacks the exact demands.

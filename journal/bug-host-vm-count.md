@@ -9,7 +9,7 @@ although no row named it.
 
 **Test.** `HostStatesTest.hostThatReportsUnlistedVmsIsClosed` and `countThatIsNoNumberIsRefused`.
 
-**Not done.** A count above the number of rows that name the host is still accepted, because exports are commonly filtered and taken at
+**Not done.** A count that is one above the number of rows that name the host is still accepted, because the two files are taken at
 different times.
 
 **Cost.** A column `VMs` that lists names must be ignored.

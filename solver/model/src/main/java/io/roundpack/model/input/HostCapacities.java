@@ -104,6 +104,7 @@ final class HostCapacities {
         UnusedCapacities unused = new UnusedCapacities(
                 table, options.withHost(largestHost), new VmColumns(vmFile, getCompletedOptions()), errors);
         pendingChecks.forEach(check -> check.accept(unused));
+        unused.checkVmLimits();
         unused.checkUnplannedResources(!options.host().isEmpty());
     }
 
@@ -194,6 +195,13 @@ final class HostCapacities {
                 : new CapacityColumn(
                         name, table, header, index -> states.get(index).acceptsVms(), limit != null, options, errors);
         Map<Integer, BigDecimal> capacities = column == null ? Map.of() : column.convertCapacities(limit);
+        // Another column may have the capacity of a host whose cell is empty.
+        if (column != null
+                && limit != null
+                && capacities.size()
+                        < states.stream().filter(Host.State::acceptsVms).count()) {
+            pendingChecks.add(unused -> unused.checkSimilarColumns(name));
+        }
         for (int index = 0; index < states.size(); index++) {
             cellsByHost.get(index).add(column == null ? "" : column.formatCell(index));
             capacitiesByHost

@@ -26,12 +26,20 @@ final class HostHints {
             "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|under) maintenance"
                     + "|(do.?n.?t.(disrupt|touch|power|shut)|scale-down-disabled)(?!\\W*false))");
     /** A Kubernetes node with such a role or taint does not take ordinary pods. */
-    private static final Pattern RESERVATION_HEADER = Pattern.compile("roles?|taints?");
+    private static final Pattern RESERVATION_HEADER = Pattern.compile(".*(roles?|taint.*)");
+
+    private static final Pattern RESERVATION_LABEL = Pattern.compile("node-role.kubernetes.io/(control-plane|master)");
+    /** Here 0 and 1 are flags, although the header may mention VMs. */
+    private static final Pattern ADMISSION_HEADER =
+            Pattern.compile("(is)?(usable|valid)|(accept|allow|nonew|deny|block).*");
+    /** The states of a host that a failover agent has lost. */
+    private static final Pattern FAILOVER_STATE =
+            Pattern.compile("fenced?|.*(isolated|partitioned|agentunreachable|hostfailed)");
 
     private static final Pattern RESERVATION = Pattern.compile("control-plane|master|(?<!Prefer)NoSchedule|NoExecute");
     /** The hardware, services and roles in which usable hosts differ. */
     private static final Pattern FEATURE_HEADER = Pattern.compile(
-            "(has|ht|ats).*|.*(hyperthread|smt|gpu|ssd|nvme|sriov|numa|tpm|secureboot|uefi|support|capable|lockdown|ssh|shell|ntp"
+            "(has|ht|ats).*|(?!vmotion).*(hyperthread|smt|gpu|ssd|nvme|sriov|numa|tpm|secureboot|uefi|support|capable|lockdown|ssh|shell|ntp"
                     + "|dhcp|ipv6|firewall|monitor|backup|licen[cs]|certificate|complian|config|alarm|warranty|tiering|vsan"
                     + "|patch|update|firmware|bios|supply|temperature|colou?r|evc|gbe|lease"
                     + "|master|primary|coordinator|leader|spm|hostedengine).*");
@@ -78,6 +86,10 @@ final class HostHints {
         return (MAINTENANCE_HINT.matcher(headerKey).find() && (Flags.isTrue(text) || text.equals(Cell.UNCALCULATED)))
                 || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).find())
                 || word.matches("disconnected|notresponding|standby|poweredoff|reserved|broken|defective|faulty")
+                || (ADMISSION_HEADER.matcher(headerKey).matches() && LabelChecker.isFailure(text))
+                || (StateColumns.STATE_WORD.matcher(headerKey).find()
+                        && FAILOVER_STATE.matcher(word).matches())
+                || RESERVATION_LABEL.matcher(text).find()
                 || (state == null && RESERVATION_NOTE.matcher(text).find())
                 || (RESERVATION_HEADER.matcher(headerKey).matches()
                         && RESERVATION.matcher(text).find());
@@ -95,7 +107,8 @@ final class HostHints {
             if (trueCells.isEmpty()
                     || trueCells.size() == cells.size()
                     || (QuantityText.isQuantity(trueCells.get(0).text())
-                            && NUMBER_HEADER.matcher(headerKey).matches())) {
+                            && NUMBER_HEADER.matcher(headerKey).matches()
+                            && !ADMISSION_HEADER.matcher(headerKey).matches())) {
                 return Optional.empty();
             }
             return cells.stream()

@@ -2,7 +2,11 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
+import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,12 +25,18 @@ final class HostVmCounts {
                     + "(count|running|poweredon|total)?|(#|num(ber)?(of)?|running)(vm|instances|pods)|instancecount");
     /** Any other header that mentions VMs, unless it is about a limit, a ratio, a resource or the stopped ones. */
     private static final Pattern MENTIONING_HEADER = Pattern.compile(
-            "(?!.*(max|limit|capacity|allowed|free|remain|slots|fit|support|licen|per|ratio|avg|average|%|cpu|core|mem|ram|disk"
+            "(?!.*(max|limit|capacity|allow|accept|new|deny|block|enable|free|remain|slots|fit|support|licen|per|ratio|avg|average|%|cpu|core|mem|ram|disk"
                     + "|storage|size|off|stopped|suspended|template|agent|system))"
                     + ".*(vms|virtualmachines|guests|instances|vm(count|anzahl)).*");
 
     private static final Pattern RUNNING = Pattern.compile("running|poweredon|active");
     private static final Pattern COUNT = Pattern.compile("\\d[\\d.,' ]*");
+
+    /** Keeps the sum over all rows within an int. */
+    private static final int MAX_COUNT = 10_000;
+
+    /** Complete exports of RVTools can count one VM more on a host than they list. */
+    private static final int MAX_UNLISTED_COUNT = 1;
 
     private HostVmCounts() {}
 
@@ -51,6 +61,51 @@ final class HostVmCounts {
             }
         }
         return counts;
+    }
+
+    /**
+     * Refuses the hosts that report several VMs more than the rows that name them, because their load is unknown. A host that no row
+     * names is closed instead.
+     *
+     * @param counts the result of {@link #readCounts}
+     */
+    static void checkCounts(
+            List<Cell> names,
+            List<Host.State> states,
+            List<String> counts,
+            VmColumns vmColumns,
+            InputOptions options,
+            InputErrors errors) {
+        if (counts.stream().allMatch(String::isEmpty)) {
+            return;
+        }
+        ColumnHeaders headers = new ColumnHeaders(options);
+        Multiset<String> rowCounts = HashMultiset.create();
+        Streams.forEachPair(
+                vmColumns.readTexts(headers.getHeader(ColumnHeaders.CURRENT_HOST)).stream(),
+                vmColumns.readTexts(headers.getHeader(ColumnHeaders.COUNT)).stream(),
+                (host, copies) -> rowCounts.add(normalizeName(host), Math.max(1, parseCount(copies))));
+        for (int index = 0; index < names.size(); index++) {
+            int rowCount = rowCounts.count(normalizeName(names.get(index).text()));
+            if (states.get(index) != Host.State.UNAVAILABLE
+                    && rowCount > 0
+                    && rowCount + MAX_UNLISTED_COUNT < parseCount(counts.get(index))) {
+                errors.addError(names.get(index)
+                        .createError(
+                                "reports more VMs than the VM table has for it",
+                                " (" + counts.get(index) + ", but the table has " + rowCount
+                                        + "), so its load is unknown. Export all"
+                                        + " VMs, and select among them with --exclude. Only if the others are per-host agents or no"
+                                        + " longer run, pass " + IgnoredHostColumns.OPTION
+                                        + " with the header of the count."));
+            }
+        }
+    }
+
+    /** Returns 0 for other text than a count. A mark before three digits separates thousands. */
+    private static int parseCount(String text) {
+        String digits = text.replaceAll("[.,' ](?=\\d{3}(?!\\d))", "").replaceFirst("[.,].*", "");
+        return digits.matches("\\d{1,4}") ? Integer.parseInt(digits) : digits.matches("\\d+") ? MAX_COUNT : 0;
     }
 
     /** Beside a count of the running VMs, a total also has the stopped ones, which an export may omit. */

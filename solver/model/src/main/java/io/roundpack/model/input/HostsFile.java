@@ -62,6 +62,7 @@ record HostsFile(
             "name-label");
     static final List<String> CLUSTER_HEADERS = List.of("cluster", "Cluster Name", "Parent Cluster", "Parent");
 
+    private static final Pattern ALL_HOSTS = Pattern.compile("(?i)all (hosts|nodes|servers|hypervisors)");
     private static final Pattern NO_VALUE = Pattern.compile("(?i)\\p{Pd}*|none");
     private static final BigDecimal MIN_UNIT_RATIO = BigDecimal.valueOf(1000);
 
@@ -154,6 +155,7 @@ record HostsFile(
         HostCapacities capacities =
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
         List<String> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
+        HostVmCounts.checkCounts(nameCells, states, vmCounts, vmColumns, vmOptions, errors);
         capacities.checkUnusedColumns();
         HostHints.checkColumns(table, states, reading, errors);
         RuleColumns.checkHostColumns(
@@ -260,7 +262,8 @@ record HostsFile(
     private static void removeSummaries(Table table, String nameHeader, ReadOptions reading) {
         int nameColumn = table.getColumnIndex(nameHeader);
         table.removeRows(table.getRows().stream()
-                .filter(row -> SummarySign.labelsTotalOrAverage(row, nameColumn)
+                .filter(row -> (SummarySign.labelsTotalOrAverage(row, nameColumn)
+                                || ALL_HOSTS.matcher(row.getField(nameColumn)).matches())
                         && !reading.literalValues().contains(row.getField(nameColumn)))
                 .map(Row::number)
                 .collect(toSet()));

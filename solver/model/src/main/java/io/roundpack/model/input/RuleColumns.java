@@ -22,13 +22,18 @@ final class RuleColumns {
     /** Symbols such as a check mark or an asterisk select a row, unlike a dash or an empty list. */
     private static final Pattern MARK = Pattern.compile("[\\p{So}\\p{Co}\\uFE0F*!+#?\u221A\u00D7\u2022]+");
 
+    /** Further headers that may divide the hosts of a hosts file. */
+    private static final Pattern HOST_GROUP_HEADER = Pattern.compile(
+            "(.*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host|agent)(pool|group))|(parent)?(pool|cell))"
+                    + "s?(name|id|uuid)?|dc|computeresource");
+
     /** A column with more values than this holds identifiers, dates or quantities, unless it holds notes. */
     private static final int MAX_SETTING_COUNT = 30;
 
     /** The kinds of column. {@code HEADER} and {@code VALUE} in a remedy stand for the offending cell's. */
     private enum Kind {
         PIN(
-                "(is)?pin(ned)?(to)?(host|node)?|(host|node)(pin(ned|ning)?|affinity|selector|group)|(fixed|sticky)(host|node)?|(keep|stay|remain)on(host|node)"
+                "(vm)?(is)?pin(ned)?(vm)?(to)?(host|node)?|.*nodeselectors?|(host|node)(pin(ned|ning)?|affinity|selector|group)|(fixed|sticky)(host|node)?|(keep|stay|remain)on(host|node)"
                         + "|(required|dedicated|locked)(host|node)|locked|immovable|hostpci\\d*|.*passthr(u|ough)(devices?)?|(no|donot|dont)(move|migrate|migration|evict)|"
                         + RuleTags.PROTECTION,
                 "restricts a VM's host",
@@ -84,6 +89,7 @@ final class RuleColumns {
         boolean lacksStateColumn = !StateColumns.hasStateColumn(table);
         for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options))) {
             checkHeader(cells, clusters, options)
+                    .or(() -> checkDefaultPolicy(cells, options))
                     .or(() -> checkHostStates(cells, hosts, closedHosts))
                     .or(() -> StateColumns.findDoubtfulCell(cells, hosts, lacksStateColumn, options)
                             .map(cell -> describeColumn(
@@ -143,9 +149,14 @@ final class RuleColumns {
     /** Checks the unused columns of a table of hosts, given the cluster of each row. */
     static void checkHostColumns(
             Table table, List<Optional<String>> clusters, ReadOptions options, InputErrors errors) {
-        for (List<Cell> cells :
-                table.listUnusedColumns(header -> isClusterHeader(header) && !isIgnored(header, options))) {
-            checkHeader(cells, clusters, options).ifPresent(errors::addColumnError);
+        for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options)
+                && (isClusterHeader(header)
+                        || normalizeText(header).contains("faultdomain")
+                        || (!options.rvtools()
+                                && HOST_GROUP_HEADER
+                                        .matcher(normalizeText(header))
+                                        .matches())))) {
+            checkValues(Optional.of(Kind.CLUSTER), cells, clusters, options).ifPresent(errors::addColumnError);
         }
     }
 
@@ -174,7 +185,11 @@ final class RuleColumns {
     /** Describes the first value that would change the result, if the header suggests a rule. */
     private static Optional<String> checkHeader(
             List<Cell> cells, List<Optional<String>> clusters, ReadOptions options) {
-        Optional<Kind> kind = findKind(cells.get(0).column());
+        return checkValues(findKind(cells.get(0).column()), cells, clusters, options);
+    }
+
+    private static Optional<String> checkValues(
+            Optional<Kind> kind, List<Cell> cells, List<Optional<String>> clusters, ReadOptions options) {
         Map<Optional<String>, Cell> firstCellByCluster = new HashMap<>();
         for (int index = 0; kind.isPresent() && index < cells.size(); index++) {
             Cell cell = cells.get(index);
@@ -193,6 +208,21 @@ final class RuleColumns {
             }
         }
         return Optional.empty();
+    }
+
+    /** An empty cell is the default policy, from which a prohibition differs. */
+    private static Optional<String> checkDefaultPolicy(List<Cell> cells, ReadOptions options) {
+        if (!findKind(cells.get(0).column()).equals(Optional.of(Kind.POLICY))) {
+            return Optional.empty();
+        }
+        return cells.stream()
+                .filter(cell -> cell.text().isEmpty())
+                .findFirst()
+                .flatMap(emptyCell -> cells.stream()
+                        .filter(cell ->
+                                RuleTags.isProhibition(cell.text()) && !LabelChecker.isEmpty(cell.text(), options))
+                        .findFirst()
+                        .map(cell -> describeColumn(Kind.POLICY.problem, Kind.POLICY.remedy, cell, emptyCell)));
     }
 
     /** Describes the first note or setting that mentions a rule. */

@@ -17,7 +17,7 @@ final class RuleTags {
             ".*(donot|dont|never)(move|migrate|evict|disrupt|vmotion)|no(move|migrate|migration|vmotion)|(is)?(im|un|non|not)(move?able|migratable)";
 
     static final String MOBILITY =
-            ".*safetoevict|(is|live)?(move?able|migratable|evictable)|(can|allow)(move|migrate|migration)";
+            ".*safetoevict|(is|live)?(move?able|migratable|evictable)|(can|allow)(move|migrate|migration)|canbe(moved|migrated)";
 
     /** These keys may also be about a project, such as a move to another site. */
     static final String MIGRATION =
@@ -131,12 +131,23 @@ final class RuleTags {
         String key = RuleColumns.normalizeText(parts.get(0));
         String value = parts.size() == 1 ? "true" : parts.get(1);
         boolean isFalse = Flags.isFalse(value);
-        Matcher group = GROUP.matcher(tag);
+        // In anti_affinity_web=true, the key names the group.
+        Matcher keyGroup = GROUP.matcher(parts.get(0));
+        boolean hasFlag = (isFalse || Flags.isTrue(value))
+                && value.length() > 1
+                && keyGroup.matches()
+                && isGroupName(keyGroup.group("name"));
+        if (hasFlag && isFalse) {
+            return;
+        }
+        Matcher group = GROUP.matcher(hasFlag ? parts.get(0) : tag);
         Matcher pin = PIN.matcher(tag);
         if (key.matches(MOBILITY) ? isFalse : key.matches(PROTECTION) && !isFalse) {
             tags.add(new Tag(Kind.PIN, tag, ""));
-        } else if (key.equals("pin") && parts.size() > 1 && Flags.isTrue(value)) {
-            tags.add(new Tag(Kind.PIN, tag, ""));
+        } else if (key.equals("pin")
+                && parts.size() > 1
+                && (Flags.isTrue(value) || !(isFalse || value.matches("\\d*")))) {
+            tags.add(new Tag(Kind.PIN, tag, Flags.isTrue(value) ? "" : value));
         } else if (pin.matches()) {
             tags.add(new Tag(Kind.PIN, tag, pin.group(1) == null ? "" : pin.group(1)));
         } else if (PIN_KEY.matcher(key).matches() && !isFalse && !value.isEmpty()) {

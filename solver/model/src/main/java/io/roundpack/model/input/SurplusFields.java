@@ -27,6 +27,10 @@ final class SurplusFields {
                 .max()
                 .orElse(0);
         int minWidth = rows.stream().mapToInt(row -> row.fields().size()).min().orElse(0);
+        // A few rows without the trailing delimiter of the header and all others do not make those suspect.
+        long matchingCount =
+                rows.stream().filter(row -> row.fields().size() == headerWidth).count();
+        int usualWidth = 2 * matchingCount > rows.size() ? headerWidth : minWidth;
         boolean areAllShifted = minWidth > headerWidth
                 && namedCount > Math.max(1, requiredCount)
                 && table.listUnusedHeaders().contains(header.getField(namedCount - 1))
@@ -35,7 +39,7 @@ final class SurplusFields {
             int filledCount = countFields(row);
             // A shift moves a value past the last required column. UnnamedColumns checks one that has no header there.
             if (areAllShifted
-                    || (row.fields().size() > minWidth
+                    || (row.fields().size() > usualWidth
                             && filledCount > requiredCount
                             && (filledCount <= namedCount || row.fields().size() > headerWidth))) {
                 errors.addError(new RowException(

@@ -18,7 +18,7 @@ final class TagGroups {
 
     /** The words after the value of a tag, as in anti_affinity=web,db. */
     private static final Pattern FURTHER_VALUES = Pattern.compile(
-            "(?i)anti[-_]?affinity[\\w-]*+\\s*+[=:]\\s*+[^\\s,;+=]++((?:\\s*+[,+]\\s*+[\\p{L}\\d_.-]++(?!\\s*+[=:])){1,100})");
+            "(?i)anti[-_]?affinity[\\w-]*+\\s*+[=:]\\s*+[^\\s,;|+=]++((?:[\\s,;|+]++[\\p{L}\\d_.-]++(?!\\s*+[=:])){1,100})");
 
     private record Group(String spelling, String name) {}
 
@@ -70,7 +70,7 @@ final class TagGroups {
             FURTHER_VALUES
                     .matcher(cell.text())
                     .results()
-                    .flatMap(match -> Splitter.onPattern("[,+]")
+                    .flatMap(match -> Splitter.onPattern("[\\s,;|+]")
                             .omitEmptyStrings()
                             .trimResults()
                             .splitToStream(match.group(1)))

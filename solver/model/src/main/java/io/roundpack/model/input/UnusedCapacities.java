@@ -29,13 +29,13 @@ final class UnusedCapacities {
     static final Pattern IDENTIFIER = Pattern.compile("(?i:.*[ _]id|id|row|index)|.*[a-z]I[dD]");
 
     private static final Pattern USAGE = Pattern.compile(
-            ".*(us(ed|age)|free|availability|alloc(?!atable)|active(?!cores|cpus)|consumed|reserv|util|commit"
+            ".*(us(ed|age)|free|availability|alloc(?!atable|ationlimit)|active(?!cores|cpus)|consumed|(?<!un)reserv|util|commit"
                     + "|provision(?!able)|swap|balloon|(?<!nic|link|net|network)speed|slots|%).*");
     /** The numbers that describe a host, and are no amount of a resource. */
     private static final Pattern ATTRIBUTE = Pattern.compile(
             "(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
                     + "|cost|price|watt|power|weight|priority|rank|clock|temperature|vlan|port|nics|hbas|socket|numa|vms|vmcount"
-                    + "|address|ratio|load|percent|pct|firmware|bios|patch|enclosure|aisle|ticket|phone|height|alarm|warranty)s?");
+                    + "|address|ratio|load|percent|pct|firmware|bios|patch|enclosure|aisle|ticket|phone|height|alarm|warranty|days|inventory)s?");
 
     private static final Pattern SHORT_ATTRIBUTE =
             Pattern.compile("age|ip|u|no|nr|number|#|tier|zone|site|os|esxi?|kernel|bay|unit|temp");
@@ -53,7 +53,14 @@ final class UnusedCapacities {
             .toList();
 
     /** The part of a capacity that VMs may use. */
-    private static final Pattern USABLE = Pattern.compile("allocatable|usable|effective|schedulable");
+    private static final Pattern USABLE =
+            Pattern.compile("allocatable|usable|effective|schedulable|forvms|allocationlimit");
+
+    /** These words qualify a resource in a header, although they are attributes alone. */
+    private static final Pattern RESOURCE_QUALIFIER = Pattern.compile("(?i)for.?vms|numa");
+
+    private static final Pattern VM_LIMIT =
+            Pattern.compile("max(imum)?(num(ber)?(of)?)?(vms|vmcount|instances|guests)|(vm|instance|guest)s?limit");
 
     /** A quantity in a description, such as "64 GB DDR4" or "2 x 16". */
     private static final Pattern DESCRIBED_QUANTITY =
@@ -88,11 +95,10 @@ final class UnusedCapacities {
         return table.hasColumn("max" + name);
     }
 
-    /** Returns whether at least half of the filled cells are quantities. */
+    /** Returns whether at least half of the filled cells are quantities, or failed formulas that may be. */
     static boolean holdsQuantities(List<Cell> cells) {
-        long quantityCount = cells.stream()
-                .filter(cell -> parseQuantity(cell.text()).isPresent())
-                .count();
+        long quantityCount =
+                cells.stream().filter(cell -> mayBeQuantity(cell.text())).count();
         return quantityCount > 0
                 && 2 * quantityCount
                         >= cells.stream()
@@ -135,7 +141,7 @@ final class UnusedCapacities {
                     ? mayBelongTo(family.get(), cells, limit.unit())
                             && (ResourceFamily.findByMention(header).isPresent()
                                     || !findUnit(cells).isNone()
-                                    || isBelow(cells, limit))
+                                    || isBelow(cells, limit, family.get()))
                     : mentionsSameResource(header, name)
                             || (normalizeName(header)
                                             .contains(normalizeName(name).replaceFirst("(?<=...)s$", ""))
@@ -220,10 +226,30 @@ final class UnusedCapacities {
                                         && pattern.matcher(normalizeName(name)).matches());
     }
 
+    /** Demands of 0 count too: next-hosts.csv has only the planned resources, and a later VM may need this one. */
     private boolean hasDemands(String vmHeader) {
-        return vmColumns.readTexts(vmHeader).stream()
-                .flatMap(text -> parseQuantity(text).stream())
-                .anyMatch(quantity -> quantity.amount().signum() > 0);
+        return vmColumns.readTexts(vmHeader).stream().anyMatch(UnusedCapacities::mayBeQuantity);
+    }
+
+    private static boolean mayBeQuantity(String text) {
+        return parseQuantity(text).isPresent() || LabelChecker.isFailure(text);
+    }
+
+    /** Checks the columns that limit the number of VMs on a host, if the VM table has more rows than that. */
+    void checkVmLimits() {
+        for (List<Cell> cells : columns) {
+            String header = cells.get(0).column();
+            if (VM_LIMIT.matcher(normalizeName(header)).matches()
+                    && cells.stream()
+                            .flatMap(cell -> parseQuantity(cell.text()).stream())
+                            .anyMatch(limit -> limit.amount().doubleValue()
+                                    < vmColumns.readTexts(header).size())) {
+                errors.addColumnError(
+                        "the column " + quoteText(header) + " is not used, but may limit a host's VMs. Give"
+                                + " each VM 1 in a column slots and pass --hosts-column " + quoteText("slots=" + header)
+                                + ", or else " + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
+            }
+        }
     }
 
     /** Returns whether neither the header nor the unit of a column rules out that it is a capacity of {@code family}. */
@@ -239,7 +265,8 @@ final class UnusedCapacities {
         if (mentioned.isPresent()) {
             return mentioned.get() == family
                     && (kind == Unit.Kind.FREQUENCY || !key.contains("hz"))
-                    && (key.endsWith("persocket") || !isAttribute(header));
+                    && (key.endsWith("persocket")
+                            || !isAttribute(RESOURCE_QUALIFIER.matcher(header).replaceAll(" ")));
         }
         // All columns of RVTools are known.
         return !options.reading().rvtools()
@@ -255,12 +282,14 @@ final class UnusedCapacities {
     }
 
     /** Returns whether a value, in the unit of {@code limit} or in an adjacent one, would make its host smaller. */
-    private static boolean isBelow(List<Cell> cells, Capacity limit) {
+    private static boolean isBelow(List<Cell> cells, Capacity limit, ResourceFamily family) {
         return cells.stream()
                 .flatMap(cell -> parseQuantity(cell.text()).stream())
                 .mapToDouble(quantity ->
                         limit.amount().doubleValue() / quantity.amount().doubleValue())
-                .flatMap(ratio -> DoubleStream.of(ratio, ratio * 1024, ratio / 1024))
+                .flatMap(ratio -> family == ResourceFamily.CPU
+                        ? DoubleStream.of(ratio)
+                        : DoubleStream.of(ratio, ratio * 1024, ratio / 1024))
                 .anyMatch(ratio -> ratio > 1 && ratio <= MAX_SIZE_RATIO);
     }
 

@@ -8,6 +8,7 @@ import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,12 +99,21 @@ public final class WorkloadReader {
                         && other.getSource().clusterCount() == source.clusterCount()
                         && other.getSource().roundedResources().equals(source.roundedResources())
                         && other.getResources().equals(workload.getResources())
-                        && other.getVms().equals(workload.getVms())
+                        && listComparableVms(other, workload).equals(workload.getVms())
                         && other.getInventory().equals(workload.getInventory())
                         && listRecordedVms(other, source).equals(workload.getUnplannedVms())
                         && other.getSource().skippedClusters().equals(source.skippedClusters())
                         && (source.hostRecords().isEmpty()
                                 || other.getSource().hostRecords().equals(source.hostRecords())));
+    }
+
+    /** Returns the VMs of {@code workload} as {@code stored} would have them. Up to 0.3.0, none has exact demands. */
+    private static List<Vm> listComparableVms(Workload workload, Workload stored) {
+        boolean hasExactDemands =
+                stored.getVms().stream().anyMatch(vm -> !vm.exactDemands().isEmpty());
+        return workload.getVms().stream()
+                .map(vm -> hasExactDemands ? vm : vm.withExactDemands(List.of()))
+                .toList();
     }
 
     /** Returns the unplanned VMs as a run of {@code source} has them. Up to 0.3.0, it has no host records, and they have no rules. */

@@ -52,6 +52,13 @@ class HostCapacitiesTest {
             name,cpu,iops / a,4,900 => name,cpu,Max IOPS / h1,8,1000 => => iops=Max IOPS
             name,network / a,0.5 => name,NIC speed / h1,1 / h2,25 => network=25 => network=NIC speed
             name,network / a,0.5 => name,Uplink (Gbit/s) / h1,1 / h2,25 => network=25 => network=Uplink (Gbit/s)
+            name,cpu,gpu / a,4,0 => name,gpu / h1,0 => cpu=32 => gpu=gpu
+            name,cpu,gpu / a,4,#REF! => name,gpu / h1,0 => cpu=32 => gpu=gpu
+            name,memory / a,40 => name,Installed RAM / h1,#REF! => memory=256 => memory=Installed RAM
+            name,memory / a,40 => name,memory,RAM / h1,,64 => memory=256 => memory=RAM
+            name,memory / a,40 => name,Memory available for VMs / h1,64 => memory=256 => memory=Memory available for VMs
+            name,memory / a,40 => name,Memory allocation limit / h1,64 => memory=256 => memory=Memory allocation limit
+            name,cpu / a,1 / b,2 => name,Max VMs / h1,1 => cpu=32 => slots=Max VMs
             name,disk / a,100 => name,disk_iops / h1,3000 => disk=4000 => disk=disk_iops
             """)
     void columnThatMayBeACapacityIsRefusedUntilAnOptionSettlesIt(
@@ -91,7 +98,7 @@ class HostCapacitiesTest {
             name,cpu / a,4 => name,cpuload,PowerDraw,Processor,Bought / h1,12,20,2 x Xeon 6130,12/04/2021 => cpu=32 => cpu 32
             name,cpu / a,4 => name,ESXi,OS,Kernel,BIOS,Bay,Enclosure,Temp,Alarms / h1,8.0,22.04,5.15,2.1,3,4,24,2 => cpu=32 => cpu 32
             name,network / a,1 => name,# NICs,Network usage / h1,2,3 => network=25 => network 25
-            name,cpu,gpu / a,4,0 => name,gpu / h1,0 => cpu=32 => cpu 32
+            name,cpu / a,4 => name,Days up,Inventory No,Order / h1,12,10234,10234 => cpu=32 => cpu 32
             name,cpu,memory / a,4,4 => name,cpu,memory / h1,128,256 => cpu=8,memory=16 => cpu 8, memory 16
             """)
     void capacityComesFromTheColumnOfItsOwnQuantity(String vms, String hosts, @Nullable String host, String expected)

@@ -115,6 +115,39 @@ class HostStatesTest {
                 .isEqualTo(Host.State.ON);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            Running VMs => 12 => 0 => reports more VMs than the VM table has
+            Hosted VMs => 1 => #REF! => must be the host's number of VMs
+            topology.kubernetes.io/zone => east => west => may be unable to move
+            VMotion support => True => False => may keep VMs off
+            vSAN Fault Domain Name => Preferred => Secondary => may be unable to move
+            Pool => east => west => may be unable to move
+            spec.taints => <none> => dedicated=db:NoSchedule => may keep VMs off
+            accepts_vms => 1 => 0 => may keep VMs off
+            is_valid => 1 => 0 => may keep VMs off
+            Usable => #REF! => #REF! => may keep VMs off
+            HA State => Running (Primary) => Network Isolated => may keep VMs off
+            """)
+    void columnThatMayRestrictAHostIsRefused(String header, String first, String second, String expectedMessage) {
+        assertThatThrownBy(() ->
+                        fixture.readWorkload(VMS, "name," + header + " / h1," + first + " / h2," + second, "cpu=8"))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void rowForAllHostsIsNoHost() throws IOException {
+        assertThat(fixture.readWorkload(VMS, "name / h1 / All hosts", "cpu=8").getInventory())
+                .hasSize(1);
+    }
+
+    @Test
+    void copiesOfARowExplainAHostsCount() throws IOException {
+        assertThat(fixture.readWorkload("name,cpu,current_host,count / a,1,h1,3", "name,# VMs / h1,3.0", "cpu=8")
+                        .getVms())
+                .hasSize(3);
+    }
+
     @Test
     void countThatIsNoNumberIsRefused() {
         assertThatThrownBy(() -> fixture.readWorkload(VMS, "name,# VMs / h1,1 / h2,#N/A", "cpu=8"))

@@ -87,7 +87,7 @@ class NextNightTest {
 
     @Test
     void hostThatReportsVmsIsClosedOnlyWhileTheTableLacksThem() throws IOException {
-        InputOptions options = fixture.createOptions("name,# VMs / h1,1 / h2,12", "cpu=8", reading -> reading);
+        InputOptions options = fixture.createOptions("name,# VMs / h1,1 / h2,1", "cpu=8", reading -> reading);
         writeNextHosts(fixture.readFleet(VMS, options));
 
         assertThat(listStates(VMS, options)).containsExactly(Host.State.ON, Host.State.UNAVAILABLE);
@@ -157,6 +157,20 @@ class NextNightTest {
 
         assertThat(WorkloadReader.yieldsWorkload(file, InstanceJson.parseWorkload(json.getBytes(UTF_8))))
                 .isFalse();
+        assertThat(WorkloadReader.yieldsWorkload(file, InstanceJson.parseWorkload(oldJson.getBytes(UTF_8))))
+                .isTrue();
+    }
+
+    @Test
+    void runWithoutExactDemandsMatchesItsInput() throws IOException {
+        Path file = fixture.writeFile("vms.csv", "name,disk / a,33.333333333333336");
+        String json = new String(
+                InstanceJson.formatWorkload(
+                        WorkloadReader.readWorkload(file, WorkloadFixture.createOptions("disk=100000"))),
+                UTF_8);
+        String oldJson = json.replaceAll("\"exact_demands\":\\[.*?],", "");
+
+        assertThat(oldJson).isNotEqualTo(json);
         assertThat(WorkloadReader.yieldsWorkload(file, InstanceJson.parseWorkload(oldJson.getBytes(UTF_8))))
                 .isTrue();
     }

@@ -38,6 +38,9 @@ class RuleValueTest {
             Do not move => no => #REF! => is no value, and may hide a rule
             Do not move => no => ? => is no value, and may hide a rule
             Do not move => '' => \u2713 => restricts a VM's host
+            VM pinned => '' => yes => restricts a VM's host
+            Node-Selectors => '' => hostname=h2 => restricts a VM's host
+            DrsAutomationLevel => '' => Disabled => may restrict a VM's moves
             Keep on host => '' => x => restricts a VM's host
             vMotion => enabled => disabled => forbids moving a VM
             Live migration => supported => not supported => forbids moving a VM
@@ -61,6 +64,8 @@ class RuleValueTest {
             tags => env=prod;pinned=yes => true
             tags => env=prod Pinned:1 => true
             tags => env=prod;pinned_host=h2 => true
+            tags => pin=h2 => true
+            CanBeMoved => no => true
             tags => env=prod;pin=true => true
             tags => env=prod;non-migratable => true
             tags => cpu-pinned;unpinned;pin=1234 => false
@@ -85,6 +90,7 @@ class RuleValueTest {
             anti_affinity_group => db => \u201Cdb\u201D => is ambiguous
             anti_affinity_group => db => (web,db) => is a list in brackets
             tags => anti_affinity=db => anti_affinity=web,db => may list several groups
+            tags => anti_affinity=db => anti_affinity=web|db => may list several groups
             tags => affinity_group=app => affinity_group=app[2] => may be a placement rule
             tags => affinity_group=Bob => affinity_group=Bob's shop => may be a placement rule
             tags => affinity_group=Shop => affinity_group='Shop, west' => may be a placement rule
@@ -102,6 +108,7 @@ class RuleValueTest {
                 "name,cpu,tags / a,1,anti-affinity=db / b,2,anti_affinity_db",
                 "name,cpu,tags / a,1,anti_affinity_db prod / b,2,anti_affinity_db backup",
                 "name,cpu,tags / a,1,\"anti_affinity=db,db\" / b,2,\"{'anti_affinity': 'db', 'env': 'prod'}\"",
+                "name,cpu,tags / a,1,anti_affinity_db=true;anti_affinity_web=false / b,2,anti_affinity_db",
                 "name,cpu,tags / a,1,anti_affinity=App A / b,2,anti_affinity=App A",
                 "name,cpu,anti_affinity_group / a,1,db / b,2,backup\uFF1Bdb",
                 ",,Anti-affinity / Name,CPU,group / a,1,db / b,2,db",
@@ -145,6 +152,11 @@ class RuleValueTest {
         assertThat(workload.getUnplannedVms().get(0).antiAffinityGroups())
                 .hasSize(1)
                 .isEqualTo(workload.getVms().get(1).antiAffinityGroups());
+    }
+
+    @Test
+    void oneRowMayLackTheTrailingDelimiter() {
+        assertThat(readVms("name,cpu,owner, / a,1,ann, / b,2,bob, / c,4,eve")).hasSize(3);
     }
 
     @Test
