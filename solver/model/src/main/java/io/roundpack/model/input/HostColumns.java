@@ -20,8 +20,9 @@ import java.util.stream.IntStream;
 /** Refuses an unused column of the VM table that names hosts, because it may say where a VM runs or must run. */
 final class HostColumns {
     /** A plain "host name" is often that of the guest. */
-    private static final Pattern HOST_HEADER = Pattern.compile(
-            "(.*(host|node|hypervisor|esxi?)|.+hostname|(node|esxi?|hypervisor)name|(host|node)(id|ip))");
+    private static final Pattern HOST_HEADER =
+            Pattern.compile("(?!.*guest)(.*(host|node|hypervisor|esxi?)(id|uuid|guid|ref|moref)?|(host|node)ip"
+                    + "|(parent|physical|current|compute|node|esxi?|hypervisor)hostname|(node|esxi?|hypervisor)name)");
 
     private static final Splitter WORD_SPLITTER = Splitter.on(CharMatcher.forPredicate(Character::isLetterOrDigit)
                     .or(CharMatcher.anyOf("._-"))

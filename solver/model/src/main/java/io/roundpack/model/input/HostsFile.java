@@ -40,7 +40,8 @@ record HostsFile(
         InputOptions options,
         List<String> unusedColumns,
         List<String> allNames,
-        List<HostRecord> records) {
+        List<HostRecord> records,
+        HostAttributes attributes) {
     static final String COLUMN_OPTION = "--hosts-column";
     static final List<String> SPECIAL_COLUMNS = List.of(
             ColumnHeaders.NAME,
@@ -102,7 +103,7 @@ record HostsFile(
             throw new BadInputException(
                     "--hosts-ignore-column, --hosts-sheet, --hosts-column and --hosts-unit require --hosts.");
         }
-        return new HostsFile(List.of(), options, List.of(), List.of(), List.of());
+        return new HostsFile(List.of(), options, List.of(), List.of(), List.of(), new HostAttributes());
     }
 
     private static HostsFile parseFile(InputFile file, InputOptions vmOptions, InputFile vmFile) {
@@ -181,7 +182,13 @@ record HostsFile(
                     capacities.getCells(index),
                     vmCounts.get(index)));
         }
-        return new HostsFile(entries, capacities.getCompletedOptions(), table.listUnusedHeaders(), allNames, records);
+        return new HostsFile(
+                entries,
+                capacities.getCompletedOptions(),
+                table.listUnusedHeaders(),
+                allNames,
+                records,
+                new HostAttributes(table));
     }
 
     /**

@@ -22,8 +22,10 @@ final class RoleColumns {
     private static final Pattern AGENT_HEADER = Pattern.compile("(is)?(agentvm|controldomain)");
     private static final Pattern CONTROLLER_HEADER = Pattern.compile("(is)?(cvm|controllervm)");
     private static final Pattern RUNNING_HEADER = Pattern.compile("(is)?(running|poweredon)");
-    private static final Pattern CONNECTION_HEADER =
-            Pattern.compile("(runtime)?connectionstate|(vm|parent)?host(connection)?(state|status)");
+    private static final Pattern CONNECTION_HEADER = Pattern.compile(
+            "(runtime)?connectionstate|(vm|parent|physical|compute|esxi?)?(host|node|hypervisor|esxi?)(connection)?(state|status)");
+    private static final Pattern REACHABLE_HEADER =
+            Pattern.compile(".*(ready|(?<!dis)connected|(?<!un)reachable|online)");
     private static final Pattern OWNER_HEADER =
             Pattern.compile(".*(owner|kind|controll|createdby).*|(workload|job|scheduler)?type|workload");
     private static final Pattern OWNER_KIND_HEADER =
@@ -54,6 +56,8 @@ final class RoleColumns {
     void markRows(List<Optional<String>> hosts) {
         if (options.rvtools()) {
             RvTools.markRows(table, roles, options);
+            listColumns(TEMPLATE_HEADER)
+                    .forEach(cells -> table.markFiltered(cells.get(0).column()));
         } else {
             markStates(hosts);
             listColumns(AGENT_HEADER).forEach(cells -> markFlags(cells, Flags::isTrue, Role.AGENT));
@@ -63,6 +67,7 @@ final class RoleColumns {
         }
         listColumns(TEMPLATE_HEADER).forEach(cells -> markFlags(cells, Flags::isTrue, Role.STOPPED));
         listColumns(CONNECTION_HEADER).forEach(cells -> markConnections(cells, hosts));
+        listColumns(StateColumns.HOST_HEADER).forEach(cells -> checkHostStates(cells, hosts));
         listColumns(RUNNING_HEADER)
                 .forEach(cells -> checkContradictions(cells, (stopCell, cell) -> Flags.isTrue(cell.text())));
         listStateColumns(StateColumns.STATE_HEADER)
@@ -137,6 +142,27 @@ final class RoleColumns {
                         cell.createError("must be connected, maintenance or disconnected for the host of a running VM."
                                 + " Write one of these, or pass --ignore-column " + quoteText(cell.column())
                                 + " if all hosts are usable."));
+            }
+        }
+    }
+
+    /** Any other column about the host may show that it is down, in words or as a flag. */
+    private void checkHostStates(List<Cell> cells, List<Optional<String>> hosts) {
+        boolean holdsFlags = REACHABLE_HEADER.matcher(getKey(cells.get(0))).matches();
+        Map<String, Boolean> doubts = new HashMap<>();
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            if (hosts.get(index).isPresent()
+                    && roles.isRunning(cell.row())
+                    && !roles.hasRole(cell.row(), Role.DISCONNECTED)
+                    && doubts.computeIfAbsent(
+                            cell.text(),
+                            text -> !isEmpty(text)
+                                    && (StateColumns.isFailedHost(text) || (holdsFlags && Flags.isFalse(text))))) {
+                roles.addError(cell.createError(
+                        "may mark a host that is down",
+                        ". Give that host the state disconnected in --hosts, if it is, and pass --ignore-column "
+                                + quoteText(cell.column()) + "."));
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,6 +37,10 @@ final class StateColumns {
             ".*(guest|tools|agent|service|backup|replica|heartbeat|monitor|health|ping|link|job|task|antivirus|firewall"
                     + "|desired|action|policy|response|last|previous).*");
 
+    /** The header of a column about the VM's host. */
+    static final Pattern HOST_HEADER =
+            Pattern.compile("(?!" + COMPONENT_HEADER + "$).*(host(?!ed|ing)|node|hypervisor|esx).*");
+
     /** A column with more values than this holds no states. */
     private static final int MAX_STATE_COUNT = 30;
 
@@ -44,6 +49,11 @@ final class StateColumns {
     /** Returns whether a normalized header, such as that of a desired or a host's power state, is not about the VM as it is. */
     static boolean describesOtherObject(String key) {
         return COMPONENT_HEADER.matcher(key).matches() || key.contains("host");
+    }
+
+    /** Any attribute may be unknown, so that word alone shows no failure. */
+    static boolean isFailedHost(String text) {
+        return HostStates.findState(text) == Host.State.UNAVAILABLE && !text.equalsIgnoreCase("unknown");
     }
 
     static boolean hasStateColumn(Table table) {
@@ -72,6 +82,10 @@ final class StateColumns {
             }
         }
         firstCells.keySet().removeIf(text -> LabelChecker.isEmpty(text, options));
+        // RoleColumns refuses these. As stopped rows, they would leave their host open to other VMs.
+        if (HOST_HEADER.matcher(key).matches() && hosts.stream().anyMatch(Optional::isPresent)) {
+            firstCells.keySet().removeIf(StateColumns::isFailedHost);
+        }
         Map<String, VmState> states = new HashMap<>();
         firstCells.keySet().forEach(text -> states.put(text, VmState.parseState(text)));
         boolean holdsStates = hasStateHeader

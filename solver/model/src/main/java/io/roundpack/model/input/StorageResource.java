@@ -4,11 +4,20 @@ import com.google.common.base.Splitter;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Recognizes the resources that a stopped VM still uses: those named for storage, unless they are its rates. */
+/** Recognizes the resources that a stopped VM still uses: those named for storage, unless they are its rates, and any other size
+ * that is not known to end with the VM. */
 final class StorageResource {
     private static final Pattern STORAGE_NAME = Pattern.compile(
             "(?!.*(iops|read|write)).*(disk|storage|(provisioned|used)space|datastore|ssd|hdd|nvme|volume|festplatte|disque|disco).*",
             Pattern.CASE_INSENSITIVE);
+    private static final Pattern SIZE_SUFFIX =
+            Pattern.compile("(?is).*([mgtp]i?b|bytes)\\W*|.*(provisioned|speicherplatz).*");
+
+    /** Memory, in several languages and kinds, and amounts of traffic. */
+    private static final Pattern VOLATILE_NAME = Pattern.compile(
+            "(?iu)m[e\u00E9]m|ram(?![a-z]{3})|speicher(?!p)|geheugen|minne|muisti|pami|bellek|\u043F\u0430\u043C\u044F\u0442|\u5185\u5B58|\u30E1\u30E2\u30EA"
+                    + "|[cg]pu|buffer|huge|swap|cache|heap|rss|working|resident|net|transfer|gress|iops|read|write");
+
     private static final Pattern RATE_WORD = Pattern.compile(
             ".*(speed|throughput|bandwidth|latency|traffic|durchsatz).*|[kmgt]?i?b(it|yte)?s?ps|[kmgt]bit"
                     + "|(disk|storage)?(io|bw|ops|rate)|tput|tps|busy|queue|sec|second");
@@ -21,7 +30,14 @@ final class StorageResource {
     /** {@code capacity} is the resource's text in --host, and {@code header} that of its column. */
     static boolean isStorage(String name, String header, String capacity) {
         Unit unit = Unit.findUnit(QuantityText.splitQuantity(capacity).unit());
-        return STORAGE_NAME.matcher(name).matches()
+        // A prefix alone, as in 100k, also counts other things than bytes.
+        boolean isSize =
+                (unit != null && unit.kind() == Unit.Kind.SIZE && unit.symbol().matches(".*[Bi]"))
+                        || SIZE_SUFFIX.matcher(name).matches()
+                        || SIZE_SUFFIX.matcher(header).matches();
+        return (STORAGE_NAME.matcher(name).matches()
+                        || (isSize
+                                && !VOLATILE_NAME.matcher(name + " " + header).find()))
                 && switch (unit == null ? Unit.Kind.NONE : unit.kind()) {
                     case SIZE -> true;
                     case FREQUENCY, DATA_RATE, OPERATION_RATE -> false;

@@ -114,6 +114,9 @@ final class TableWorkloadParser {
                 errors);
         unplannedRows.checkUnusedColumns(table, fleet, closedHosts);
         unplannedRows.checkHostColumns(table);
+        if (unplannedRows.listNamedHosts().stream().allMatch(String::isEmpty)) {
+            hosts.attributes().checkVmColumns(table, allRows, reading, errors);
+        }
         EmbeddedHostSizes sizes = new EmbeddedHostSizes(columns, reading, errors);
         sizes.checkColumns(table, currentHosts, Lists.transform(hosts.entries(), HostsFile.Entry::host));
         sizes.checkRows(nameCells, nameHeader);

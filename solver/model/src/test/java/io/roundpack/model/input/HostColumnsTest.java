@@ -24,6 +24,7 @@ class HostColumnsTest {
     @CsvSource(delimiter = '|', textBlock = """
             host       | esx1            | esx2
             VMHost     | ESX1.corp       | ESX2.corp
+            Runs on    | '#REF!'         | '#REF!'
             Wirt       | ''              | esx2
             Placement  | dc1:prod:esx1   | dc1:prod:esx2
             Hypervisor | 10.0.0.1        | 10.0.0.2
@@ -37,6 +38,29 @@ class HostColumnsTest {
                         .readRows(rows)
                         .getVms())
                 .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "resident-on, 5f1c-aa01, 77de-bb02",
+        "Runs on, 10.0.0.1, 10.0.0.2",
+        "Parent, host-12, host-15",
+        "VMHostId, 1, 2"
+    })
+    void columnWithAnotherIdentifierOfTheHostsIsRefused(String header, String first, String second) {
+        assertThatThrownBy(() -> new SiteFixture(directory)
+                        .withHosts("name,id/esx1,%s/esx2,%s".formatted(first, second))
+                        .readRows("name,cpu,%s/a,1,%s".formatted(header, second)))
+                .hasMessageContaining("--column \"current_host=" + header + "\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Datacenter", "Site"})
+    void newVmsOfAnotherSiteThanTheHostsAreRefused(String header) {
+        assertThatThrownBy(() -> new SiteFixture(directory)
+                        .withHosts("name,cluster," + header + "/w1,Prod,West")
+                        .readRows("name,cpu,cluster," + header + "/a,1,Prod,East"))
+                .hasMessageContaining("no host of --hosts has \"East\"");
     }
 
     @Test
@@ -69,6 +93,9 @@ class HostColumnsTest {
     @CsvSource(delimiterString = "=>", textBlock = """
             name/esx1/esx2 => name,cpu,hostname,owner/a,1,a.corp,it/b,1,b.corp,hr
             name/esx1/esx2 => name,cpu,current_host,Parent/a,1,esx1,esx1.corp/b,1,esx2,esx2.corp
+            name/esx1/esx2 => name,cpu,Guest Hostname/a,1,a.corp/b,1,b.corp
+            name,os/esx1,rhel9 => name,cpu,os/a,1,rhel9
+            name,Site/esx1,East => name,cpu,Site/a,1,east
             name/1/2       => name,cpu,nics/a,1,1/b,1,4
             name/1/2       => name,cpu,current_host,nics/a,1,1,2/b,1,2,1
             """)

@@ -69,6 +69,18 @@ class RoleColumnsTest {
                 .containsExactly("a");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "Hypervisor availability, running, down",
+        "node_ready, true, false",
+        "Status of ESX, green, Not responding"
+    })
+    void otherSignOfAFailedHostIsRefusedWithoutTheAdviceToStopItsRows(String header, String first, String second) {
+        assertThatThrownBy(() -> new SiteFixture(directory).readRows(createRows(header, first, second)))
+                .hasMessageContaining("may mark a host that is down")
+                .hasMessageNotContaining("--stopped");
+    }
+
     @Test
     void optionSettlesARowWithTwoReadings() {
         SiteFixture site = new SiteFixture(directory)
@@ -93,6 +105,9 @@ class RoleColumnsTest {
     @CsvSource({
         "Connection state, CONNECTED, NOT_RESPONDING",
         "Host State, Up, Down",
+        "Node Status, Ready, NotReady",
+        "ESXi Connection State, Connected, Disconnected",
+        "Hypervisor State, up, down",
         "Status, Running, Host Not Responding"
     })
     void unreachableHostIsLeftAlone(String header, String first, String second) {

@@ -86,6 +86,19 @@ class KnownInputIssueTest {
                 .isEqualTo(readRows(misread.rows).getVms());
     }
 
+    /** Under such a name, the resource may as well be memory or a license. */
+    @Test
+    @ExpectedFailure("the storage of the stopped VM")
+    void stoppedVmKeepsStorageWithoutAUnitOrAKnownName() throws IOException {
+        Workload workload = readRows(
+                "name,vsan,current_host,state/a,5,h1,running/b,4,h1,stopped",
+                InputOptions.forHost(Map.of("vsan", "10")));
+
+        assertThat(workload.getUnplannedVms().get(0).demands().get(0))
+                .as("the storage of the stopped VM")
+                .isPositive();
+    }
+
     /** The large VM is rounded down to the usable capacity, and the small one may then use the headroom beside it. */
     @Test
     @ExpectedFailure("the exact load during a move")

@@ -1,0 +1,119 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.roundpack.model.ReadOptions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** The other columns of --hosts. A VM table without current hosts is compared with them, since no name links the files. */
+final class HostAttributes {
+    /** An address, or text with a digit. One host shows no uniqueness, so its value must have the form of an identifier. */
+    private static final Pattern IDENTIFIER = Pattern.compile("(?=.*\\d).*\\p{L}.*|\\d+\\.\\d+\\.\\d+\\.\\d+");
+
+    private static final Pattern STRICT_IDENTIFIER =
+            Pattern.compile("[\\p{XDigit}:-]{9,}|\\d+\\.\\d+\\.\\d+\\.\\d+|.*host-\\d+");
+
+    private final Map<String, String> headerByIdentifier = new HashMap<>();
+    private final SetMultimap<String, String> sitesByHeader = HashMultimap.create();
+
+    private final List<String> unusedHeaders;
+
+    /** Creates the attributes of no hosts. */
+    HostAttributes() {
+        unusedHeaders = List.of();
+    }
+
+    /** {@code table} is that of --hosts, after all its columns were read. */
+    HostAttributes(Table table) {
+        unusedHeaders = table.listUnusedHeaders();
+        for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isClusterHeader(header))) {
+            List<String> keys = listKeys(cells);
+            if (Set.copyOf(keys).size() == keys.size()) {
+                keys.stream()
+                        .filter((keys.size() > 1 ? IDENTIFIER : STRICT_IDENTIFIER).asMatchPredicate())
+                        .forEach(key -> headerByIdentifier.put(key, cells.get(0).column()));
+            }
+        }
+        for (List<Cell> cells : listSiteColumns(table)) {
+            sitesByHeader.putAll(RuleColumns.normalizeText(cells.get(0).column()), listKeys(cells));
+        }
+    }
+
+    private static String getKey(Cell cell) {
+        return cell.text().toLowerCase(Locale.ROOT);
+    }
+
+    private static List<String> listKeys(List<Cell> cells) {
+        return cells.stream()
+                .map(HostAttributes::getKey)
+                .filter(key -> !key.isEmpty() && key.length() <= SizeLimits.MAX_NAME_LENGTH)
+                .toList();
+    }
+
+    /** Returns the columns, read or not, of a datacenter, a zone and the like. {@link Clusters} compares the clusters. */
+    private static List<List<Cell>> listSiteColumns(Table table) {
+        return table.selectRows(row -> true)
+                .listUnusedColumns(header -> RuleColumns.isClusterHeader(header)
+                        && !HostDividers.CLUSTER_HEADER
+                                .matcher(RuleColumns.normalizeText(header))
+                                .matches());
+    }
+
+    /** Checks a VM table without current hosts. {@code table} has the rows to place, and {@code allRows} the others too. */
+    void checkVmColumns(Table table, Table allRows, ReadOptions options, InputErrors errors) {
+        Table rows = allRows.selectRows(row -> true);
+        rows.copyUsedColumns(table);
+        for (List<Cell> cells : rows.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
+            checkFailedFormulas(cells, options, errors);
+            cells.stream()
+                    .filter(cell -> headerByIdentifier.containsKey(getKey(cell)))
+                    .findFirst()
+                    .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column "
+                            + quoteText(cell.column()) + " is not used, but " + quoteText(cell.text())
+                            + " identifies a host of --hosts, so the VM may run there. Pass --column "
+                            + quoteText("current_host=" + cell.column()) + " and --hosts-column "
+                            + quoteText("name=" + headerByIdentifier.get(getKey(cell)))
+                            + " or, only if no VM runs on the listed hosts, --ignore-column " + quoteText(cell.column())
+                            + "."));
+        }
+        for (List<Cell> cells : listSiteColumns(table)) {
+            String header = cells.get(0).column();
+            Set<String> sites = sitesByHeader.get(RuleColumns.normalizeText(header));
+            if (!sites.isEmpty()
+                    && !RuleColumns.isIgnored(header, options)
+                    && listKeys(cells).stream().noneMatch(sites::contains)) {
+                cells.stream()
+                        .filter(cell -> !LabelChecker.isEmpty(cell.text(), options))
+                        .findFirst()
+                        .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": no host of --hosts has "
+                                + quoteText(cell.text()) + " as its " + quoteText(header)
+                                + ". Pass the hosts of that site, or --ignore-column " + quoteText(header)
+                                + " if the VMs are to go to these."));
+            }
+        }
+    }
+
+    /** A column with only failed formulas may hold the hosts, unless both files have it, as they have a resource. */
+    private void checkFailedFormulas(List<Cell> cells, ReadOptions options, InputErrors errors) {
+        String header = cells.get(0).column();
+        if (options.hostsFile() != null
+                && !OptionValues.containsName(unusedHeaders, header)
+                && cells.stream().allMatch(cell -> cell.text().isEmpty() || LabelChecker.isFailure(cell.text()))) {
+            cells.stream()
+                    .filter(cell -> !LabelChecker.isEmpty(cell.text(), options))
+                    .findFirst()
+                    .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column " + quoteText(header)
+                            + " has only failed formulas, such as " + quoteText(cell.text())
+                            + ", and may hold the current hosts. Correct it and pass --column "
+                            + quoteText("current_host=" + header) + " if it does, or else --ignore-column "
+                            + quoteText(header) + "."));
+        }
+    }
+}
