@@ -9,6 +9,7 @@ import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.DirectoryLock;
+import io.roundpack.output.NextHostsFile;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ReportFile;
 import io.roundpack.output.ResultFiles;
@@ -111,7 +112,8 @@ final class FleetDirectory implements Closeable {
         Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(path, index));
         byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
         List<Plan> plans = fleet.listPlans();
-        if (plans.get(0).getWorkload().hasCurrentHosts()) {
+        if (plans.get(0).getWorkload().hasCurrentHosts()
+                && !(holdsTables(tables) && NextHostsFile.isUsable(path, plans))) {
             tables.put(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(plans));
         }
         try (StagedFiles files = new StagedFiles(path, FleetFiles.RESULT_FILE_NAME, json)) {
@@ -121,6 +123,12 @@ final class FleetDirectory implements Closeable {
             ReportFile.stageReport(files, path, () -> formatReport(fleet));
             lock.runWrite(files::publishFiles);
         }
+    }
+
+    private boolean holdsTables(Map<String, byte[]> tables) {
+        return Files.exists(path.resolve(FleetFiles.RESULT_FILE_NAME))
+                && tables.entrySet().stream()
+                        .allMatch(table -> AtomicFiles.hasContent(path.resolve(table.getKey()), table.getValue()));
     }
 
     private byte[] formatReport(FleetResult fleet) throws IOException {

@@ -20,6 +20,7 @@ import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
+import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,6 +39,20 @@ public final class ResultAudit {
     static final Set<String> UNORDERED_PLAN_FIELDS = Set.of("migrations", "hosts_to_add");
 
     private ResultAudit() {}
+
+    /** Returns the rounds of {@code run} whose claims prove the bound of the result in {@code directory}. */
+    public static AuditedRun selectBoundRounds(Path directory, RunReader store, AuditedRun run) throws IOException {
+        ResultRecord record = StoredResult.readRecord(directory).orElseThrow();
+        if (!record.getBound().hasRound()) {
+            return run;
+        }
+        AuditedRun rounds = new LedgerAudit(store).auditRounds(record.getBound().getRound() + 1);
+        checkValue(
+                "the bound in " + StoredResult.FILE_NAME,
+                record.getBound().getHostCount(),
+                rounds.manifests().get(rounds.manifests().size() - 1).getLowerBound());
+        return rounds;
+    }
 
     /**
      * Audits the result in {@code directory}, of which {@code output} is the verifier's reading.

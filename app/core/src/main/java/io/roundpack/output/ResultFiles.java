@@ -36,7 +36,6 @@ import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.RootPrices;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -145,26 +144,24 @@ public final class ResultFiles {
 
     /** Returns whether the files of the stored result are complete, and the verifier accepts them. */
     public boolean holdsIntactFiles(Workload workload) throws IOException {
+        Plan plan;
         try {
-            var unused = AuditedOutput.auditFiles(
-                    directory.getPath(), directory.getRoundLog().getAuditedRun());
+            plan = AuditedOutput.auditPlanFiles(
+                            directory.getPath(), directory.getRoundLog().getAuditedRun())
+                    .plan();
         } catch (VerificationException e) {
             LOGGER.info("The result files in {} are not intact: {}", directory.getPath(), e.getMessage());
             return false;
         }
         // Releases before 0.3.0 wrote no next hosts.
-        return holdsFile(NextHostsCsv.FILE_NAME)
-                || !hasNextHosts(workload)
+        return !hasNextHosts(workload)
+                || NextHostsFile.isUsable(directory.getPath(), List.of(plan))
                 || StoredResult.readLastBound(directory.getPath()).isEmpty();
     }
 
     /** A fleet has one file for all its clusters. */
     private static boolean hasNextHosts(Workload workload) {
         return workload.hasCurrentHosts() && workload.getSource().clusterCount() == 1;
-    }
-
-    private boolean holdsFile(String name) {
-        return Files.exists(directory.getPath().resolve(name));
     }
 
     private CheckedPlan checkPlan(Workload workload, ByteString plans, OptionalInt hostCount) throws IOException {
@@ -221,12 +218,15 @@ public final class ResultFiles {
                 .map(moves -> checkedBound.confirmMoves(delivered.plan(), moves))
                 .orElse(checkedBound)
                 .confirmPlacement(workload, round.lowerBound(), countFewestHosts(delivered));
+        // The search for few moves may have saved the hosts above the bound.
+        boolean isSearchWaived =
+                RunOutcomes.isSearchWaived(directory) || countFewestHosts(delivered) == bound.hostCount();
         ResultRecord.Builder record = ResultRecord.newBuilder()
-                .setSearchMissing(RunOutcomes.isSearchMissing(directory))
-                .setSearchWaived(RunOutcomes.isSearchWaived(directory))
+                .setSearchMissing(!isSearchWaived && RunOutcomes.isSearchMissing(directory))
+                .setSearchWaived(isSearchWaived)
                 .setRound(round.round())
                 .setHostCount(delivered.plan().getHostCount())
-                .setBound(StoredResult.encodeBound(bound))
+                .setBound(StoredResult.retainProvedBound(directory.getPath(), StoredResult.encodeBound(bound)))
                 .setStop(RunStop.newBuilder().setReason(stop.reason()))
                 .setCause(stop.cause())
                 .setWallNanos(wallTime.toNanos())
@@ -331,6 +331,10 @@ public final class ResultFiles {
                 path, RESULT_FILE_NAME, Json.formatDocument(fields).getBytes(UTF_8))) {
             if (!keepsTables) {
                 stageTables(files, plan, placement);
+                if (hasNextHosts(plan.getWorkload())
+                        && !(isDelivered(record) && NextHostsFile.isUsable(path, List.of(plan)))) {
+                    files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
+                }
             }
             files.stageFile(
                     RootPrices.FILE_NAME,
@@ -343,14 +347,19 @@ public final class ResultFiles {
         }
     }
 
+    /** Returns whether the files already describe the plan of {@code record}. */
+    private boolean isDelivered(ResultRecord record) throws IOException {
+        return StoredResult.readRecord(directory.getPath())
+                .filter(stored -> stored.getHostCount() == record.getHostCount()
+                        && stored.getPlans().equals(record.getPlans()))
+                .isPresent();
+    }
+
     private static void stageTables(StagedFiles files, Plan plan, byte[] placement) throws IOException {
         files.stageFile(PlanCsv.PLACEMENT_FILE_NAME, placement);
         if (plan.getWorkload().hasCurrentHosts()) {
             files.stageFile(PlanCsv.MIGRATIONS_FILE_NAME, PlanCsv.formatMigrations(plan));
             files.stageFile(PlanCsv.HOSTS_FILE_NAME, PlanCsv.formatHosts(plan));
-        }
-        if (hasNextHosts(plan.getWorkload())) {
-            files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
         }
         if (!plan.getWorkload().getUnplannedVms().isEmpty()) {
             files.stageFile(PlanCsv.UNPLANNED_FILE_NAME, PlanCsv.formatUnplannedVms(plan));

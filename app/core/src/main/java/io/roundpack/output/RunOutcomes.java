@@ -23,8 +23,8 @@ final class RunOutcomes {
                 .orElseThrow();
     }
 
-    /** Computes {@link RunResult#searchMissing}. The tasks of the migration phase are no search for fewer hosts. */
-    static boolean isSearchMissing(OutputDirectory directory) throws IOException {
+    /** Returns whether no task of the search for fewer hosts has completed. Those of the migration phase do not count. */
+    static boolean isSearchMissing(OutputDirectory directory) {
         long previousTaskCount = 0;
         for (RoundReport round : directory.getRoundLog().getReports()) {
             if (round.totalCompleteTaskCount() > previousTaskCount
@@ -33,7 +33,7 @@ final class RunOutcomes {
             }
             previousTaskCount = round.totalCompleteTaskCount();
         }
-        return !isSearchWaived(directory);
+        return true;
     }
 
     /** Returns whether the run's options ask for no further search for fewer hosts. */

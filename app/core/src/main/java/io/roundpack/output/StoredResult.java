@@ -75,6 +75,28 @@ final class StoredResult {
         return readLastRecord(directory).flatMap(StoredResult::findBound);
     }
 
+    /**
+     * Returns {@code bound}, or the higher one that the last result in {@code directory} has proved. A bound for rounded
+     * demands falls to the arithmetic one if its check fails or runs out of time.
+     */
+    static BoundRecord retainProvedBound(Path directory, BoundRecord bound) throws IOException {
+        String passed = CheckedBound.Status.PASSED.name();
+        return readLastRecord(directory)
+                .filter(earlier -> bound.getStatus().equals(passed)
+                        && earlier.getBound().getStatus().equals(passed)
+                        && earlier.getBound().getHostCount() > bound.getHostCount())
+                .map(earlier -> bound.toBuilder()
+                        .setHostCount(earlier.getBound().getHostCount())
+                        .setRound(getBoundRound(earlier))
+                        .build())
+                .orElse(bound);
+    }
+
+    /** Returns the round whose claims prove the bound of {@code record}. */
+    static int getBoundRound(ResultRecord record) {
+        return record.getBound().hasRound() ? record.getBound().getRound() : record.getRound();
+    }
+
     static Stop getStop(ResultRecord record) {
         return new Stop(record.getStop().getReason(), record.getCause());
     }

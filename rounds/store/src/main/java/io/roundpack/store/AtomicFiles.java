@@ -49,7 +49,7 @@ public final class AtomicFiles {
     }
 
     /** Returns whether {@code file} is a readable regular file that holds exactly {@code content}. */
-    static boolean hasContent(Path file, byte[] content) {
+    public static boolean hasContent(Path file, byte[] content) {
         try {
             return Files.isRegularFile(file)
                     && Files.size(file) == content.length

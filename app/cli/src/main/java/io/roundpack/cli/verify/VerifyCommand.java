@@ -140,7 +140,8 @@ public final class VerifyCommand implements Callable<Integer> {
                     "An earlier release wrote this result, and its bound is proven only for the rounded demands."
                             + " Resume the run to get one for the exact demands.");
         } else if (dependsOnRounding) {
-            AuditedRun claims = BoundCheck.selectClaims(workload, run, lowerBound);
+            AuditedRun claims = BoundCheck.selectClaims(
+                    workload, ResultAudit.selectBoundRounds(runDirectory, store, run), lowerBound);
             try {
                 claims.storedBounds().forEach(bound -> claims.rules().checkArithmetic(bound.certificate()));
                 if (full) {

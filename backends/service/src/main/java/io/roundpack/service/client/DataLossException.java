@@ -2,7 +2,7 @@ package io.roundpack.service.client;
 
 import java.io.IOException;
 
-/** A cluster's leader responds, but has found no intact copy of a blob on any master within the call's timeout. */
+/** A cluster's leader responds, but no master has an intact copy of a blob. */
 public final class DataLossException extends IOException {
     private static final long serialVersionUID = 1;
 

@@ -36,6 +36,9 @@ final class LeaderConnection implements AutoCloseable {
     /** Lets a call whose deadline has passed reach a leader that is known. */
     private static final Duration MIN_TIMEOUT = Duration.ofMillis(250);
 
+    /** Every master has denied having the blob, so only a transient read error is left to wait for. */
+    private static final int MAX_DATA_LOSS_RETRY_COUNT = 5;
+
     private static final Set<Status.Code> FINAL_CODES = Set.of(
             Status.Code.INVALID_ARGUMENT,
             Status.Code.NOT_FOUND,
@@ -138,6 +141,8 @@ final class LeaderConnection implements AutoCloseable {
         Duration delay = Backoff.computeDelay(failureCount, ThreadLocalRandom.current());
         if (isFinal(failure)
                 || LeaderMonitor.isCertificateFailure(failure)
+                || (Status.fromThrowable(failure).getCode() == Status.Code.DATA_LOSS
+                        && failureCount >= MAX_DATA_LOSS_RETRY_COUNT)
                 || deadline.timeRemaining(NANOSECONDS) < delay.toNanos()) {
             return Futures.immediateFailedFuture(failure);
         }

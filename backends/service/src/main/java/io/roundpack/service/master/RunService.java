@@ -271,7 +271,7 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         } else if (failure instanceof DiskFullException full && full.isMajorityFull()) {
             return Status.RESOURCE_EXHAUSTED.withDescription(failure.getMessage());
         } else if (failure instanceof BlobUnavailableException) {
-            // Clients repeat the call until its timeout, because a master that holds the blob may return.
+            // While a master that may hold the blob does not respond, the store throws another IOException.
             return Status.DATA_LOSS.withDescription(failure.getMessage());
         } else if (failure instanceof IOException) {
             return Status.UNAVAILABLE.withDescription(failure.getMessage());

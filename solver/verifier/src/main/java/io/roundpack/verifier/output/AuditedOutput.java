@@ -49,6 +49,16 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
      * @throws VerificationException if a file is missing, damaged or inconsistent with {@code run}
      */
     public static AuditedOutput auditFiles(Path directory, AuditedRun run) throws IOException {
+        AuditedOutput output = auditPlanFiles(directory, run);
+        Workload workload = output.plan.getWorkload();
+        if (workload.hasCurrentHosts() && workload.getSource().clusterCount() == 1) {
+            PlanAudit.checkNextHosts(directory, List.of(output.plan));
+        }
+        return output;
+    }
+
+    /** As {@link #auditFiles}, without next-hosts.csv, which users edit. */
+    public static AuditedOutput auditPlanFiles(Path directory, AuditedRun run) throws IOException {
         JsonRecord result = JsonRecord.parseObject(RESULT_FILE_NAME, readText(directory, RESULT_FILE_NAME));
         result.checkField("format_version", RESULT_FORMAT_VERSION);
         int round = result.getIndex("rounds", run.manifests().size());
@@ -67,7 +77,7 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 "instance_sha256", Hashing.sha256().hashBytes(instanceJson).toString());
         result.checkField(
                 "placement_sha256", Hashing.sha256().hashBytes(placementCsv).toString());
-        output.checkResult(result);
+        output.checkResult(result, run);
         output.checkDerivedFiles(directory, run);
         checkRoundLog(readText(directory, ROUNDS_FILE_NAME).lines().toList(), run.manifests(), round);
         RunSpec spec = run.records().readMessage(output.manifest.getSpec(), RunSpec.parser());
@@ -116,7 +126,7 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 InstanceJson.FILE_NAME);
     }
 
-    private void checkResult(JsonRecord result) {
+    private void checkResult(JsonRecord result, AuditedRun run) {
         int hostCount = plan.getHostCount();
         int gap = hostCount - lowerBound;
         // The migration phase may save a host, and spends hosts only for a limit or a price of moves.
@@ -132,7 +142,13 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 manifest.getIncumbentObjective());
         result.checkField("input_sha256", plan.getWorkload().getSource().sha256());
         result.checkField("hosts", hostCount);
-        if (lowerBound != ArithmeticBound.limitBound(plan.getWorkload(), manifest.getLowerBound())) {
+        int limitedBound = ArithmeticBound.limitBound(plan.getWorkload(), manifest.getLowerBound());
+        // For rounded demands, a result may keep the proven bound of an earlier round.
+        boolean isEarlierBound = lowerBound > limitedBound
+                && run.manifests().stream()
+                        .limit(manifest.getRound())
+                        .anyMatch(earlier -> earlier.getLowerBound() == lowerBound);
+        if (lowerBound != limitedBound && !isEarlierBound) {
             result.checkField("lower_bound", manifest.getLowerBound());
         }
         checkCommittedState(result, manifest);

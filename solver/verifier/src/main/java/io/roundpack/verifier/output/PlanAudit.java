@@ -58,9 +58,6 @@ final class PlanAudit {
                         result.hasField("absorbed_failures")
                                 ? plan.getWorkload().getResources()
                                 : List.of()));
-        if (plan.getWorkload().getSource().clusterCount() == 1) {
-            checkNextHosts(directory, List.of(plan));
-        }
         result.checkField("migrations", plan.listMigrations().size());
         List<HostAction> actions = new ArrayList<>(plan.listHostActions());
         if (plan.isOrdered() || result.hasField("hosts_to_add")) {

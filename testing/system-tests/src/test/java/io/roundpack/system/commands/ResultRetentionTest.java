@@ -25,6 +25,7 @@ import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.TestCluster;
+import io.roundpack.system.harness.TestInstance;
 import io.roundpack.verifier.ledger.LedgerAudit;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delivered result is replaced only by a complete one, and the same round keeps its plan. */
 class ResultRetentionTest extends ApiTestBase {
@@ -223,7 +225,7 @@ class ResultRetentionTest extends ApiTestBase {
 
         for (Path table : List.copyOf(tables.keySet())) {
             byte[] content = Files.readAllBytes(table);
-            Files.write(table, Arrays.copyOf(content, content.length / 2));
+            Files.write(table, Arrays.copyOf(content, content.length - 3));
             resumeRun(new SolveOptions());
             assertThat(hashFiles(output.directory())).containsAllEntriesOf(tables);
 
@@ -232,6 +234,25 @@ class ResultRetentionTest extends ApiTestBase {
             assertThat(hashFiles(output.directory())).containsAllEntriesOf(tables);
         }
         auditDirectory(output.directory());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aResumeWithTheSamePlanKeepsAnEditOfTheNextHosts(int clusterCount) throws IOException {
+        harness.runCommand(
+                "solve",
+                writeCurrentHosts(clusterCount, 6),
+                TestInstance.HOST_OPTION,
+                "--output",
+                output,
+                "--workers=1");
+        Path file = output.directory().resolve("next-hosts.csv");
+        String edited = Files.readString(file).replace("esx0", "renamed");
+        Files.writeString(file, edited);
+
+        harness.runCommand("resume", output);
+
+        assertThat(file).hasContent(edited);
     }
 
     @Test
