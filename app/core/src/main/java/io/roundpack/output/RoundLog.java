@@ -35,6 +35,7 @@ public final class RoundLog {
     /** The length of the lines of {@link #reports}. */
     private long byteCount;
 
+    private boolean replaced;
     private boolean finished;
 
     /** Changes no file if it throws because one of the first {@code reportedCount} rounds is unreadable or rejected. */
@@ -73,6 +74,11 @@ public final class RoundLog {
 
     /** Leaves no partial line, which the next attempt would repeat. */
     private void appendLines(byte[] lines) throws IOException {
+        if (!replaced) {
+            // A snapshot of the directory may share the file through a hard link.
+            AtomicFiles.writeFile(file, formatLines(reports).getBytes(UTF_8));
+            replaced = true;
+        }
         try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
             try {
                 output.seek(byteCount);

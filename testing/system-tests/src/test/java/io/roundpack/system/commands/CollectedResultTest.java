@@ -183,9 +183,8 @@ class CollectedResultTest extends ApiTestBase {
 
     @Test
     void aLateResumeCollectsTheRoundsOfAnExtensionByAnotherClient() throws Exception {
-        solveRun(new SolveOptions().setBackend(cluster.getBackend()).setDeadline(Duration.ofSeconds(2)));
-        String runId = output.readResult().get("run_id").textValue();
-        waitUntil("the deadline", () -> cluster.getClient().getRunStatus(runId).hasStop());
+        String runId = submitRun(new SolveOptions().setWorkerCount(1));
+        extendRun(runId, Deadline.after(0, TimeUnit.SECONDS), Integer.MAX_VALUE);
         RunResult first = Run.fetch(cluster.getBackend(), runId, output.directory());
         int lastRound = first.lastRound().round() + 1;
         cluster.startWorker(1);

@@ -109,6 +109,25 @@ class DirectoryOwnershipTest extends ApiTestBase {
     }
 
     @Test
+    void aResumeChangesNoSnapshotOfHardLinks() throws IOException, InterruptedException {
+        solveRun(new SolveOptions().setMaxRounds(0));
+        Path snapshot = harness.resolvePath("snapshot");
+        for (Path path : listPaths(output.directory())) {
+            Path link = snapshot.resolve(output.directory().relativize(path));
+            if (Files.isDirectory(path)) {
+                Files.createDirectory(link);
+            } else {
+                Files.createLink(link, path);
+            }
+        }
+
+        resumeRun(new SolveOptions().setMaxRounds(1));
+
+        auditDirectory(snapshot);
+        auditDirectory(output.directory());
+    }
+
+    @Test
     void anInterruptedFleetKeepsItsTotals() throws IOException, InterruptedException {
         solveFleet();
 
