@@ -7,6 +7,7 @@ import io.grpc.Deadline;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,9 +58,11 @@ final class ExecutionMonitor {
     /**
      * Returns when {@code execution} stops, at {@code cutoff}, or after a request.
      *
+     * @param outputTime extends the wait for a late round 0, which grows with the same sizes and delays as the output
      * @param hasRound whether the store already holds a round that can serve as the result
      */
-    synchronized Stop runExecution(Execution execution, Deadline cutoff, boolean hasRound, Runnable commitListener)
+    synchronized Stop runExecution(
+            Execution execution, Deadline cutoff, Duration outputTime, boolean hasRound, Runnable commitListener)
             throws RunDeletedException, InterruptedException {
         committed = hasRound;
         runningExecution = execution;
@@ -73,7 +76,7 @@ final class ExecutionMonitor {
             waitUntil(() -> false, cutoff.minimum(Deadline.after(CANCEL_TIMEOUT_SECONDS, SECONDS)));
         }
         execution.requestInitialRound();
-        waitUntil(() -> committed, Deadline.after(LATE_RESULT_TIMEOUT_SECONDS, SECONDS));
+        waitUntil(() -> committed, Deadline.after(LATE_RESULT_TIMEOUT_SECONDS + outputTime.toSeconds(), SECONDS));
         if (refusal != null) {
             throw refusal;
         }

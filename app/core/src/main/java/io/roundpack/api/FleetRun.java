@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -194,10 +195,11 @@ public final class FleetRun implements Closeable {
         List<Run> orderedRuns = List.copyOf(runs.values());
         List<ProgressListener> clusterListeners =
                 directory.getIndex().clusterNames().stream().map(listeners).toList();
+        Duration outputDelay = estimateOutputDelay();
         try {
             FleetResult fleet = collectResults(
                     directory,
-                    cluster -> orderedRuns.get(cluster).produceResult(clusterListeners.get(cluster)),
+                    cluster -> orderedRuns.get(cluster).produceResult(clusterListeners.get(cluster), outputDelay),
                     (cluster, result, hostCount) ->
                             ResultFiles.deliverPlan(orderedRuns.get(cluster).getDirectory(), result, hostCount));
             runForEachCluster(directory, cluster -> {
@@ -211,6 +213,21 @@ public final class FleetRun implements Closeable {
             }
             throw e;
         }
+    }
+
+    /** All runs write their results at once, on the same cores and disk, and the totals follow. */
+    private Duration estimateOutputDelay() {
+        List<RunSetup> setups = runs.values().stream().map(Run::getSetup).toList();
+        LongSummaryStatistics outputMillis = setups.stream()
+                .mapToLong(setup -> RunDeadlines.estimateOutputMillis(setup.workload()))
+                .summaryStatistics();
+        int resultCount = directory.getIndex().limits().equals(SiteLimits.NONE) ? 1 : 2;
+        // Each run reserves the time of its own output.
+        long otherMillis = (resultCount * outputMillis.getSum() - outputMillis.getMax())
+                / Runtime.getRuntime().availableProcessors();
+        return WriteTime.computeSpan(setups.stream().map(RunSetup::writeTime).toList())
+                .estimateWrites(resultCount * WriteTime.RESULT_SYNC_COUNT + WriteTime.TOTALS_SYNC_COUNT)
+                .plusMillis(otherMillis);
     }
 
     /** Runs {@code task} for all clusters, and writes the totals. After a failure, they change only if a cluster's result has. */
@@ -253,10 +270,8 @@ public final class FleetRun implements Closeable {
     }
 
     private static List<RunResult> readDeliveredResults(FleetDirectory directory) throws IOException {
-        return runForEachCluster(
-                directory,
-                cluster -> ResultFiles.readDeliveredResult(
-                        directory.listRunDirectories().get(cluster)));
+        List<Path> runDirectories = directory.listRunDirectories();
+        return runForEachCluster(directory, cluster -> ResultFiles.readDeliveredResult(runDirectories.get(cluster)));
     }
 
     @CanIgnoreReturnValue
@@ -275,11 +290,9 @@ public final class FleetRun implements Closeable {
         if (fleet.limits().equals(SiteLimits.NONE) || results.get(0).moves().isEmpty()) {
             return fleet;
         }
+        List<Path> runDirectories = directory.listRunDirectories();
         List<Integer> hostCounts = SitePlans.selectHostCounts(
-                runForEachCluster(
-                        directory,
-                        cluster -> ResultFiles.readPlans(
-                                directory.listRunDirectories().get(cluster))),
+                runForEachCluster(directory, cluster -> ResultFiles.readPlans(runDirectories.get(cluster))),
                 fleet.limits().maxHosts().orElse(Integer.MAX_VALUE) - fleet.countSpareHosts());
         return new FleetResult(
                 runForEachCluster(

@@ -124,7 +124,8 @@ final class ResultWriter {
     private CheckedPlan preparePlan(ResultFiles files) throws IOException {
         try (CpuPermit unused = acquirePermit()) {
             return files.preparePlan(
-                    workload, isCollectedLate ? RunDeadlines.LATE_SPARE_TIME : deadlines.getTimeForResult());
+                    workload,
+                    (isCollectedLate ? deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME) : deadlines).getFallbackTime());
         }
     }
 

@@ -46,10 +46,11 @@ public final class Run implements Closeable {
 
     private final RunSetup setup;
     private final OutputDirectory directory;
-    private final RunDeadlines deadlines;
+    /** Without the time for the writes, which a run that is only submitted does not need. */
+    private final RunDeadlines setupDeadlines;
+
     private final ExecutionMonitor monitor = new ExecutionMonitor();
     private final RunLauncher launcher;
-    private final ResultWriter resultWriter;
     private Future<?> executionShutdown = Futures.immediateVoidFuture();
     private @Nullable ListenerQueue listenerQueue;
     private Deadline listenerDeadline;
@@ -57,10 +58,9 @@ public final class Run implements Closeable {
     private Run(RunSetup setup) {
         this.setup = setup;
         this.directory = setup.directory();
-        this.deadlines = setup.createDeadlines();
-        this.listenerDeadline = deadlines.cutoff();
-        this.launcher = new RunLauncher(setup, deadlines);
-        this.resultWriter = new ResultWriter(setup, deadlines);
+        this.setupDeadlines = setup.createDeadlines();
+        this.listenerDeadline = setupDeadlines.cutoff();
+        this.launcher = new RunLauncher(setup);
     }
 
     /**
@@ -110,6 +110,10 @@ public final class Run implements Closeable {
         return directory;
     }
 
+    RunSetup getSetup() {
+        return setup;
+    }
+
     /** Makes a local backend use {@code workers}, which the caller closes. */
     void shareWorkers(LocalWorkers workers) {
         launcher.shareWorkers(workers);
@@ -117,7 +121,7 @@ public final class Run implements Closeable {
 
     /** Starts a new run on its cluster and returns at once. {@link #fetch} or {@link #open} collects the result. */
     public void submit() throws IOException {
-        launcher.submitRun();
+        launcher.submitRun(setupDeadlines);
     }
 
     /**
@@ -130,7 +134,7 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
-        RunResult result = produceResult(listener);
+        RunResult result = produceResult(listener, setup.writeTime().estimateWrites(WriteTime.RESULT_SYNC_COUNT));
         awaitListener();
         return result;
     }
@@ -150,12 +154,19 @@ public final class Run implements Closeable {
                 TimeUnit.SECONDS));
     }
 
-    /** As {@link #solve}, but {@code listener} may not have received all rounds yet. */
-    RunResult produceResult(ProgressListener listener) throws IOException, InterruptedException {
+    /**
+     * As {@link #solve}, but {@code listener} may not have received all rounds yet.
+     *
+     * @param outputDelay what the disk and the other runs of a fleet add to the time of the output
+     */
+    RunResult produceResult(ProgressListener listener, Duration outputDelay) throws IOException, InterruptedException {
+        RunDeadlines deadlines = setupDeadlines.reserveTime(outputDelay);
+        ResultWriter resultWriter = new ResultWriter(setup, deadlines);
         ListenerQueue queue = new ListenerQueue(listener, monitor::reportFailure);
         listenerQueue = queue;
         ResultFiles files = new ResultFiles(directory, launcher.getDefinition());
-        Optional<RunResult> storedResult = files.readResult(setup.workload()).filter(result -> isFinal(result, queue));
+        Optional<RunResult> storedResult =
+                files.readResult(setup.workload()).filter(result -> isFinal(result, deadlines, queue));
         if (storedResult.isPresent()) {
             RunResult result = storedResult.get();
             // The outcome in result.json must follow a new limit on the gap.
@@ -166,11 +177,12 @@ public final class Run implements Closeable {
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
         boolean hasRound = directory.getStore().countCommits() > 0;
-        Execution execution = launcher.startExecution(queue);
+        Execution execution = launcher.startExecution(queue, deadlines);
         Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
-            listenerDeadline = selectCutoff();
-            Stop stop = monitor.runExecution(execution, listenerDeadline, hasRound, () -> reportRounds(queue));
+            listenerDeadline = selectCutoff(deadlines);
+            Stop stop = monitor.runExecution(
+                    execution, listenerDeadline, deadlines.outputTime(), hasRound, () -> reportRounds(queue));
             boolean hasReturned = monitor.hasExecutionReturned();
             if (!hasReturned) {
                 executionShutdown = shutdown.get();
@@ -216,13 +228,13 @@ public final class Run implements Closeable {
     }
 
     /** A run that is opened after its deadline still collects the rounds that its cluster committed meanwhile. */
-    private Deadline selectCutoff() {
+    private Deadline selectCutoff(RunDeadlines deadlines) {
         return setup.mode() != StartMode.CREATE && deadlines.result().isExpired()
                 ? Deadline.after(ExecutionMonitor.LATE_RESULT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 : deadlines.cutoff();
     }
 
-    private boolean isFinal(RunResult result, ProgressListener listener) {
+    private boolean isFinal(RunResult result, RunDeadlines deadlines, ProgressListener listener) {
         return switch (result.stop().reason()) {
             case OPTIMAL, TARGET_DECIDED, MAX_MOVES -> true;
             case DEADLINE, DEADLINE_WITHOUT_SEARCH ->

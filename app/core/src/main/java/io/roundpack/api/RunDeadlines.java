@@ -17,8 +17,9 @@ import java.util.stream.IntStream;
  * @param search the driver's last commit is complete
  * @param cutoff a driver or cluster that has not reported its end is abandoned
  * @param result result.json is on disk
+ * @param outputTime the estimate of the work after the cutoff that cannot be skipped
  */
-record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
+record RunDeadlines(Deadline search, Deadline cutoff, Deadline result, Duration outputTime) {
     // The reserve covers cold code and several fsyncs on a loaded machine. See journal/deadline.md.
     private static final long MIN_RESERVE_MILLIS = 500;
     private static final long MAX_RESERVE_MILLIS = 10_000;
@@ -28,6 +29,14 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
     private static final int VMS_PER_REPLAY_MILLISECOND = 8;
     /** An entry is one demand or one group membership. */
     private static final int ENTRIES_PER_RESERVE_MILLISECOND = 80;
+    /** The same for an input whose output lasts long enough for its code to be optimized. */
+    private static final int ENTRIES_PER_OPTIMIZED_MILLISECOND = 200;
+    /** The output of a large input takes about as long as its start-up. */
+    private static final int START_UP_FACTOR = 2;
+    /** A start-up may also be long because it has waited for a cluster. */
+    private static final int MAX_SLOWDOWN_FACTOR = 4;
+
+    private static final int FALLBACK_TIME_DIVISOR = 3;
     /** The output takes up to three times its estimate in a busy client. A short deadline cannot afford all of that. */
     private static final int OUTPUT_SLACK_FACTOR = 2;
 
@@ -42,7 +51,7 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
 
     static final Duration LATE_SPARE_TIME = Duration.ofSeconds(20);
 
-    /** {@code startUpTime} measures how slow this machine is at present. The result takes less time than that. */
+    /** {@code startUpTime} measures how slow this machine is at present. */
     static RunDeadlines create(long deadlineUnixMillis, Workload workload, Duration startUpTime) {
         long remainingMillis = deadlineUnixMillis - System.currentTimeMillis();
         long startupOverheadMillis = Math.max(
@@ -57,10 +66,29 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
                 + Math.min(OUTPUT_SLACK_FACTOR * outputMillis, Math.max(0, remainingMillis) / MAX_OUTPUT_SLACK_DIVISOR);
         Deadline result = Deadline.after(remainingMillis, MILLISECONDS);
         Deadline cutoff = result.offset(-reserveMillis * 3 / 4, MILLISECONDS);
-        return new RunDeadlines(cutoff.offset(-reserveMillis / 4, MILLISECONDS), cutoff, result);
+        long measuredMillis = START_UP_FACTOR * (startUpTime.toMillis() - ASSUMED_START_UP_MILLIS);
+        return new RunDeadlines(
+                cutoff.offset(-reserveMillis / 4, MILLISECONDS),
+                cutoff,
+                result,
+                Duration.ofMillis(
+                        Longs.constrainToRange(measuredMillis, outputMillis, MAX_SLOWDOWN_FACTOR * outputMillis)));
     }
 
-    private static long estimateOutputMillis(Workload workload) {
+    /** Adds {@code time} to the output's estimate, and ends the search early enough for the sum, however short the deadline is. */
+    RunDeadlines reserveTime(Duration time) {
+        Duration total = outputTime.plus(time);
+        long shiftNanos = Math.min(
+                0,
+                result.timeRemaining(NANOSECONDS)
+                        - total.plusMillis(MIN_RESERVE_MILLIS).toNanos()
+                        - cutoff.timeRemaining(NANOSECONDS));
+        return new RunDeadlines(
+                search.offset(shiftNanos, NANOSECONDS), cutoff.offset(shiftNanos, NANOSECONDS), result, total);
+    }
+
+    /** Returns the time that the output of {@code workload} takes on one core. */
+    static long estimateOutputMillis(Workload workload) {
         long vmMillis = workload.getVms().size() / VMS_PER_RESERVE_MILLISECOND;
         if (!workload.hasCurrentHosts()) {
             return vmMillis;
@@ -69,7 +97,10 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
         long entryCount = IntStream.range(0, instance.getItemCount())
                 .mapToLong(item -> instance.getDimensionCount() + instance.copyConflictGroups(item).length)
                 .sum();
-        return Math.max(vmMillis, Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND))
+        return Longs.max(
+                        vmMillis,
+                        Math.min(MAX_RESERVE_MILLIS, entryCount / ENTRIES_PER_RESERVE_MILLISECOND),
+                        entryCount / ENTRIES_PER_OPTIMIZED_MILLISECOND)
                 + workload.getVms().size() / VMS_PER_REPLAY_MILLISECOND;
     }
 
@@ -80,13 +111,14 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
                         COMMAND_START_UP_FACTOR * startUpTime.toMillis(), MIN_COMMAND_MILLIS, MAX_RESERVE_MILLIS);
     }
 
-    /** Returns these deadlines, each at least {@code minimum} from now. */
+    /** Returns these deadlines, each at least {@code minimum} from now, for a command that cannot be late. */
     RunDeadlines extendTo(Duration minimum) {
         Deadline earliest = Deadline.after(minimum.toNanos(), NANOSECONDS);
         return new RunDeadlines(
                 Comparators.max(search, earliest),
                 Comparators.max(cutoff, earliest),
-                Comparators.max(result, earliest));
+                Comparators.max(result, earliest),
+                Duration.ZERO);
     }
 
     /** Returns the deadline of the result of a search that ends at {@code searchEndUnixMillis}. */
@@ -97,9 +129,11 @@ record RunDeadlines(Deadline search, Deadline cutoff, Deadline result) {
                 - deadlines.search.timeRemaining(MILLISECONDS);
     }
 
-    /** Returns the time until the result must be on disk, or a fixed allowance if the deadline is long past. */
-    Duration getTimeForResult() {
-        return result.offset(MAX_RESERVE_MILLIS, MILLISECONDS).isExpired() ? LATE_SPARE_TIME : getRemainingTime(result);
+    /** Returns the time for reducing the moves of a plan that no round has searched. It leaves {@link #outputTime}. */
+    Duration getFallbackTime() {
+        return Comparators.min(
+                getRemainingTime(result).dividedBy(FALLBACK_TIME_DIVISOR),
+                getRemainingTime(result.offset(-outputTime.toNanos(), NANOSECONDS)));
     }
 
     /** Returns the time until {@code deadline}, or zero after it. */

@@ -45,7 +45,15 @@ final class RunFetcher {
                     : OutputDirectory.createRun(outputDirectory, runFile)) {
                 directory.recordSubmission();
                 RunSetup setup = new RunSetup(
-                        workload, runFile, cluster, StartMode.RESUME, System.nanoTime(), client, directory, null);
+                        workload,
+                        runFile,
+                        cluster,
+                        StartMode.RESUME,
+                        System.nanoTime(),
+                        client,
+                        directory,
+                        WriteTime.measureSince(System.nanoTime()),
+                        null);
                 // The run's deadline does not apply to this command.
                 ResultWriter writer =
                         new ResultWriter(setup, setup.createDeadlines().extendTo(RunDeadlines.LATE_SPARE_TIME));

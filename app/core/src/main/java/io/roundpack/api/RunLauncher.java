@@ -10,15 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** Starts the search of a run on its backend. */
 final class RunLauncher {
     private final RunSetup setup;
-    private final RunDeadlines deadlines;
     /** Present exactly if a cluster owns the run. It is shared by all calls, because it configures the run once. */
     private final @Nullable ClusterSubmission submission;
 
     private @Nullable LocalWorkers sharedWorkers;
 
-    RunLauncher(RunSetup setup, RunDeadlines deadlines) {
+    RunLauncher(RunSetup setup) {
         this.setup = setup;
-        this.deadlines = deadlines;
         ClusterClient client = setup.client();
         this.submission = client == null ? null : new ClusterSubmission(setup, client);
     }
@@ -34,7 +32,7 @@ final class RunLauncher {
     }
 
     /** Implements {@link Run#submit}. */
-    void submitRun() throws IOException {
+    void submitRun(RunDeadlines deadlines) throws IOException {
         if (submission == null) {
             throw new IllegalStateException("Only a run with a cluster backend can be submitted.");
         }
@@ -42,7 +40,7 @@ final class RunLauncher {
     }
 
     /** Makes no call to a cluster, which could delay the result. */
-    Execution startExecution(ProgressListener listener) throws IOException {
+    Execution startExecution(ProgressListener listener, RunDeadlines deadlines) throws IOException {
         ClusterClient client = setup.client();
         if (client != null) {
             return new ClusterExecution(

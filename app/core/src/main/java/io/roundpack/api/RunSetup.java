@@ -46,6 +46,7 @@ record RunSetup(
         long startNanos,
         @Nullable ClusterClient client,
         OutputDirectory directory,
+        WriteTime writeTime,
         @Nullable NewRun unconfiguredRun) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RunSetup.class);
     private static final Duration MAX_REMOVAL_TIMEOUT = Duration.ofSeconds(10);
@@ -83,12 +84,22 @@ record RunSetup(
                     }
                 }
             }
+            // With the waits for permits, which show the load from the other runs of this process.
+            long writeStartNanos = System.nanoTime();
             NewRun unconfiguredRun = client != null && runFile == null ? newRun : null;
             runFile = runFile == null ? newRun.configureWithoutLeader(backend) : runFile;
             try (CpuPermit unused = newRun.acquirePermit()) {
                 OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
                 return new RunSetup(
-                        workload, runFile, backend, StartMode.CREATE, startNanos, client, directory, unconfiguredRun);
+                        workload,
+                        runFile,
+                        backend,
+                        StartMode.CREATE,
+                        startNanos,
+                        client,
+                        directory,
+                        WriteTime.measureSince(writeStartNanos),
+                        unconfiguredRun);
             }
         });
     }
@@ -137,11 +148,12 @@ record RunSetup(
                 }
             }
             RunFile runFile = builder.build();
+            WriteTime writeTime = WriteTime.probeDirectory(outputDirectory);
             OutputDirectory directory = OutputDirectory.openRun(outputDirectory, status.runFile(), runFile);
             SlurmBackends.removeAbandonedJobs(outputDirectory, status.runFile(), selectRemovalTimeout(runFile));
             StartMode startMode =
                     runFile.getDeadlineUnixMillis() == knownDeadlineMillis ? mode : StartMode.RESUME_WITH_NEW_DEADLINE;
-            return new RunSetup(workload, runFile, backend, startMode, startNanos, client, directory, null);
+            return new RunSetup(workload, runFile, backend, startMode, startNanos, client, directory, writeTime, null);
         });
     }
 

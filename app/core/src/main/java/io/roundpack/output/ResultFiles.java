@@ -54,7 +54,6 @@ public final class ResultFiles {
     /** In an idle client without the optimizing compiler. A busy one takes several times as long, and times out. */
     private static final int FALLBACK_NANOS_PER_WORK_UNIT = 10;
 
-    private static final int FALLBACK_TIME_DIVISOR = 3;
     private static final long MIN_FALLBACK_TIMEOUT_NANOS = 500_000_000;
 
     public static final String RESULT_FILE_NAME = "result.json";
@@ -98,10 +97,10 @@ public final class ResultFiles {
      * Returns the plan of the last round. A plan that was delivered for that round may be in use, so it is never derived
      * again. After a full migration round, it depends only on the store, unless an earlier result is better.
      *
-     * @param remainingTime the time until the files must be on disk
+     * @param fallbackTime limits the search for few moves if no migration round is complete
      * @throws IOException also if the verifier rejects the plan
      */
-    public CheckedPlan preparePlan(Workload workload, Duration remainingTime) throws IOException {
+    public CheckedPlan preparePlan(Workload workload, Duration fallbackTime) throws IOException {
         List<RoundReport> rounds = directory.getRoundLog().getReports();
         RoundReport round = rounds.get(rounds.size() - 1);
         Optional<ResultRecord> earlier = StoredResult.readLastRecord(directory.getPath());
@@ -120,7 +119,7 @@ public final class ResultFiles {
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         ByteString plans = run.readRefinement(round.round());
         if (round.refinement().getCompletedRoundCount() == 0) {
-            long fallbackNanos = remainingTime.toNanos() / FALLBACK_TIME_DIVISOR;
+            long fallbackNanos = fallbackTime.toNanos();
             CompletableFuture<Void> timeout = new CompletableFuture<Void>()
                     .orTimeout(Math.max(MIN_FALLBACK_TIMEOUT_NANOS, fallbackNanos), TimeUnit.NANOSECONDS);
             plans = DeliveredPlan.computeContent(
@@ -169,8 +168,7 @@ public final class ResultFiles {
         try {
             AuditedOutput.checkInstance(workload, directory.getRoundLog().getAuditedRun());
             DeliveredPlan delivered = createDecoder(workload, rounds).decodePlan(plans, hostCount);
-            PlanCheck.checkFiles(delivered);
-            PlanCheck.checkTradeOffs(delivered, plans);
+            PlanCheck.checkPlans(delivered, plans);
             return new CheckedPlan(delivered, plans);
         } catch (VerificationException | BadInputException e) {
             throw new IOException(

@@ -10,6 +10,7 @@ import io.grpc.Deadline;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.Stop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,7 @@ class ExecutionMonitorTest {
     @Test
     void aHungExecutionEndsAtTheCutoff() throws IOException, InterruptedException {
         roundRequest.set(true);
-        Stop stop = monitor.runExecution(execution, Deadline.after(200, MILLISECONDS), false, () -> {});
+        Stop stop = monitor.runExecution(execution, Deadline.after(200, MILLISECONDS), Duration.ZERO, false, () -> {});
 
         assertThat(stop.reason()).isEqualTo(StopReason.DEADLINE);
         assertThat(monitor.hasExecutionReturned()).isFalse();
@@ -66,14 +67,18 @@ class ExecutionMonitorTest {
     void aHungListenerEndsAtTheCutoff() throws IOException, InterruptedException {
         roundRequest.set(true);
         Stop stop = monitor.runExecution(
-                execution, Deadline.after(200, MILLISECONDS), false, () -> Futures.getUnchecked(outcome));
+                execution,
+                Deadline.after(200, MILLISECONDS),
+                Duration.ZERO,
+                false,
+                () -> Futures.getUnchecked(outcome));
 
         assertThat(stop.reason()).isEqualTo(StopReason.DEADLINE);
     }
 
     @Test
     void aHungExecutionWithoutARoundIsAskedForOneAtAnExpiredCutoff() throws IOException, InterruptedException {
-        Stop stop = monitor.runExecution(execution, Deadline.after(-1, DAYS), false, () -> {});
+        Stop stop = monitor.runExecution(execution, Deadline.after(-1, DAYS), Duration.ZERO, false, () -> {});
 
         assertThat(stop.reason()).isEqualTo(StopReason.DEADLINE);
         assertThat(roundRequest).isDone();
@@ -84,7 +89,7 @@ class ExecutionMonitorTest {
         roundRequest.set(true);
         outcome.setException(new IOException("The disk is full"));
 
-        Stop stop = monitor.runExecution(execution, Deadline.after(1, DAYS), false, () -> {});
+        Stop stop = monitor.runExecution(execution, Deadline.after(1, DAYS), Duration.ZERO, false, () -> {});
 
         assertThat(stop.reason()).isEqualTo(StopReason.FAILED);
         assertThat(stop.cause()).contains("The disk is full");

@@ -18,6 +18,7 @@ import io.roundpack.store.BlobId;
 import io.roundpack.store.Commit;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunReader;
+import io.roundpack.system.harness.Conditions;
 import io.roundpack.verifier.ledger.AuditedRun;
 import io.roundpack.verifier.ledger.AuditedRun.StoredBound;
 import io.roundpack.verifier.ledger.LedgerAudit;
@@ -141,6 +142,28 @@ class BoundCheckTest {
         assertThat(checkBound(createLargeCheck(SMALL_JOB_NODE_COUNT), runner, AMPLE_TIME, false))
                 .isEqualTo(Status.PASSED);
         cancellation.await();
+    }
+
+    @Test
+    void checkEndsWithItsBudgetWhileTheCallerIsBusy() throws Exception {
+        AtomicInteger runningJobCount = new AtomicInteger();
+        JobRunner runner = request -> {
+            runningJobCount.incrementAndGet();
+            try {
+                new CountDownLatch(1).await();
+                return List.of();
+            } finally {
+                runningJobCount.decrementAndGet();
+            }
+        };
+        ProofBudget budget = ProofBudget.forDeadline(Duration.ofSeconds(1), 1_000_000, Duration.ZERO);
+
+        try (BoundCheck check =
+                new BoundCheck(run.workload(), createLargeCheck(), BOUND, false, budget, Optional.of(runner))) {
+            assertThat(check.usesJob()).isTrue();
+            assertThat(check.awaitBound(() -> false).status()).isEqualTo(Status.OWED);
+            Conditions.waitUntil("the cancellation of the job", () -> runningJobCount.get() == 0);
+        }
     }
 
     @Test

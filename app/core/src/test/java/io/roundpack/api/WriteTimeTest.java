@@ -1,0 +1,93 @@
+package io.roundpack.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.roundpack.engine.StopReason;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Workload;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.RunResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteTimeTest {
+    /** Those of a commit that is in progress, of the epoch that fences it, and of an earlier result's removal. */
+    private static final int ABANDONMENT_SYNC_COUNT = 5;
+
+    private final Path parent;
+    private final Path directory;
+
+    WriteTimeTest(@TempDir Path parent) {
+        this.parent = parent;
+        directory = parent.resolve("run");
+    }
+
+    @Test
+    void theReserveCountsEveryFsyncOfTheOutput() throws Exception {
+        List<Workload> workloads = readClusters();
+        Path events = parent.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold().withStackTrace();
+            recording.start();
+            try (FleetRun fleet = FleetRun.create(
+                    workloads, directory, new SolveOptions().setWorkerCount(1).setMaxRounds(0))) {
+                var unused = fleet.solve(cluster -> round -> {});
+            }
+            recording.dump(events);
+        }
+        List<RecordedEvent> syncs = RecordingFile.readAllEvents(events).stream()
+                .filter(event -> String.valueOf(event.<String>getValue("path")).startsWith(directory.toString()))
+                .toList();
+
+        assertThat(countSyncs(syncs, "RunSetup")).isGreaterThanOrEqualTo(2 * WriteTime.SETUP_SYNC_COUNT);
+        assertThat(countSyncs(syncs, "ResultWriter"))
+                .isBetween(1L, 2L * (WriteTime.RESULT_SYNC_COUNT - ABANDONMENT_SYNC_COUNT));
+        assertThat(countSyncs(syncs, "FleetDirectory.writeTotals")).isBetween(1L, (long) WriteTime.TOTALS_SYNC_COUNT);
+    }
+
+    @Test
+    void aRunWhoseWritesNeedAllItsTimeDeliversRoundZeroAtOnce() throws Exception {
+        SolveOptions options = new SolveOptions().setWorkerCount(1).setDeadline(Duration.ofHours(1));
+        try (Run run = Run.create(readClusters().get(0), directory, options)) {
+            RunResult result = run.produceResult(round -> {}, Duration.ofHours(1));
+
+            assertThat(result.lastRound().round()).isZero();
+            assertThat(result.stop().reason()).isEqualTo(StopReason.DEADLINE_WITHOUT_SEARCH);
+        }
+    }
+
+    @Test
+    void theWritesOfAFleetScaleWithTheSetupOfAllItsRuns() {
+        WriteTime span = WriteTime.computeSpan(List.of(new WriteTime(300, 500), new WriteTime(100, 200)));
+
+        assertThat(span.estimateWrites(2 * WriteTime.SETUP_SYNC_COUNT)).isEqualTo(Duration.ofNanos(800));
+    }
+
+    /** Round 0 proves no bound of 4 hosts. */
+    private List<Workload> readClusters() throws IOException {
+        String rows = "a%1$s,6,h1%1$s,%1$s\nb%1$s,6,h1%1$s,%1$s\nc%1$s,7,h2%1$s,%1$s\nd%1$s,7,h3%1$s,%1$s\n";
+        return WorkloadReader.readFleet(
+                Files.writeString(
+                        parent.resolve("vms.csv"),
+                        "name,cpu,current_host,cluster\n" + rows.formatted("x") + rows.formatted("y")),
+                InputOptions.forHost(Map.of("cpu", "10")));
+    }
+
+    private static long countSyncs(List<RecordedEvent> syncs, String callerName) {
+        return syncs.stream()
+                .filter(event -> event.getStackTrace().getFrames().stream()
+                        .map(frame -> frame.getMethod().getType().getName() + "."
+                                + frame.getMethod().getName())
+                        .anyMatch(name -> name.startsWith("io.roundpack.api." + callerName)))
+                .count();
+    }
+}
