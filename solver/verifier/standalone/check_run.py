@@ -420,7 +420,8 @@ def has_unused_room(instance):
                      for host, state in list_host_states(instance).items() if state == "on"}
     for vm in unplanned_vms:
         if vm["kind"] == "agent" and vm["host"] in free_reserves:
-            free_reserves[vm["host"]] = [left - demand for left, demand in zip(free_reserves[vm["host"]], vm["demands"])]
+            pairs = zip(free_reserves[vm["host"]], vm["demands"])
+            free_reserves[vm["host"]] = [left - demand for left, demand in pairs]
     sizes = [pair for host in instance.get("hosts", []) for pair in zip(host.get("capacities", []), resources)]
     return (
         any(capacity > resource["host_capacity"] for capacity, resource in sizes)
