@@ -51,6 +51,7 @@ public final class Run implements Closeable {
 
     private final ExecutionMonitor monitor = new ExecutionMonitor();
     private final RunLauncher launcher;
+    private final PendingOutput pendingOutput;
     private Future<?> executionShutdown = Futures.immediateVoidFuture();
     private @Nullable ListenerQueue listenerQueue;
     private Deadline listenerDeadline;
@@ -61,6 +62,8 @@ public final class Run implements Closeable {
         this.setupDeadlines = setup.createDeadlines();
         this.listenerDeadline = setupDeadlines.cutoff();
         this.launcher = new RunLauncher(setup);
+        this.pendingOutput = PendingOutput.registerOutput(
+                setupDeadlines.result(), Duration.ofMillis(RunDeadlines.estimateOutputMillis(setup.workload())));
     }
 
     /**
@@ -134,7 +137,10 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
-        RunResult result = produceResult(listener, setup.writeTime().estimateWrites(WriteTime.RESULT_SYNC_COUNT));
+        Duration outputDelay = setup.writeTime()
+                .estimateWrites(WriteTime.RESULT_SYNC_COUNT)
+                .plus(pendingOutput.estimateDelay(Runtime.getRuntime().availableProcessors()));
+        RunResult result = produceResult(listener, outputDelay);
         awaitListener();
         return result;
     }
@@ -157,7 +163,7 @@ public final class Run implements Closeable {
     /**
      * As {@link #solve}, but {@code listener} may not have received all rounds yet.
      *
-     * @param outputDelay what the disk and the other runs of a fleet add to the time of the output
+     * @param outputDelay what the disk and the other runs of this process add to the time of the output
      */
     RunResult produceResult(ProgressListener listener, Duration outputDelay) throws IOException, InterruptedException {
         RunDeadlines deadlines = setupDeadlines.reserveTime(outputDelay);
@@ -216,6 +222,7 @@ public final class Run implements Closeable {
 
     @Override
     public void close() throws IOException {
+        pendingOutput.close();
         ClusterClient client = setup.client();
         if (client != null) {
             client.close();
