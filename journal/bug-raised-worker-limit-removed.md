@@ -1,8 +1,9 @@
-# Open: a raised `--max-worker-seconds` is removed before the run has reached it
+# `resume` removed a raised `--max-worker-seconds` that the run had never reached
 
-- **Found by** a model that tested the clients' requests.
-- **Symptom.** After a stop at the limit, a `resume` raises it but commits no round. The next plain `resume` removes the limit.
-- **Cause.** `SettingsChanges.createChange` takes the stored limit for the one that was reached whenever the result has that stop reason.
-- **Why it is open.** No fix was attempted for lack of time. The driver stops below the limit by a margin that includes the reserve of the migration phase,
-  so a comparison with the used time is not exact. The stop should record the limit at which it occurred.
-- **Test.** `RaisedLimitTest`, which is expected to fail.
+- **Found by** a model that tested the fixes of requests.
+- **Symptom.** A run stopped at 2 worker-seconds. A `resume` raised the limit to 6 but ran no round, and the next one ran without a limit.
+- **Cause.** `SettingsChanges.createChange` took the present limit for the one at which the stored result had stopped.
+- **Fix.** `run.pb` records the rounds that existed when the limit was set. The limit counts as reached only after a later round, once the cluster has it, or if the worker time has used it up.
+  The worker time alone does not decide it, because a search stops early by its reserve for the migration phase.
+- **Test.** `StopConditionTest.aResumeRemovesALimitOnWorkerSecondsOnlyIfTheRunHasStoppedAtIt`, `RaisedLimitTest`.
+- **Cost.** A new field in `run.pb`, which earlier releases ignore.

@@ -1,5 +1,7 @@
 package io.roundpack.api;
 
+import io.roundpack.engine.RoundReport;
+import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Stop;
@@ -23,13 +25,26 @@ final class SettingsChanges {
         if (reason == StopReason.MAX_ROUNDS && status.lastRound().orElseThrow().round() >= stored.getMaxRound()) {
             change.setReachedMaxRound(stored.getMaxRound());
         }
-        if (reason == StopReason.MAX_WORKER_SECONDS) {
+        if (reason == StopReason.MAX_WORKER_SECONDS
+                && hasReachedWorkerLimit(stored, status.lastRound().orElseThrow())) {
             change.setReachedMaxWorkerSeconds(stored.getMaxWorkerSeconds());
         }
         deadlineUnixMillis.ifPresent(change::setDeadlineUnixMillis);
         options.maxRounds.ifPresent(change::setMaxRound);
-        options.maxWorkerSeconds.ifPresent(change::setMaxWorkerSeconds);
+        options.maxWorkerSeconds.ifPresent(seconds -> change.setMaxWorkerSeconds(seconds)
+                .setWorkerLimitCommitCount(
+                        status.lastRound().map(round -> round.round() + 1).orElse(0)));
         return change.build();
+    }
+
+    /** A search stops early by its reserve for the migration phase, so the worker time alone does not show which limit it met. */
+    private static boolean hasReachedWorkerLimit(RunFile stored, RoundReport lastRound) {
+        boolean ranUnderLimit = lastRound.round() >= stored.getWorkerLimitCommitCount()
+                && stored.getUnsentChangesList().stream().noneMatch(SettingsChange::hasMaxWorkerSeconds);
+        return ranUnderLimit
+                || !RunLimits.NONE
+                        .withMaxWorkerSeconds(stored.getMaxWorkerSeconds())
+                        .hasWorkerTime(lastRound.totalWorkerTime().toNanos());
     }
 
     static RunMetadata applyChanges(RunMetadata limits, List<SettingsChange> changes) {
@@ -56,6 +71,9 @@ final class SettingsChanges {
         changes.stream()
                 .filter(SettingsChange::hasDeadlineUnixMillis)
                 .forEachOrdered(change -> runFile.setDeadlineUnixMillis(change.getDeadlineUnixMillis()));
+        changes.stream()
+                .filter(SettingsChange::hasMaxWorkerSeconds)
+                .forEachOrdered(change -> runFile.setWorkerLimitCommitCount(change.getWorkerLimitCommitCount()));
         return runFile.setMaxRound(changed.getMaxRound()).setMaxWorkerSeconds(changed.getMaxWorkerSeconds());
     }
 

@@ -17,9 +17,6 @@ final class RoundClock {
     /** A round is planned for this share of the remaining worker time, which leaves room for duplicate attempts. */
     private static final double WORKER_TIME_SHARE = 0.6;
 
-    /** The last part of the worker time would buy only rounds too short to be useful. */
-    private static final double UNUSED_WORKER_TIME_SHARE = 0.05;
-
     /** The search yields at most this share of each limit to the refinement. */
     private static final double MAX_REFINEMENT_SHARE = 0.3;
 
@@ -37,6 +34,7 @@ final class RoundClock {
     private final Ticker ticker;
     private final long startNanos;
     private final long timeLimitNanos;
+    private final RunLimits limits;
     private final long maxWorkerNanos;
     private final long configuredLaunchNanos;
     private long measurementStartNanos;
@@ -56,6 +54,7 @@ final class RoundClock {
         this.startNanos = startNanos;
         this.measurementStartNanos = startNanos;
         this.timeLimitNanos = TimeUnit.NANOSECONDS.convert(limits.timeLimit());
+        this.limits = limits;
         this.maxWorkerNanos = limits.maxWorkerTime().toNanos();
         this.configuredLaunchNanos = launchCost.toNanos();
         this.launchNanos = configuredLaunchNanos;
@@ -112,7 +111,7 @@ final class RoundClock {
 
     /** Returns whether a run that has used {@code workerNanos} may have another round. */
     boolean hasWorkerTime(long workerNanos) {
-        return workerNanos + refinementWorkerNanos < (1 - UNUSED_WORKER_TIME_SHARE) * maxWorkerNanos;
+        return limits.hasWorkerTime(workerNanos + refinementWorkerNanos);
     }
 
     /** Returns the greatest budget with which {@code slotCount} slots are expected to fit the remaining worker time. */

@@ -6,13 +6,11 @@ import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.OutputDirectory;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class RaisedLimitTest extends ApiTestBase {
     @Test
-    @ExpectedFailure("the raised limit")
     void aResumeKeepsARaisedLimitOnWorkerTimeThatTheRunHasNotReached() throws IOException, InterruptedException {
         assertThat(solveRun(new SolveOptions().setMaxWorkerSeconds(1)).stop().reason())
                 .isEqualTo(StopReason.MAX_WORKER_SECONDS);

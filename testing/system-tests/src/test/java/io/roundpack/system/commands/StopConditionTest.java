@@ -3,6 +3,9 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.roundpack.api.Run;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.output.OutputDirectory;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +45,24 @@ class StopConditionTest extends CommandTestBase {
         JsonNode result = output.readResult();
         assertThat(result.get("max_hosts_answer").textValue()).isEqualTo(expectedAnswer);
         assertThat(result.get("stop_reason").textValue()).isEqualTo(expectedReason);
+    }
+
+    @Test
+    void aResumeRemovesALimitOnWorkerSecondsOnlyIfTheRunHasStoppedAtIt() throws IOException {
+        startSolve(output, "--max-worker-seconds=1").expectExit(0);
+        assertThat(output.readResult().get("stop_reason").textValue()).isEqualTo("max_worker_seconds");
+
+        assertThat(openRun(new SolveOptions().setMaxWorkerSeconds(1000))).isEqualTo(1000);
+        assertThat(openRun(new SolveOptions())).isEqualTo(1000);
+
+        assertThat(openRun(new SolveOptions().setMaxWorkerSeconds(1))).isOne();
+        assertThat(openRun(new SolveOptions())).isZero();
+    }
+
+    /** Ends like a resume that is killed before its first round, and returns the stored limit on worker-seconds. */
+    private int openRun(SolveOptions options) throws IOException {
+        Run.open(output.directory(), options).close();
+        return OutputDirectory.readRunFile(output.directory()).getMaxWorkerSeconds();
     }
 
     @Test
