@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
+import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
@@ -65,6 +66,17 @@ class StoredRelease030Test extends CommandTestBase {
         assertThat(output.readResult().get("hosts").intValue()).isEqualTo(optimum);
         assertThat(output.readResult().get("gap").intValue()).isZero();
         harness.runCommand("verify", output, "--full");
+    }
+
+    @Test
+    void anInputThatIsNowReadDifferentlyIsCheckedByItsHashWithAWarning() throws IOException {
+        copyDirectory(DIRECTORY.resolve("stopped-storage"));
+
+        RoundpackProcess verify =
+                harness.runCommand("verify", output, "--input", DIRECTORY.resolve("stopped-storage.csv"));
+
+        assertThat(verify.readStdout()).contains("Checked only the hash", "release 0.3.0");
+        assertThat(verify.readStderr()).contains("Solve the file again");
     }
 
     @Test
