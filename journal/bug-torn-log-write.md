@@ -37,5 +37,5 @@ Ratis also fsyncs no directory. The master now does so before it acknowledges an
 
 ## Cost
 
-A single master makes two more fsyncs per log entry, four in all for a commit instead of two. Concurrent commits share them. At the first start after an
+A single master makes one more fsync per log entry, three in all for a commit instead of two. Concurrent commits share them. At the first start after an
 upgrade `applied` is still that of the earlier release, so damage to the very last entry may then be taken for a torn write.

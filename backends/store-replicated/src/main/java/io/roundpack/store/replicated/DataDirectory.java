@@ -1,6 +1,7 @@
 package io.roundpack.store.replicated;
 
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.FileLocks;
@@ -24,6 +25,9 @@ final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 2;
     private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
     private static final String CLUSTER_ID_FILE = "cluster-id";
+
+    /** Exceeds the 22 bytes of the longest term and index, since an empty padding field is not encoded. */
+    private static final int PADDED_ENTRY_BYTES = 32;
 
     private final Path root;
     private final long reservedBytes;
@@ -91,13 +95,25 @@ final class DataDirectory implements Closeable {
         Files.delete(Files.createTempFile(root, ".write-test", AtomicFiles.TEMPORARY_SUFFIX));
     }
 
-    /** Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. */
+    /**
+     * Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. Only the first call
+     * needs free space: later ones overwrite a part of one sector, which a disk writes atomically.
+     */
     void writeAppliedEntry(TermIndex entry) throws IOException {
         AppliedEntry message = AppliedEntry.newBuilder()
                 .setTerm(entry.getTerm())
                 .setIndex(entry.getIndex())
                 .build();
-        AtomicFiles.writeFile(root.resolve("applied"), ChecksummedFiles.encodeMessage(message));
+        ByteString padding = ByteString.copyFrom(new byte[PADDED_ENTRY_BYTES - message.getSerializedSize()]);
+        ByteString content = ChecksummedFiles.encodeMessage(
+                message.toBuilder().setPadding(padding).build());
+        Path file = root.resolve("applied");
+        if (file.toFile().length() == content.size()) {
+            Files.write(file, content.toByteArray(), StandardOpenOption.WRITE);
+            AtomicFiles.syncPath(file);
+        } else {
+            AtomicFiles.writeFile(file, content);
+        }
     }
 
     Optional<TermIndex> readAppliedEntry() throws IOException {
