@@ -23,10 +23,11 @@ final class LogHistories {
 
     private LogHistories() {}
 
-    /** Returns the entries and runs that both logs hold, with the higher of the two masters' terms. */
+    /** Returns the entries and runs that both logs hold, with the higher of their terms and last indexes. */
     static LogHistory intersectHistories(LogHistory first, LogHistory second) {
         return LogHistory.newBuilder()
                 .setTerm(Math.max(first.getTerm(), second.getTerm()))
+                .setLastEntryIndex(Math.max(first.getLastEntryIndex(), second.getLastEntryIndex()))
                 .putAllEntryByIndex(Maps.difference(first.getEntryByIndexMap(), second.getEntryByIndexMap())
                         .entriesInCommon())
                 .addAllRunIds(Sets.intersection(getRunIds(first), getRunIds(second)))
@@ -34,7 +35,8 @@ final class LogHistories {
     }
 
     static Conflict findConflict(LogHistory log, LogHistory other) {
-        boolean lacksEntry = !getRunIds(log).containsAll(other.getRunIdsList());
+        boolean lacksRun = !getRunIds(log).containsAll(other.getRunIdsList());
+        boolean lacksEntry = lacksRun;
         for (Map.Entry<Long, EntryId> entry : other.getEntryByIndexMap().entrySet()) {
             EntryId expected = entry.getValue();
             EntryId actual = log.getEntryByIndexMap().get(entry.getKey());
@@ -51,7 +53,17 @@ final class LogHistories {
                 lacksEntry = true;
             }
         }
-        return lacksEntry && log.getLastEntryTerm() > other.getTerm() ? Conflict.LIKELY : Conflict.NONE;
+        boolean isNewerWithoutEntry = lacksEntry && log.getLastEntryTerm() > other.getTerm();
+        return isNewerWithoutEntry || (lacksRun && coversRunsUpTo(log, other.getLastEntryIndex()))
+                ? Conflict.LIKELY
+                : Conflict.NONE;
+    }
+
+    /** Returns whether a snapshot of {@code log} names every run that was committed up to entry {@code index}. */
+    private static boolean coversRunsUpTo(LogHistory log, long index) {
+        return index <= log.getLastEntryIndex()
+                && !log.containsEntryByIndex(index)
+                && getRunIds(log).size() < CatalogState.MAX_TOMBSTONE_COUNT;
     }
 
     private static Set<String> getRunIds(LogHistory history) {
