@@ -35,7 +35,7 @@ final class OriginVerifier {
         OTHER_HISTORY,
         /** The peer's log is empty. */
         EMPTY_PEER,
-        /** The peer has packs, and this master has none to compare. */
+        /** The peer may have packs, and this master has none to compare. */
         NO_OWN_PACKS,
         NONE
     }
@@ -189,9 +189,7 @@ final class OriginVerifier {
             return reply.getClusterId().isEmpty() ? Evidence.NO_COMMON_RUN : Evidence.OTHER_CLUSTER;
         }
         // Two masters without packs have no run to lose. An earlier release does not say whether it has any.
-        return (earlierRelease ? clusterId.isEmpty() : !reply.getHoldsPacks())
-                ? Evidence.SAME_CLUSTER
-                : Evidence.NO_OWN_PACKS;
+        return earlierRelease || reply.getHoldsPacks() ? Evidence.NO_OWN_PACKS : Evidence.SAME_CLUSTER;
     }
 
     private static Evidence compareHistories(Peer peer, ProbeReply reply, RaftNode node) throws IOException {

@@ -198,6 +198,22 @@ class ClusterIdentityTest extends ReplicaFixture {
     }
 
     @Test
+    void logWithoutPacksIsReplacedBesideMastersOfAnEarlierRelease() throws IOException {
+        cluster = new ReplicaCluster(root, 3, SNAPSHOT_INTERVAL);
+        cluster.omitClusterIdFromProbes();
+        installReleasedDirectory("0.3.0", 0);
+        installReleasedDirectory("0.3.0", 1);
+        installReleasedDirectory("0.2.0", 2);
+        deleteDirectory(cluster.getDirectory(2).resolve("runs"));
+
+        cluster.startAll(StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        assertThat(listFiles(2, DAMAGED_LOGS)).hasSize(1);
+        assertThat(listReadableRuns()).hasSize(2);
+    }
+
+    @Test
     void damagedIdIsRestored() throws IOException {
         startCluster(3);
         waitForOneId();

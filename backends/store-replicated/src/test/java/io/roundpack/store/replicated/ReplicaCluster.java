@@ -83,6 +83,7 @@ final class ReplicaCluster implements AutoCloseable {
     private final AtomicLong fetchBytes = new AtomicLong();
     private final AtomicLong maxFetchBytes = new AtomicLong();
     private volatile boolean probesOmitClusterClock;
+    private volatile boolean probesOmitClusterId;
     private final AtomicInteger bootCount = new AtomicInteger();
     private final AtomicLong uptimeOffsetMillis = new AtomicLong();
 
@@ -240,6 +241,11 @@ final class ReplicaCluster implements AutoCloseable {
         probesOmitClusterClock = true;
     }
 
+    /** Each master takes the others for masters of release 0.3.0 or earlier. */
+    void omitClusterIdFromProbes() {
+        probesOmitClusterId = true;
+    }
+
     /** Returns the most bytes that unfinished replies to fetches have held at one time. */
     long getMaxFetchBytes() {
         return maxFetchBytes.get();
@@ -368,12 +374,7 @@ final class ReplicaCluster implements AutoCloseable {
                             packBytes = pack.getContent().size();
                             maxFetchBytes.accumulateAndGet(fetchBytes.addAndGet(packBytes), Math::max);
                         }
-                        super.sendMessage(
-                                probesOmitClusterClock && message instanceof ProbeReply reply
-                                        ? (R) reply.toBuilder()
-                                                .clearClusterClockMillis()
-                                                .build()
-                                        : message);
+                        super.sendMessage(message instanceof ProbeReply reply ? (R) filterProbeReply(reply) : message);
                     }
 
                     @Override
@@ -390,6 +391,17 @@ final class ReplicaCluster implements AutoCloseable {
                 return ((ServerCallHandler<Q, R>) handler).startCall(delayedCall, headers);
             }
         };
+    }
+
+    private ProbeReply filterProbeReply(ProbeReply reply) {
+        ProbeReply.Builder filtered = reply.toBuilder();
+        if (probesOmitClusterClock) {
+            filtered.clearClusterClockMillis();
+        }
+        if (probesOmitClusterId) {
+            filtered.clearClusterId().clearHoldsPacks();
+        }
+        return filtered.build();
     }
 
     private ServerCallHandler<RaftMessage, RaftMessage> filterAppends(
