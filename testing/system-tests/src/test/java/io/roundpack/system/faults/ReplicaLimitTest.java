@@ -5,9 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.grpc.BindableService;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
+import io.roundpack.store.Blob;
 import io.roundpack.store.replicated.LeadershipListener;
 import io.roundpack.store.replicated.Replica;
 import io.roundpack.store.replicated.ReplicaOptions;
@@ -15,8 +23,10 @@ import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.RunCatalog;
 import io.roundpack.store.replicated.RunInfo;
+import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +55,29 @@ class ReplicaLimitTest {
             Stream.generate(TestCluster::reserveAddress).limit(3).toList();
     private final Map<Integer, Replica> replicas = new HashMap<>();
     private final Map<Integer, Server> servers = new HashMap<>();
+    private boolean probesOmitClusterId;
+
+    /** Makes a master answer probes like one of release 0.3.0. */
+    private static final class ClusterIdRemover implements ServerInterceptor {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            return next.startCall(
+                    new SimpleForwardingServerCall<>(call) {
+                        @Override
+                        @SuppressWarnings("unchecked") // The message keeps its type.
+                        public void sendMessage(R message) {
+                            super.sendMessage(
+                                    message instanceof ProbeReply reply
+                                            ? (R) reply.toBuilder()
+                                                    .clearClusterId()
+                                                    .build()
+                                            : message);
+                        }
+                    },
+                    headers);
+        }
+    }
 
     @AfterEach
     void stopAll() throws IOException, InterruptedException {
@@ -92,6 +125,36 @@ class ReplicaLimitTest {
                 .as("the acknowledged runs")
                 .extracting(RunInfo::runId)
                 .contains("acknowledged");
+    }
+
+    /** An earlier release cannot name its deleted runs, so the directory looks like that of another cluster. */
+    @Test
+    @ExpectedFailure("the return of the upgraded master")
+    void upgradedMasterRejoinsAnEarlierReleaseAfterItsRunsWereDeleted() throws IOException, InterruptedException {
+        probesOmitClusterId = true;
+        for (int index = 0; index < 3; index++) {
+            startMaster(index, "original");
+        }
+        List<Blob> attachments = List.of(Blob.of(ByteString.copyFromUtf8("input")));
+        var unused = callLeader(
+                () -> getLeaderCatalog().createRun("deleted", ByteString.EMPTY, attachments, Duration.ofHours(1)));
+        waitUntil("the pack on master 2", () -> holdsSegments(2));
+        stopMasters(2);
+        var unusedDeletion = callLeader(() -> getLeaderCatalog().deleteRun("deleted"));
+        waitUntil("the removal of the pack", () -> !holdsSegments(0) && !holdsSegments(1));
+
+        startMaster(2, "original");
+
+        Awaitility.await("the return of the upgraded master")
+                .dontCatchUncaughtExceptions()
+                .atMost(ELECTION_WINDOW)
+                .until(() -> replicas.get(2).getStatus().role() == Role.FOLLOWER);
+    }
+
+    private boolean holdsSegments(int index) {
+        File[] files =
+                root.resolve("original/master-" + index + "/packs").toFile().listFiles();
+        return files != null && Stream.of(files).anyMatch(file -> file.length() > 0);
     }
 
     private void excludeMaster2() throws IOException, InterruptedException {
@@ -144,7 +207,10 @@ class ReplicaLimitTest {
         Path directory = root.resolve(clusterName).resolve("master-" + index);
         Replica replica = Replica.open(new ReplicaOptions(directory, addresses, index, StartMode.CREATE), credentials);
         replicas.put(index, replica);
-        servers.put(index, Rpc.startServer(addresses.get(index), credentials, List.of(replica.getService())));
+        BindableService service = probesOmitClusterId
+                ? () -> ServerInterceptors.intercept(replica.getService(), new ClusterIdRemover())
+                : replica.getService();
+        servers.put(index, Rpc.startServer(addresses.get(index), credentials, List.of(service)));
         replica.start(new LeadershipListener() {
             @Override
             public void onLeadershipGained(long term) {}
