@@ -275,11 +275,15 @@ public final class Replica implements Closeable {
         try {
             maintenance.synchronizePacks(node);
         } catch (IOException e) {
-            // After a full restart Raft may elect a master that cannot catch up, which would block the others.
-            if (node.isElected() && !node.getGuard().isCaughtUp()) {
-                node.recordFailure(e);
+            if (!node.isElected() || node.getGuard().isCaughtUp()) {
+                throw e;
             }
-            throw e;
+            if (!areAllMembersFull(node)) {
+                // After a full restart Raft may elect a master that cannot catch up, which would block the others.
+                node.recordFailure(e);
+                throw e;
+            }
+            LOGGER.warn("Leading without all packs, since only a deletion can free space: {}", e.toString());
         }
         if (peers.isEmpty() && !node.getGuard().isCaughtUp()) {
             // No call may read the age of a run before the log says how much of the outage is confirmed.
@@ -299,6 +303,16 @@ public final class Replica implements Closeable {
                     fetcher.getFetchedPackCount());
         }
         return SYNCHRONIZATION_INTERVAL;
+    }
+
+    private boolean areAllMembersFull(RaftNode node) {
+        LogState log = node.describeLog();
+        return directory.findSpaceProblem().isPresent()
+                && peers.stream()
+                        .filter(peer -> !Membership.excludesMaster(log, peer.getMasterIndex()))
+                        .allMatch(peer -> peer.findRecentReply()
+                                .filter(reply -> !reply.getDiskProblem().isEmpty())
+                                .isPresent());
     }
 
     private Duration scrubPacks() {

@@ -219,6 +219,28 @@ class DiskFaultTest extends ReplicaFixture {
     }
 
     @Test
+    void fullMembersThatLackPacksAllowReadsAndDeletionAfterARestart() throws IOException {
+        startCluster(3);
+        waitForPacks(2);
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        cluster.stopAll();
+        Damage.DELETION.applyTo(listFiles(0, SEGMENTS));
+        Damage.DELETION.applyTo(listFiles(1, SEGMENTS));
+
+        cluster.startMaster(2, StartMode.JOIN);
+        cluster.startWithFullDisk(0);
+        cluster.startWithFullDisk(1);
+
+        // Once master 2 is readmitted and has caught up, the leader may change.
+        await().ignoreExceptions().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertNoCommitIsLost);
+        await().ignoreExceptions().atMost(Duration.ofMinutes(1)).until(() -> {
+            RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+            return catalog.deleteRun(RUN_ID) || catalog.findRun(RUN_ID).isEmpty();
+        });
+    }
+
+    @Test
     void logAndUnnamedBlobsAndDeletedRunsAreCollected() throws IOException {
         int leader = startCluster(3);
         RunStore store = openLeaderStore();

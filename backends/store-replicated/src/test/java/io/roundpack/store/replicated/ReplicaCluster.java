@@ -132,6 +132,10 @@ final class ReplicaCluster implements AutoCloseable {
     /** Restarts a master so that its disk has room for the log but not for packs. */
     void restartWithFullDisk(int index) throws IOException {
         stopMaster(index);
+        startWithFullDisk(index);
+    }
+
+    void startWithFullDisk(int index) throws IOException {
         startMaster(index, StartMode.JOIN, Long.MAX_VALUE);
     }
 
