@@ -93,10 +93,14 @@ class ReplicaLimitTest {
 
         startMaster(2, "original");
 
+        // If master 1 was the leader, it reports that role for a moment longer, but it cannot commit.
         Awaitility.await("a leader of the two live masters")
                 .dontCatchUncaughtExceptions()
+                .ignoreExceptions()
                 .atMost(ELECTION_WINDOW)
-                .until(() -> findLeader().isPresent());
+                .until(
+                        () -> getLeaderCatalog().createRun("run", ByteString.EMPTY, List.of(), Duration.ofHours(1)),
+                        run -> true);
     }
 
     /** Master 0 alone holds the run, and its entries look like an uncommitted tail. */
@@ -135,13 +139,19 @@ class ReplicaLimitTest {
         for (int index = 0; index < 3; index++) {
             startMaster(index, "original");
         }
+        waitUntil(
+                "a healthy cluster",
+                () -> replicas.values().stream()
+                        .allMatch(replica -> replica.getStatus().problem().isEmpty()));
         List<Blob> attachments = List.of(Blob.of(ByteString.copyFromUtf8("input")));
         var unused = callLeader(
                 () -> getLeaderCatalog().createRun("deleted", ByteString.EMPTY, attachments, Duration.ofHours(1)));
-        waitUntil("the pack on master 2", () -> holdsSegments(2));
+        waitUntil(
+                "the whole pack on each master",
+                () -> countPackBytes(0) == countPackBytes(2) && countPackBytes(1) == countPackBytes(2));
         stopMasters(2);
         var unusedDeletion = callLeader(() -> getLeaderCatalog().deleteRun("deleted"));
-        waitUntil("the removal of the pack", () -> !holdsSegments(0) && !holdsSegments(1));
+        waitUntil("the removal of the pack", () -> countPackBytes(0) + countPackBytes(1) == 0);
 
         startMaster(2, "original");
 
@@ -151,10 +161,10 @@ class ReplicaLimitTest {
                 .until(() -> replicas.get(2).getStatus().role() == Role.FOLLOWER);
     }
 
-    private boolean holdsSegments(int index) {
+    private long countPackBytes(int index) {
         File[] files =
                 root.resolve("original/master-" + index + "/packs").toFile().listFiles();
-        return files != null && Stream.of(files).anyMatch(file -> file.length() > 0);
+        return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
     }
 
     private void excludeMaster2() throws IOException, InterruptedException {
