@@ -1,17 +1,19 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
-import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -38,18 +40,29 @@ final class HostVmCounts {
     /** Complete exports of RVTools can count one VM more on a host than they list. */
     private static final int MAX_UNLISTED_COUNT = 1;
 
+    /**
+     * The number of VMs that a host reports.
+     *
+     * @param text the cell if the number is positive, and else empty
+     * @param excludesStopped whether it is known to count only the running VMs
+     */
+    record Count(String text, boolean excludesStopped) {
+        static final Count NONE = new Count("", false);
+    }
+
     private HostVmCounts() {}
 
-    /** Returns the text of each host's count if that is positive, and else an empty text. */
-    static List<String> readCounts(Table table, List<Host.State> states, ReadOptions options, InputErrors errors) {
-        List<String> counts = new ArrayList<>(Collections.nCopies(states.size(), ""));
+    /** Returns the count of each host. */
+    static List<Count> readCounts(Table table, List<Host.State> states, ReadOptions options, InputErrors errors) {
+        List<Count> counts = new ArrayList<>(Collections.nCopies(states.size(), Count.NONE));
         for (String header : listHeaders(table, options)) {
             List<Cell> cells = table.readColumn(header, table.getHeaderText(header));
+            boolean excludesStopped = excludesStoppedVms(table, header);
             for (int index = 0; index < cells.size(); index++) {
                 Cell cell = cells.get(index);
                 if (COUNT.matcher(cell.text()).matches()) {
                     if (cell.text().matches(".*[1-9].*")) {
-                        counts.set(index, cell.text());
+                        counts.set(index, new Count(cell.text(), excludesStopped));
                     }
                 } else if (states.get(index) != Host.State.UNAVAILABLE
                         && states.get(index) != Host.State.OFF
@@ -63,41 +76,63 @@ final class HostVmCounts {
         return counts;
     }
 
+    /** The running_vms of an OpenStack hypervisor include its stopped instances. */
+    private static boolean excludesStoppedVms(Table table, String header) {
+        return header.equals("# VMs")
+                ? table.hasColumn("# VMs total")
+                : RUNNING.matcher(normalizeName(header)).find() && !table.hasColumn("Hypervisor Hostname");
+    }
+
     /**
      * Refuses the hosts that report several VMs more than the rows that name them, because their load is unknown. A host that no row
      * names is closed instead.
      *
-     * @param counts the result of {@link #readCounts}
+     * @param table all rows of the VM table
+     * @param hostNames the current host of each of those rows
      */
     static void checkCounts(
-            List<Cell> names,
-            List<Host.State> states,
-            List<String> counts,
-            VmColumns vmColumns,
-            InputOptions options,
+            List<HostsFile.Entry> inventory,
+            Table table,
+            List<Optional<String>> hostNames,
+            RowRoles roles,
+            ColumnHeaders headers,
+            ReadOptions options,
             InputErrors errors) {
-        if (counts.stream().allMatch(String::isEmpty)) {
+        if (inventory.stream().noneMatch(HostsFile.Entry::runsVms)) {
             return;
         }
-        ColumnHeaders headers = new ColumnHeaders(options);
-        Multiset<String> rowCounts = HashMultiset.create();
-        Streams.forEachPair(
-                vmColumns.readTexts(headers.getHeader(ColumnHeaders.CURRENT_HOST)).stream(),
-                vmColumns.readTexts(headers.getHeader(ColumnHeaders.COUNT)).stream(),
-                (host, copies) -> rowCounts.add(normalizeName(host), Math.max(1, parseCount(copies))));
-        for (int index = 0; index < names.size(); index++) {
-            int rowCount = rowCounts.count(normalizeName(names.get(index).text()));
-            if (states.get(index) != Host.State.UNAVAILABLE
-                    && rowCount > 0
-                    && rowCount + MAX_UNLISTED_COUNT < parseCount(counts.get(index))) {
-                errors.addError(names.get(index)
-                        .createError(
-                                "reports more VMs than the VM table has for it",
-                                " (" + counts.get(index) + ", but the table has " + rowCount
-                                        + "), so its load is unknown. Export all"
-                                        + " VMs, and select among them with --exclude. Only if the others are per-host agents or no"
-                                        + " longer run, pass " + IgnoredHostColumns.OPTION
-                                        + " with the header of the count."));
+        List<String> hostKeys = hostNames.stream()
+                .map(name -> name.orElse("").toLowerCase(Locale.ROOT))
+                .toList();
+        Set<Integer> repeatedRows =
+                RepeatedRows.findRows(table.selectRows(row -> true), headers, hostKeys, roles, options);
+        String countHeader = headers.getHeader(ColumnHeaders.COUNT);
+        int countColumn = table.hasColumn(countHeader) && !RuleColumns.isIgnored(countHeader, options)
+                ? table.getColumnIndex(countHeader)
+                : -1;
+        Multiset<String> allVms = HashMultiset.create();
+        Multiset<String> runningVms = HashMultiset.create();
+        Streams.forEachPair(table.getRows().stream(), hostKeys.stream(), (row, key) -> {
+            if (!repeatedRows.contains(row.number())) {
+                int copyCount = countColumn < 0 ? 1 : Math.max(1, parseCount(row.getField(countColumn)));
+                allVms.add(key, copyCount);
+                runningVms.add(key, roles.isRunning(row.number()) ? copyCount : 0);
+            }
+        });
+        for (HostsFile.Entry entry : inventory) {
+            String key = entry.host().name().toLowerCase(Locale.ROOT);
+            Count count = entry.vmCount();
+            int listedCount = (count.excludesStopped() ? runningVms : allVms).count(key);
+            if (entry.host().state() != Host.State.UNAVAILABLE
+                    && allVms.contains(key)
+                    && listedCount + MAX_UNLISTED_COUNT < parseCount(count.text())) {
+                errors.addColumnError(entry.origin() + ": host "
+                        + quoteText(entry.host().name())
+                        + " reports more VMs than the VM table has for it (" + count.text() + ", but the table has "
+                        + listedCount + (count.excludesStopped() ? " running" : "")
+                        + "), so its load is unknown. Export all"
+                        + " VMs, and select among them with --exclude. Only if the others are per-host agents or no"
+                        + " longer run, pass " + IgnoredHostColumns.OPTION + " with the header of the count.");
             }
         }
     }
@@ -127,6 +162,8 @@ final class HostVmCounts {
     private static boolean holdsCounts(List<Cell> cells) {
         String key = normalizeName(cells.get(0).column());
         return OTHER_HEADER.matcher(key).matches()
-                || (MENTIONING_HEADER.matcher(key).matches() && UnusedCapacities.holdsQuantities(cells));
+                || (MENTIONING_HEADER.matcher(key).matches()
+                        && (UnusedCapacities.holdsQuantities(cells)
+                                || cells.stream().allMatch(cell -> LabelChecker.isTypeName(cell.text()))));
     }
 }

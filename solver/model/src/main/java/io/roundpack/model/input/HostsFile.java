@@ -75,8 +75,13 @@ record HostsFile(
      *
      * @param origin the row that lists it, for messages
      * @param runsVms whether that row counts running VMs
+     * @param vmCount the count of that row, until it is compared with the VM table
      */
-    record Entry(String origin, Host host, Clusters.Location location, boolean runsVms) {}
+    record Entry(String origin, Host host, Clusters.Location location, boolean runsVms, HostVmCounts.Count vmCount) {
+        Entry(String origin, Host host, Clusters.Location location, boolean runsVms) {
+            this(origin, host, location, runsVms, HostVmCounts.Count.NONE);
+        }
+    }
 
     /** Returns no entries if {@code options} name no hosts file. */
     static HostsFile readFile(InputOptions options, InputFile vmFile) {
@@ -155,8 +160,7 @@ record HostsFile(
         List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, strictReading, errors);
         HostCapacities capacities =
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
-        List<String> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
-        HostVmCounts.checkCounts(nameCells, states, vmCounts, vmColumns, vmOptions, errors);
+        List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
         capacities.checkUnusedColumns();
         HostHints.checkColumns(table, states, reading, errors);
         RuleColumns.checkHostColumns(
@@ -174,13 +178,14 @@ record HostsFile(
                     "row " + nameCells.get(index).row() + " of --hosts",
                     new Host(names.get(index).orElseThrow(), states.get(index), capacities.getCapacities(index)),
                     locations.get(index),
-                    !vmCounts.get(index).isEmpty()));
+                    !vmCounts.get(index).text().isEmpty(),
+                    vmCounts.get(index)));
             records.add(new HostRecord(
                     names.get(index).orElseThrow(),
                     states.get(index),
                     List.of(),
                     capacities.getCells(index),
-                    vmCounts.get(index)));
+                    vmCounts.get(index).text()));
         }
         return new HostsFile(
                 entries,

@@ -60,8 +60,11 @@ final class LabelChecker {
 
     /** Returns whether {@code text} replaces a value that the export failed to compute or to convert. */
     static boolean isFailure(String text) {
-        return SPREADSHEET_ERROR.matcher(text).matches()
-                || TYPE_NAME.matcher(text).matches();
+        return SPREADSHEET_ERROR.matcher(text).matches() || isTypeName(text);
+    }
+
+    static boolean isTypeName(String text) {
+        return TYPE_NAME.matcher(text).matches();
     }
 
     /** Returns whether {@code text} stands for a value that may exist, unlike a placeholder such as none. */

@@ -3,7 +3,10 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import io.roundpack.model.ReadOptions;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -156,8 +159,29 @@ final class RuleColumns {
                                 && HOST_GROUP_HEADER
                                         .matcher(normalizeText(header))
                                         .matches())))) {
-            checkValues(Optional.of(Kind.CLUSTER), cells, clusters, options).ifPresent(errors::addColumnError);
+            checkValues(Optional.of(Kind.CLUSTER), clearRacks(cells, clusters, options), clusters, options)
+                    .ifPresent(errors::addColumnError);
         }
+    }
+
+    /** A stretched vSAN cluster has two fault domains, its sites. Empties the cells of a cluster with more, which are racks. */
+    private static List<Cell> clearRacks(List<Cell> cells, List<Optional<String>> clusters, ReadOptions options) {
+        if (!normalizeText(cells.get(0).column()).startsWith("vsanfaultdomain")) {
+            return cells;
+        }
+        SetMultimap<Optional<String>, String> domainsByCluster = HashMultimap.create();
+        Streams.forEachPair(cells.stream(), clusters.stream(), (cell, cluster) -> {
+            if (cluster.isPresent()
+                    && !LabelChecker.isEmpty(cell.text(), options)
+                    && !LabelChecker.isPlaceholder(cell.text())) {
+                domainsByCluster.put(cluster, LabelChecker.computeKey(cell.text()));
+            }
+        });
+        return Streams.zip(
+                        cells.stream(),
+                        clusters.stream(),
+                        (cell, cluster) -> domainsByCluster.get(cluster).size() > 2 ? cell.withText("") : cell)
+                .toList();
     }
 
     /** Returns whether a column with this header may divide a fleet, as a cluster or a zone does. */

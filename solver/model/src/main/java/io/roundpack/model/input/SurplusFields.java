@@ -2,7 +2,10 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -10,6 +13,8 @@ import java.util.stream.IntStream;
  * unquoted delimiter in a row whose last value is empty.
  */
 final class SurplusFields {
+    private static final Pattern QUANTITY = Pattern.compile("\\d+(\\.\\d+)? ?\\p{L}*");
+
     private SurplusFields() {}
 
     /** Refuses the rows that may be shifted. No row has an empty value under {@code requiredHeaders}. */
@@ -31,6 +36,8 @@ final class SurplusFields {
         long matchingCount =
                 rows.stream().filter(row -> row.fields().size() == headerWidth).count();
         int usualWidth = 2 * matchingCount > rows.size() ? headerWidth : minWidth;
+        Predicate<Row> differsByShift =
+                usualWidth > Math.max(minWidth, namedCount) ? createShiftPredicate(table) : row -> false;
         boolean areAllShifted = minWidth > headerWidth
                 && namedCount > Math.max(1, requiredCount)
                 && table.listUnusedHeaders().contains(header.getField(namedCount - 1))
@@ -39,7 +46,8 @@ final class SurplusFields {
             int filledCount = countFields(row);
             // A shift moves a value past the last required column. UnnamedColumns checks one that has no header there.
             if (areAllShifted
-                    || (row.fields().size() > usualWidth
+                    || ((row.fields().size() > usualWidth
+                                    || (row.fields().size() == usualWidth && differsByShift.test(row)))
                             && filledCount > requiredCount
                             && (filledCount <= namedCount || row.fields().size() > headerWidth))) {
                 errors.addError(new RowException(
@@ -51,6 +59,34 @@ final class SurplusFields {
                                 + " and all rows the same number of delimiters."));
             }
         }
+    }
+
+    /**
+     * Returns a test of a row that ends in a delimiter, as the header does, against the rows that do not. It passes if the row
+     * has a number in a column where those have none, or may continue a value in a column that is the last or empty in those.
+     */
+    private static Predicate<Row> createShiftPredicate(Table table) {
+        Row header = table.getOriginalHeader();
+        int namedCount = countFields(header);
+        BitSet filledColumns = new BitSet();
+        BitSet numericColumns = new BitSet();
+        for (Row row : table.getOriginalRows()) {
+            for (int index = 0; row.fields().size() < header.fields().size() && index < namedCount; index++) {
+                filledColumns.set(
+                        index, filledColumns.get(index) || !row.getField(index).isEmpty());
+                numericColumns.set(index, numericColumns.get(index) || isQuantity(row.getField(index)));
+            }
+        }
+        return row -> IntStream.range(1, namedCount)
+                .filter(index -> continuesValue(header, row, index, table.getDelimiter()))
+                .anyMatch(index -> index == namedCount - 1
+                        || !filledColumns.get(index)
+                        || IntStream.range(index, namedCount)
+                                .anyMatch(later -> !numericColumns.get(later) && isQuantity(row.getField(later))));
+    }
+
+    private static boolean isQuantity(String text) {
+        return QUANTITY.matcher(text).matches();
     }
 
     /** Returns the number of fields up to the last one that is not empty. */

@@ -20,6 +20,9 @@ final class TagGroups {
     private static final Pattern FURTHER_VALUES = Pattern.compile(
             "(?i)anti[-_]?affinity[\\w-]*+\\s*+[=:]\\s*+[^\\s,;|+=]++((?:[\\s,;|+]++[\\p{L}\\d_.-]++(?!\\s*+[=:])){1,100})");
 
+    /** In anti_affinity_web=1, the value may be a flag for the group web, or the group's number. */
+    private static final Pattern SHORT_FLAG = Pattern.compile("=[1xy]$");
+
     private record Group(String spelling, String name) {}
 
     private record Use(Cell cell, String suffix) {}
@@ -27,6 +30,7 @@ final class TagGroups {
     private final Set<String> columnGroups = new HashSet<>();
     private final Map<String, Group> groupsByKey = new HashMap<>();
     private final Map<String, Use> firstUses = new HashMap<>();
+    private final Map<String, String> spellingsByFlaglessKey = new HashMap<>();
     private final InputErrors errors;
 
     /** {@code names} are the groups of this kind that other columns give. */
@@ -51,6 +55,7 @@ final class TagGroups {
     /** Returns the group of {@code tag}, which is in {@code cell}. It has the name of a column's group, or of its first tag. */
     String findGroup(Cell cell, RuleTags.Tag tag) {
         checkSuffix(cell, tag);
+        checkShortFlag(cell, tag);
         Group group = groupsByKey.computeIfAbsent(
                 LabelChecker.computeKey(columnGroups.contains(tag.text()) ? tag.text() : tag.argument()),
                 key -> new Group(tag.argument(), tag.text()));
@@ -82,6 +87,21 @@ final class TagGroups {
                             "may list several groups in one tag",
                             " (" + quoteText(word)
                                     + "). Give each group its own tag, and separate the tags with semicolons.")));
+        }
+    }
+
+    /** Refuses two names that are one group if a value of one character is a flag. */
+    private void checkShortFlag(Cell cell, RuleTags.Tag tag) {
+        String key = LabelChecker.computeKey(tag.argument());
+        String flaglessKey = SHORT_FLAG.matcher(key).replaceFirst("");
+        Group group = groupsByKey.get(flaglessKey);
+        String spelling = spellingsByFlaglessKey.computeIfAbsent(
+                flaglessKey, unused -> group == null ? tag.argument() : group.spelling);
+        if (!LabelChecker.computeKey(spelling).equals(key)) {
+            errors.addError(cell.createError(
+                    "is ambiguous: its group may be that of another row",
+                    " (" + quoteText(spelling)
+                            + "). Write =true in all tags of a group, or give the groups other names."));
         }
     }
 

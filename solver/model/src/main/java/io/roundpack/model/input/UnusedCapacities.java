@@ -38,7 +38,7 @@ final class UnusedCapacities {
                     + "|address|ratio|load|percent|pct|firmware|bios|patch|enclosure|aisle|ticket|phone|height|alarm|warranty|days|inventory)s?");
 
     private static final Pattern SHORT_ATTRIBUTE =
-            Pattern.compile("age|ip|u|no|nr|number|#|tier|zone|site|os|esxi?|kernel|bay|unit|temp");
+            Pattern.compile("age|ip|u|(no|nr)\\.?|number|#|tier|zone|site|os|esxi?|kernel|bay|unit|temp");
     private static final Splitter WORD_SPLITTER =
             Splitter.onPattern("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll}{2})");
 
@@ -62,6 +62,9 @@ final class UnusedCapacities {
     private static final Pattern VM_LIMIT =
             Pattern.compile("max(imum)?(num(ber)?(of)?)?(vms|vmcount|instances|guests)|(vm|instance|guest)s?limit");
 
+    /** The measured traffic of a VM in an export of Nutanix Prism, which lists that of each host too. */
+    private static final Pattern CONTROLLER_METRIC = Pattern.compile("controller(read|write)?io.*");
+
     /** A quantity in a description, such as "64 GB DDR4" or "2 x 16". */
     private static final Pattern DESCRIBED_QUANTITY =
             Pattern.compile("(?:\\d+ ?[x*\u00D7] ?)?(\\d[\\d.,]*+ ?\\p{L}*)(?:[,;]? .*)?");
@@ -70,6 +73,7 @@ final class UnusedCapacities {
     private static final double MAX_SIZE_RATIO = 16;
 
     private final List<List<Cell>> columns;
+    private final boolean listsProxmoxNodes;
     private final InputOptions options;
     private final VmColumns vmColumns;
     private final InputErrors errors;
@@ -80,6 +84,7 @@ final class UnusedCapacities {
         this.options = options;
         this.vmColumns = vmColumns;
         this.errors = errors;
+        listsProxmoxNodes = Stream.of("node", "maxcpu", "maxmem").allMatch(table::hasColumn);
         columns = table
                 .listUnusedColumns(header -> !RuleColumns.isIgnored(header, options.reading())
                         && !IDENTIFIER.matcher(header).matches()
@@ -97,8 +102,9 @@ final class UnusedCapacities {
 
     /** Returns whether at least half of the filled cells are quantities, or failed formulas that may be. */
     static boolean holdsQuantities(List<Cell> cells) {
-        long quantityCount =
-                cells.stream().filter(cell -> mayBeQuantity(cell.text())).count();
+        long quantityCount = cells.stream()
+                .filter(cell -> mayBeQuantity(cell.column(), cell.text()))
+                .count();
         return quantityCount > 0
                 && 2 * quantityCount
                         >= cells.stream()
@@ -189,6 +195,10 @@ final class UnusedCapacities {
                 .toList();
         for (List<Cell> cells : columns) {
             String header = cells.get(0).column();
+            if (listsProxmoxNodes && header.equals("maxdisk")) {
+                // This is the size of a node's root file system, not of the storage for its guests.
+                continue;
+            }
             String name = Header.parseHeader(header).name();
             Optional<ResourceFamily> mentioned = ResourceFamily.findByMention(header);
             boolean isNamed = mentioned.isPresent() || !findUnit(cells).isNone();
@@ -209,6 +219,7 @@ final class UnusedCapacities {
             Predicate<String> isSameResource = vmHeader -> !options.reading().rvtools()
                     && mentionsSameResource(header, vmHeader)
                     && !isAttribute(vmHeader)
+                    && !CONTROLLER_METRIC.matcher(normalizeName(vmHeader)).matches()
                     && options.host().keySet().stream().noneMatch(planned -> mentionsSameResource(header, planned));
             vmColumns.listOtherHeaders().stream()
                     .filter(isSameColumn.or(isSameFamily).or(isSameResource))
@@ -228,22 +239,27 @@ final class UnusedCapacities {
 
     /** Demands of 0 count too: next-hosts.csv has only the planned resources, and a later VM may need this one. */
     private boolean hasDemands(String vmHeader) {
-        return vmColumns.readTexts(vmHeader).stream().anyMatch(UnusedCapacities::mayBeQuantity);
+        return vmColumns.readTexts(vmHeader).stream().anyMatch(text -> mayBeQuantity(vmHeader, text));
     }
 
-    private static boolean mayBeQuantity(String text) {
+    /** PowerShell prints a type name for every list, so that may be a quantity only under the header of a resource. */
+    private static boolean mayBeQuantity(String header, String text) {
+        if (LabelChecker.isTypeName(text)) {
+            return RESOURCE_NAME
+                            .matcher(normalizeName(Header.parseHeader(header).name()))
+                            .matches()
+                    || ResourceFamily.findByMention(header)
+                            .filter(family -> family != ResourceFamily.STORAGE)
+                            .isPresent();
+        }
         return parseQuantity(text).isPresent() || LabelChecker.isFailure(text);
     }
 
-    /** Checks the columns that limit the number of VMs on a host, if the VM table has more rows than that. */
+    /** Refuses a limit on a host's VMs also if it is not reached, because next-hosts.csv would drop the unused column. */
     void checkVmLimits() {
         for (List<Cell> cells : columns) {
             String header = cells.get(0).column();
-            if (VM_LIMIT.matcher(normalizeName(header)).matches()
-                    && cells.stream()
-                            .flatMap(cell -> parseQuantity(cell.text()).stream())
-                            .anyMatch(limit -> limit.amount().doubleValue()
-                                    < vmColumns.readTexts(header).size())) {
+            if (VM_LIMIT.matcher(normalizeName(header)).matches()) {
                 errors.addColumnError(
                         "the column " + quoteText(header) + " is not used, but may limit a host's VMs. Give"
                                 + " each VM 1 in a column slots and pass --hosts-column " + quoteText("slots=" + header)

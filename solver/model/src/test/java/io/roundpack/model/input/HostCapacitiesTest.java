@@ -59,6 +59,11 @@ class HostCapacitiesTest {
             name,memory / a,40 => name,Memory available for VMs / h1,64 => memory=256 => memory=Memory available for VMs
             name,memory / a,40 => name,Memory allocation limit / h1,64 => memory=256 => memory=Memory allocation limit
             name,cpu / a,1 / b,2 => name,Max VMs / h1,1 => cpu=32 => slots=Max VMs
+            name,cpu,count / a,1,30 => name,Max VMs / h1,10 => cpu=32 => slots=Max VMs
+            name,cpu / a,1 => name,Max VMs / h1,50 => cpu=32 => slots=Max VMs
+            name,memory / a,40 => name,Installed RAM / h1,System.Object[] => memory=256 => memory=Installed RAM
+            name,cpu,gpu / a,4,System.Object[] => name,gpu / h1,0 => cpu=32 => gpu=gpu
+            name,cpu,disk / a,4,0 => name,maxdisk / h1,100 => cpu=32 => disk=maxdisk
             name,disk / a,100 => name,disk_iops / h1,3000 => disk=4000 => disk=disk_iops
             """)
     void columnThatMayBeACapacityIsRefusedUntilAnOptionSettlesIt(
@@ -97,6 +102,10 @@ class HostCapacitiesTest {
             name,cpu / a,4 => name,CPULoad,boottime,CPU,Processor / h1,12,20,16,2 x Xeon 6130 => cpu=32 => cpu 16
             name,cpu / a,4 => name,cpuload,PowerDraw,Processor,Bought / h1,12,20,2 x Xeon 6130,12/04/2021 => cpu=32 => cpu 32
             name,cpu / a,4 => name,ESXi,OS,Kernel,BIOS,Bay,Enclosure,Temp,Alarms / h1,8.0,22.04,5.15,2.1,3,4,24,2 => cpu=32 => cpu 32
+            name,cpu,DatastoreIdList / a,4,System.String[] => name,DatastoreIdList / h1,System.String[] => cpu=32 => cpu 32
+            name,maxcpu,maxmem,disk / a,4,8,0 => node,maxcpu,maxmem,maxdisk / h1,16,64,100 => maxcpu=32,maxmem=64 => maxcpu 16, maxmem 64
+            No.,name,cpu / 1,a,4 => No.,name,cpu / 1,h1,16 => cpu=32 => cpu 16
+            name,cpu,Controller Read IOPS / a,4,20 => name,Disk IOPS / h1,300 => cpu=32 => cpu 32
             name,network / a,1 => name,# NICs,Network usage / h1,2,3 => network=25 => network 25
             name,cpu / a,4 => name,Days up,Inventory No,Order / h1,12,10234,10234 => cpu=32 => cpu 32
             name,cpu,memory / a,4,4 => name,cpu,memory / h1,128,256 => cpu=8,memory=16 => cpu 8, memory 16

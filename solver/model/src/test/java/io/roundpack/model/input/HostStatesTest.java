@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** No spelling of a cell and no option for the VM table makes a closed host usable. */
 class HostStatesTest {
     private static final String VMS = "name,cpu,current_host / a,1,h1";
+    private static final String MOSTLY_STOPPED_VMS =
+            "name,cpu,current_host,state / a,1,h1,running / b,1,h1,stopped / c,1,h1,stopped / d,1,h1,stopped";
 
     private HostsFixture fixture;
 
@@ -96,7 +98,7 @@ class HostStatesTest {
             name,Stopped VMs,VMs per core,Memory of VMs / h1,1,1,1 / h2,3,3,3 => ON
             name,# VMs / h1,1.0 / h2,0.0 => ON
             name,# VMs,# VMs total / h1,1,1 / h2,0,3 => ON
-            name,Max VMs / h1,50 / h2,50 => ON
+            name,Supported VMs / h1,50 / h2,50 => ON
             """)
     void hostThatReportsUnlistedVmsIsClosed(String hosts, Host.State expected) throws IOException {
         assertThat(getSecondState(fixture.readWorkload(VMS, hosts, "cpu=8"))).isEqualTo(expected);
@@ -133,6 +135,44 @@ class HostStatesTest {
         assertThatThrownBy(() ->
                         fixture.readWorkload(VMS, "name," + header + " / h1," + first + " / h2," + second, "cpu=8"))
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,Running VMs / h1,4
+            name,# VMs total,# VMs / h1,4,4
+            name,VM Count,Powered on VMs / h1,4,4
+            """)
+    void stoppedRowsDoNotExplainACountOfRunningVms(String hosts) {
+        assertThatThrownBy(() -> fixture.readWorkload(MOSTLY_STOPPED_VMS, hosts, "cpu=8"))
+                .hasMessageContainingAll("row 2 of --hosts", "reports more VMs than the VM table has");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,VM Count / h1,4
+            name,# VMs total,# VMs / h1,4,1
+            hypervisor_hostname,running_vms / h1,4
+            """)
+    void stoppedRowsExplainACountOfAllVms(String hosts) throws IOException {
+        assertThat(fixture.readWorkload(MOSTLY_STOPPED_VMS, hosts, "cpu=8").getVms())
+                .hasSize(1);
+    }
+
+    @Test
+    void rowsOfASimilarHostNameDoNotExplainACount() {
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        "name,cpu,current_host / a,1,h1 / b,1,h-1 / c,1,h-1", "name,# VMs / h1,3 / h-1,2", "cpu=8"))
+                .hasMessageContaining("reports more VMs than the VM table has");
+    }
+
+    @Test
+    void threeVsanFaultDomainsOfAClusterAreNoSites() throws IOException {
+        String hosts = "name,cluster,vSAN Fault Domain Name / h1,A,r1 / h2,A,r2 / h3,A,r3";
+
+        assertThat(fixture.readWorkload(VMS, hosts, "cpu=8").getInventory()).hasSize(3);
+        assertThatThrownBy(() -> fixture.readWorkload(VMS, hosts + " / h4,B,east / h5,B,west", "cpu=8"))
+                .hasMessageContainingAll("west", "may be unable to move");
     }
 
     @Test

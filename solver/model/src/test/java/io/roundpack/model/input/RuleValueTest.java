@@ -81,6 +81,8 @@ class RuleValueTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             tags => anti_affinity_DB => anti_affinity_db => is ambiguous
+            tags => anti_affinity_web=true => anti_affinity_web=1 => is ambiguous
+            tags => anti_affinity_web=Y => anti_affinity_web => is ambiguous
             anti_affinity_group => db => db\u200B => is ambiguous
             anti_affinity_group => db-1 => db\u20131 => is ambiguous
             anti_affinity_group => db => System.Object[] => is the type of a list
@@ -157,6 +159,8 @@ class RuleValueTest {
     @Test
     void oneRowMayLackTheTrailingDelimiter() {
         assertThat(readVms("name,cpu,owner, / a,1,ann, / b,2,bob, / c,4,eve")).hasSize(3);
+        assertThat(readVms("name,cpu,ram,owner, / a,1,8,ann, / b,2,8,bob, / c,4,8,"))
+                .hasSize(3);
     }
 
     @Test
@@ -190,6 +194,9 @@ class RuleValueTest {
             name,cpu,anti_affinity_group,notes / a,1,front,dmz, / b,2,dmz, => row 2
             name,cpu,notes / a,1,5, / b,2,5, => row 2
             name,cpu,notes, / a,1, / b,2,5, => row 3
+            name,cpu,notes, / a,1,5, / b,2,5, / c,2, => row 2
+            name,cpu,ram,owner,notes, / a,1,5,8GB,ann, / b,2,5,8GB,bob, / c,2,8GB,eve,new => row 2
+            name,cpu,anti_affinity_group,notes, / a,1,web,db, / b,2,web,db, / c,2,db, => row 2
             name,cpu, / a,1, / b,2,5 => row 3: "5" has no header
             name,cpu,anti_affinity_group, / a,1,backup,db / b,2,db, => row 2: "db" has no header
             name,cpu,current_host, / a,1,h1, / b,2,h2,do not move => "column 4" is not used
