@@ -1,6 +1,8 @@
 package io.roundpack.model;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A host as the input gives it, before the planner closes it or replaces its size.
@@ -9,11 +11,18 @@ import java.util.List;
  * @param capacities for each resource a number in its unit, an empty text, or a word for an invalid cell; empty if the
  *     hosts file does not list the host
  * @param vmCount the number of VMs that the hosts file reports; empty if it reports none
+ * @param sites by header, its cells in the columns of the hosts file that name a datacenter, a zone or the like
  */
 public record HostRecord(
-        String name, Host.State state, List<String> location, List<String> capacities, String vmCount) {
+        String name,
+        Host.State state,
+        List<String> location,
+        List<String> capacities,
+        String vmCount,
+        Map<String, String> sites) {
     public HostRecord {
         location = List.copyOf(location);
         capacities = List.copyOf(capacities);
+        sites = ImmutableSortedMap.copyOf(sites);
     }
 }

@@ -46,6 +46,7 @@ final class SourceJson {
         putUnlessDefault(fields, "location", record.location());
         putUnlessDefault(fields, "cells", record.capacities());
         putUnlessDefault(fields, "vm_count", Strings.emptyToNull(record.vmCount()));
+        putUnlessDefault(fields, "sites", record.sites());
         return fields;
     }
 
@@ -56,7 +57,8 @@ final class SourceJson {
                 host.state(),
                 fields.findTexts("location"),
                 fields.findTexts("cells"),
-                Strings.nullToEmpty(fields.findText("vm_count")));
+                Strings.nullToEmpty(fields.findText("vm_count")),
+                fields.findTextMap("sites"));
     }
 
     static void putSkippedClusters(Map<String, Object> fields, List<SkippedCluster> clusters) {

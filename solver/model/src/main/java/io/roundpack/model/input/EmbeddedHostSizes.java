@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNullElse;
 
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
@@ -8,20 +9,25 @@ import io.roundpack.model.Resource;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /** Refuses a column or a row of the VM table that gives the size of a host, which only --host and --hosts may do. */
 record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, InputErrors errors) {
     private static final String HOST_WORD = "(?:parent|vm|physical|current)?(?:host|node|hypervisor|esxi?)";
     private static final Pattern SIZE_HEADER = Pattern.compile("(?!.*(?:used|usage|util|free|demand|load|consum|percent"
-            + "|pct|model|type|speed|socket|count|ratio|overcommit|reserv))(?:" + HOST_WORD + "(.+)|(.+?)(?:of|per)?"
+            + "|pct|model|type|speed|socket|(?<!cpu|gpu|core|processor|thread)count|ratio|overcommit|reserv))(?:"
+            + HOST_WORD + "(.+)|(.+?)(?:of|per)?"
             + HOST_WORD + ")");
     private static final Pattern SIZE_LABEL = Pattern.compile(
             "(?i)(?=.*(capacity|size|limit|max))(\\W*+(hosts?|nodes?|servers?|per|of|each|usable|available|capacity|size|limits?|max(imum)?)){2,5}\\W*");
+
+    private static final Pattern HEADER_UNIT = Pattern.compile("(?i)([kmgtp]i?b|[kmg]hz)\\W*$");
 
     /** A host that is more times larger than this, in another unit, may as well be smaller in the same one. */
     private static final double MAX_SIZE_RATIO = 16;
@@ -33,15 +39,18 @@ record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, Inpu
         for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
             for (int dimension = 0; dimension < columns.size(); dimension++) {
                 Resource resource = columns.get(dimension).resource();
-                if (!namesSize(cells.get(0).column(), resource) || !isConstantOnEachHost(cells, hosts)) {
+                if (!namesSize(cells.get(0).column(), resource)) {
                     continue;
                 }
                 NumberParser numbers = new NumberParser(NumberParser.inferDecimalMark(cells, table.getDelimiter()));
+                if (!isConstantOnEachHost(cells, hosts, numbers)) {
+                    continue;
+                }
                 for (int index = 0; index < cells.size(); index++) {
                     Cell cell = cells.get(index);
                     List<BigDecimal> capacities = capacitiesByHost.getOrDefault(hosts.get(index), List.of());
                     BigDecimal capacity = capacities.isEmpty() ? resource.hostCapacity() : capacities.get(dimension);
-                    if (QuantityText.isQuantity(cell.text()) && mayBeSmaller(cell, capacity, numbers)) {
+                    if (QuantityText.isQuantity(cell.text()) && mayBeSmaller(cell, capacity, resource, numbers)) {
                         errors.addColumnError("row " + cell.row() + ": the column " + quoteText(cell.column())
                                 + " is not used, but " + quoteText(cell.text()) + " may be a host's "
                                 + resource.name() + ", and the plan would fill it to "
@@ -62,16 +71,16 @@ record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, Inpu
         }
         String subject = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
         Optional<ResourceFamily> family = ResourceFamily.findByMention(resource.name());
-        return (!subject.contains("hz") || resource.unit().endsWith("Hz"))
+        return (resource.unit().endsWith("Hz") ? !subject.contains("count") : !subject.contains("hz"))
                 && (subject.startsWith(RuleColumns.normalizeText(resource.name()))
                         || (family.isPresent() && family.equals(ResourceFamily.findByMention(subject))));
     }
 
     /** What a VM consumes of its host, such as vSphere's Host Mem, differs between the VMs of one host. */
-    private static boolean isConstantOnEachHost(List<Cell> cells, List<Optional<String>> hosts) {
+    private static boolean isConstantOnEachHost(List<Cell> cells, List<Optional<String>> hosts, NumberParser numbers) {
         Map<Optional<String>, String> textByHost = new HashMap<>();
         for (int index = 0; index < cells.size(); index++) {
-            String text = cells.get(index).text();
+            String text = normalizeSize(cells.get(index), numbers);
             if (!text.isEmpty()
                     && !textByHost
                             .computeIfAbsent(hosts.get(index), host -> text)
@@ -82,12 +91,48 @@ record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, Inpu
         return true;
     }
 
-    /** The column's unit is not known, so each decimal and binary prefix is tried. */
-    private static boolean mayBeSmaller(Cell cell, BigDecimal capacity, NumberParser numbers) {
+    /** Returns one text for all spellings of a quantity, such as 64 and 64.0. */
+    private static String normalizeSize(Cell cell, NumberParser numbers) {
         try {
-            double size = numbers.parseNumber(
-                            cell, QuantityText.splitQuantity(cell.text()).number(), /* integerStep= */ 1)
-                    .doubleValue();
+            return QuantityText.isQuantity(cell.text())
+                    ? parseSize(cell, numbers)
+                            .multiply(findUnit(cell).binaryFactor())
+                            .stripTrailingZeros()
+                            .toString()
+                    : cell.text();
+        } catch (RowException e) {
+            return cell.text();
+        }
+    }
+
+    private static BigDecimal parseSize(Cell cell, NumberParser numbers) {
+        return numbers.parseNumber(cell, QuantityText.splitQuantity(cell.text()).number(), /* integerStep= */ 1);
+    }
+
+    /** Returns the unit of a quantity, or else that of its header, or else {@link Unit#NONE}. */
+    private static Unit findUnit(Cell cell) {
+        String symbol = QuantityText.splitQuantity(cell.text()).unit();
+        Matcher matcher = HEADER_UNIT.matcher(cell.column());
+        if (symbol.isEmpty() && matcher.find()) {
+            symbol = matcher.group(1).toUpperCase(Locale.ROOT);
+        }
+        return requireNonNullElse(Unit.findUnit(symbol), Unit.NONE);
+    }
+
+    /** Unless {@code cell} and {@code resource} have units of one kind, each decimal and binary prefix is tried. */
+    private static boolean mayBeSmaller(Cell cell, BigDecimal capacity, Resource resource, NumberParser numbers) {
+        try {
+            double size = parseSize(cell, numbers).doubleValue();
+            Unit unit = findUnit(cell);
+            Unit capacityUnit = requireNonNullElse(Unit.findUnit(resource.unit()), Unit.NONE);
+            if (!unit.isNone() && unit.kind() == capacityUnit.kind()) {
+                // The size must be smaller both for a kilobyte of 1000 bytes and for one of 1024.
+                return size > 0
+                        && Stream.of(1000, 1024)
+                                .map(kilobyte -> unit.computeFactorTo(capacityUnit, kilobyte)
+                                        .orElseThrow())
+                                .allMatch(factor -> size * factor.doubleValue() < capacity.doubleValue() * (1 - 1e-9));
+            }
             return size > 0
                     && capacity.signum() > 0
                     && DoubleStream.of(-3, -2, -1, 0, 1, 2, 3)

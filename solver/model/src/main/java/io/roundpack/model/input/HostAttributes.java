@@ -2,14 +2,22 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** The other columns of --hosts. A VM table without current hosts is compared with them, since no name links the files. */
@@ -23,6 +31,9 @@ final class HostAttributes {
     private final Map<String, String> headerByIdentifier = new HashMap<>();
     private final SetMultimap<String, String> sitesByHeader = HashMultimap.create();
 
+    /** The rows are the hosts' names, and the columns are headers. */
+    private final HashBasedTable<String, String, String> siteTable = HashBasedTable.create();
+
     private final List<String> unusedHeaders;
 
     /** Creates the attributes of no hosts. */
@@ -31,7 +42,7 @@ final class HostAttributes {
     }
 
     /** {@code table} is that of --hosts, after all its columns were read. */
-    HostAttributes(Table table) {
+    HostAttributes(Table table, List<Optional<String>> names, UnaryOperator<List<Cell>> unescaper) {
         unusedHeaders = table.listUnusedHeaders();
         for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isClusterHeader(header))) {
             List<String> keys = listKeys(cells);
@@ -41,9 +52,35 @@ final class HostAttributes {
                         .forEach(key -> headerByIdentifier.put(key, cells.get(0).column()));
             }
         }
-        for (List<Cell> cells : listSiteColumns(table)) {
+        for (List<Cell> column : listSiteColumns(table)) {
+            List<Cell> cells = unescaper.apply(column);
             sitesByHeader.putAll(RuleColumns.normalizeText(cells.get(0).column()), listKeys(cells));
+            for (int index = 0; index < cells.size(); index++) {
+                Cell cell = cells.get(index);
+                if (!listKeys(List.of(cell)).isEmpty()) {
+                    siteTable.put(names.get(index).orElseThrow(), cell.column(), cell.text());
+                }
+            }
         }
+    }
+
+    /** Returns a host's sites by header, without those of ignored columns. */
+    Map<String, String> getSites(String hostName, ReadOptions options) {
+        return Maps.filterKeys(siteTable.row(hostName), header -> !RuleColumns.isIgnored(header, options));
+    }
+
+    /** Returns the keys of the sites of {@code hosts} under {@code header} or, if they have none, those of all hosts. */
+    private Set<String> listSiteKeys(String header, List<Host> hosts) {
+        String headerKey = RuleColumns.normalizeText(header);
+        Set<String> keys = new HashSet<>();
+        for (Host host : hosts) {
+            siteTable.row(host.name()).forEach((siteHeader, site) -> {
+                if (RuleColumns.normalizeText(siteHeader).equals(headerKey)) {
+                    keys.add(site.toLowerCase(Locale.ROOT));
+                }
+            });
+        }
+        return keys.isEmpty() ? sitesByHeader.get(headerKey) : keys;
     }
 
     private static String getKey(Cell cell) {
@@ -67,7 +104,7 @@ final class HostAttributes {
     }
 
     /** Checks a VM table without current hosts. {@code table} has the rows to place, and {@code allRows} the others too. */
-    void checkVmColumns(Table table, Table allRows, ReadOptions options, InputErrors errors) {
+    void checkVmColumns(Table table, Table allRows, Clusters clusters, ReadOptions options, InputErrors errors) {
         Table rows = allRows.selectRows(row -> true);
         rows.copyUsedColumns(table);
         for (List<Cell> cells : rows.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
@@ -84,19 +121,33 @@ final class HostAttributes {
                             + "."));
         }
         for (List<Cell> cells : listSiteColumns(table)) {
-            String header = cells.get(0).column();
-            Set<String> sites = sitesByHeader.get(RuleColumns.normalizeText(header));
-            if (!sites.isEmpty()
-                    && !RuleColumns.isIgnored(header, options)
-                    && listKeys(cells).stream().noneMatch(sites::contains)) {
-                cells.stream()
-                        .filter(cell -> !LabelChecker.isEmpty(cell.text(), options))
-                        .findFirst()
-                        .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": no host of --hosts has "
-                                + quoteText(cell.text()) + " as its " + quoteText(header)
-                                + ". Pass the hosts of that site, or --ignore-column " + quoteText(header)
-                                + " if the VMs are to go to these."));
+            Map<Optional<String>, List<Cell>> cellsByCluster = new LinkedHashMap<>();
+            for (int index = 0; index < cells.size(); index++) {
+                cellsByCluster
+                        .computeIfAbsent(clusters.getRowClusters().get(index), key -> new ArrayList<>())
+                        .add(cells.get(index));
             }
+            cellsByCluster.forEach((cluster, clusterCells) ->
+                    checkSites(clusterCells, cluster, clusters.listHosts(cluster), options, errors));
+        }
+    }
+
+    private void checkSites(
+            List<Cell> cells, Optional<String> cluster, List<Host> hosts, ReadOptions options, InputErrors errors) {
+        String header = cells.get(0).column();
+        Set<String> sites = listSiteKeys(header, hosts);
+        if (!sites.isEmpty()
+                && !RuleColumns.isIgnored(header, options)
+                && listKeys(cells).stream().noneMatch(sites::contains)) {
+            cells.stream()
+                    .filter(cell -> !LabelChecker.isEmpty(cell.text(), options))
+                    .findFirst()
+                    .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": no host of --hosts has "
+                            + quoteText(cell.text()) + " as its " + quoteText(header)
+                            + cluster.map(name -> " in cluster " + quoteText(name))
+                                    .orElse("")
+                            + ". Pass the hosts of that site, or --ignore-column " + quoteText(header)
+                            + " if the VMs are to go to these."));
         }
     }
 

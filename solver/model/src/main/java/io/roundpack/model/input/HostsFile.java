@@ -171,6 +171,7 @@ record HostsFile(
         if (names.isEmpty()) {
             throw new BadInputException("the file has no hosts.");
         }
+        HostAttributes attributes = new HostAttributes(table, names, unescaper);
         List<Entry> entries = new ArrayList<>();
         List<HostRecord> records = new ArrayList<>();
         for (int index = 0; index < names.size(); index++) {
@@ -185,15 +186,11 @@ record HostsFile(
                     states.get(index),
                     List.of(),
                     capacities.getCells(index),
-                    vmCounts.get(index).text()));
+                    vmCounts.get(index).text(),
+                    attributes.getSites(names.get(index).orElseThrow(), reading)));
         }
         return new HostsFile(
-                entries,
-                capacities.getCompletedOptions(),
-                table.listUnusedHeaders(),
-                allNames,
-                records,
-                new HostAttributes(table));
+                entries, capacities.getCompletedOptions(), table.listUnusedHeaders(), allNames, records, attributes);
     }
 
     /**

@@ -61,7 +61,7 @@ public final class NextHostsCsv {
             for (Host host : hosts) {
                 HostRecord record = records.get(host.name());
                 entries.add(new Entry(
-                        record == null ? deriveRecord(host, List.of(), workload) : record,
+                        record == null ? deriveRecord(host, List.of(), Map.of(), workload) : record,
                         HostAction.Kind.UNCHANGED,
                         cluster.name()));
             }
@@ -115,8 +115,19 @@ public final class NextHostsCsv {
                                     ownRecords.isEmpty()
                                             ? List.of()
                                             : ownRecords.get(0).location(),
+                                    ownRecords.stream()
+                                            .map(HostRecord::sites)
+                                            .filter(sites -> !sites.isEmpty())
+                                            .findFirst()
+                                            .orElse(Map.of()),
                                     workload)
-                            : new HostRecord(name, state, record.location(), record.capacities(), record.vmCount()),
+                            : new HostRecord(
+                                    name,
+                                    state,
+                                    record.location(),
+                                    record.capacities(),
+                                    record.vmCount(),
+                                    record.sites()),
                     action.kind(),
                     workload.getSource().cluster()));
         }
@@ -143,7 +154,8 @@ public final class NextHostsCsv {
     }
 
     /** A capacity that --host gives stays empty, so that the file does not cap a later, larger --host. */
-    private static HostRecord deriveRecord(Host host, List<String> location, Workload workload) {
+    private static HostRecord deriveRecord(
+            Host host, List<String> location, Map<String, String> sites, Workload workload) {
         OptionValues hostOption =
                 new OptionValues("--host", workload.getSource().options().host());
         List<String> cells = new ArrayList<>();
@@ -155,7 +167,7 @@ public final class NextHostsCsv {
                             >= 0;
             cells.add(isLimit ? "" : capacity.toPlainString());
         }
-        return new HostRecord(host.name(), host.state(), location, cells, "");
+        return new HostRecord(host.name(), host.state(), location, cells, "", sites);
     }
 
     private static List<Column> listColumns(Workload workload, List<Entry> entries) {
@@ -206,9 +218,22 @@ public final class NextHostsCsv {
                 addFilledColumn(columns, column, entries);
             }
         }
+        addSiteColumns(columns, entries);
         addFilledColumn(columns, new Column(HostVmCounts.HEADER, entry -> entry.host.vmCount()), entries);
         columns.add(new Column(ACTION_HEADER, entry -> Ascii.toLowerCase(entry.action.name())));
         return columns;
+    }
+
+    /** Adds the hosts' sites, unless {@code columns} has their header for a cluster or a qualifier. */
+    private static void addSiteColumns(List<Column> columns, List<Entry> entries) {
+        for (String header : entries.stream()
+                .flatMap(entry -> entry.host.sites().keySet().stream())
+                .distinct()
+                .toList()) {
+            if (!OptionValues.containsName(columns.stream().map(Column::header).toList(), header)) {
+                columns.add(new Column(header, entry -> entry.host.sites().getOrDefault(header, "")));
+            }
+        }
     }
 
     /** Adds {@code column} unless all its cells are empty. */

@@ -6,12 +6,17 @@ import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.input.RowRoles.Role;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Gives a row a role if a header and a value together state one, and no other column contradicts it. {@link
@@ -46,7 +51,14 @@ final class RoleColumns {
     /** For each row that only a column shows as not running, the first such cell. */
     private final Map<Integer, Cell> stopCells = new HashMap<>();
 
-    RoleColumns(Table table, RowRoles roles, ReadOptions options) {
+    /** The lower-case names of the hosts that --hosts lists as on. */
+    private final Set<String> activeHostKeys = new HashSet<>();
+
+    RoleColumns(Table table, RowRoles roles, List<HostsFile.Entry> inventory, ReadOptions options) {
+        inventory.stream()
+                .map(HostsFile.Entry::host)
+                .filter(host -> host.state() == Host.State.ON)
+                .forEach(host -> activeHostKeys.add(host.name().toLowerCase(Locale.ROOT)));
         this.table = table;
         this.roles = roles;
         this.options = options;
@@ -132,14 +144,11 @@ final class RoleColumns {
             return;
         }
         Map<String, Boolean> doubts = new HashMap<>();
-        for (int index = 0; index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            if (hosts.get(index).isPresent()
-                    && roles.isRunning(cell.row())
-                    && !roles.hasRole(cell.row(), Role.PINNED)
+        for (Cell cell : selectHostCells(cells, hosts)) {
+            if (!roles.hasRole(cell.row(), Role.PINNED)
                     && doubts.computeIfAbsent(cell.text(), this::isDoubtfulHostState)) {
-                roles.addError(
-                        cell.createError("must be connected, maintenance or disconnected for the host of a running VM."
+                roles.addError(cell.createError(
+                        "must be connected, maintenance or disconnected for a host that has or may get a running VM."
                                 + " Write one of these, or pass --ignore-column " + quoteText(cell.column())
                                 + " if all hosts are usable."));
             }
@@ -150,11 +159,8 @@ final class RoleColumns {
     private void checkHostStates(List<Cell> cells, List<Optional<String>> hosts) {
         boolean holdsFlags = REACHABLE_HEADER.matcher(getKey(cells.get(0))).matches();
         Map<String, Boolean> doubts = new HashMap<>();
-        for (int index = 0; index < cells.size(); index++) {
-            Cell cell = cells.get(index);
-            if (hosts.get(index).isPresent()
-                    && roles.isRunning(cell.row())
-                    && !roles.hasRole(cell.row(), Role.DISCONNECTED)
+        for (Cell cell : selectHostCells(cells, hosts)) {
+            if (!roles.hasRole(cell.row(), Role.DISCONNECTED)
                     && doubts.computeIfAbsent(
                             cell.text(),
                             text -> !isEmpty(text)
@@ -165,6 +171,23 @@ final class RoleColumns {
                                 + quoteText(cell.column()) + "."));
             }
         }
+    }
+
+    /** Returns the cells that describe a host: those of its running rows or, if --hosts lists it as on and they have none, of its other rows. */
+    private List<Cell> selectHostCells(List<Cell> cells, List<Optional<String>> hosts) {
+        List<String> hostKeys = hosts.stream()
+                .map(host -> host.orElse("").toLowerCase(Locale.ROOT))
+                .toList();
+        IntPredicate isRunning = index -> roles.isRunning(cells.get(index).row());
+        Set<String> undescribedKeys = new HashSet<>(activeHostKeys);
+        IntStream.range(0, cells.size())
+                .filter(isRunning.and(index -> !isEmpty(cells.get(index).text())))
+                .forEach(index -> undescribedKeys.remove(hostKeys.get(index)));
+        return IntStream.range(0, cells.size())
+                .filter(index -> !hostKeys.get(index).isEmpty())
+                .filter(isRunning.or(index -> undescribedKeys.contains(hostKeys.get(index))))
+                .mapToObj(cells::get)
+                .toList();
     }
 
     private boolean isDoubtfulHostState(String text) {

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
@@ -152,6 +153,10 @@ final class RuleColumns {
     /** Checks the unused columns of a table of hosts, given the cluster of each row. */
     static void checkHostColumns(
             Table table, List<Optional<String>> clusters, ReadOptions options, InputErrors errors) {
+        // A filter requires its column in the VM table, and only one column can be the cluster.
+        String remedy = clusters.stream().anyMatch(Optional::isPresent)
+                ? "Giving each part its own cluster name, in each file that names clusters, confines each VM"
+                : "--column 'cluster=HEADER' confines each VM";
         for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options)
                 && (isClusterHeader(header)
                         || normalizeText(header).contains("faultdomain")
@@ -159,7 +164,12 @@ final class RuleColumns {
                                 && HOST_GROUP_HEADER
                                         .matcher(normalizeText(header))
                                         .matches())))) {
-            checkValues(Optional.of(Kind.CLUSTER), clearRacks(cells, clusters, options), clusters, options)
+            checkValues(
+                            Optional.of(Kind.CLUSTER),
+                            kind -> remedy,
+                            clearRacks(cells, clusters, options),
+                            clusters,
+                            options)
                     .ifPresent(errors::addColumnError);
         }
     }
@@ -209,11 +219,15 @@ final class RuleColumns {
     /** Describes the first value that would change the result, if the header suggests a rule. */
     private static Optional<String> checkHeader(
             List<Cell> cells, List<Optional<String>> clusters, ReadOptions options) {
-        return checkValues(findKind(cells.get(0).column()), cells, clusters, options);
+        return checkValues(findKind(cells.get(0).column()), kind -> kind.remedy, cells, clusters, options);
     }
 
     private static Optional<String> checkValues(
-            Optional<Kind> kind, List<Cell> cells, List<Optional<String>> clusters, ReadOptions options) {
+            Optional<Kind> kind,
+            Function<Kind, String> getRemedy,
+            List<Cell> cells,
+            List<Optional<String>> clusters,
+            ReadOptions options) {
         Map<Optional<String>, Cell> firstCellByCluster = new HashMap<>();
         for (int index = 0; kind.isPresent() && index < cells.size(); index++) {
             Cell cell = cells.get(index);
@@ -228,7 +242,7 @@ final class RuleColumns {
             }
             Cell firstCell = firstCellByCluster.computeIfAbsent(clusters.get(index), key -> cell);
             if (affectsResult(kind.get(), cell, firstCell.text())) {
-                return Optional.of(describeColumn(kind.get().problem, kind.get().remedy, cell, firstCell));
+                return Optional.of(describeColumn(kind.get().problem, getRemedy.apply(kind.get()), cell, firstCell));
             }
         }
         return Optional.empty();

@@ -38,8 +38,9 @@ final class StateColumns {
                     + "|desired|action|policy|response|last|previous).*");
 
     /** The header of a column about the VM's host. */
-    static final Pattern HOST_HEADER =
-            Pattern.compile("(?!" + COMPONENT_HEADER + "$).*(host(?!ed|ing)|node|hypervisor|esx).*");
+    static final Pattern HOST_HEADER = Pattern.compile(
+            "(?!" + COMPONENT_HEADER + "$).*(host(?!ed|ing)|node|hypervisor|esx).*"
+                    + "|(vm|parent|physical|compute|esxi?)?(host|node|hypervisor|esxi?)(health|heartbeat|ping)(state|status|check)?");
 
     /** A column with more values than this holds no states. */
     private static final int MAX_STATE_COUNT = 30;

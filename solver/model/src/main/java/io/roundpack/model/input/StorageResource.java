@@ -13,10 +13,16 @@ final class StorageResource {
     private static final Pattern SIZE_SUFFIX =
             Pattern.compile("(?is).*([mgtp]i?b|bytes)\\W*|.*(provisioned|speicherplatz).*");
 
+    /** The start of a word, also in camel case. */
+    private static final String WORD_START = "(?:(?<!\\p{L})|(?-i:(?<=\\p{Ll})(?=\\p{Lu})))";
+
     /** Memory, in several languages and kinds, and amounts of traffic. */
     private static final Pattern VOLATILE_NAME = Pattern.compile(
-            "(?iu)m[e\u00E9]m|ram(?![a-z]{3})|speicher(?!p)|geheugen|minne|muisti|pami|bellek|\u043F\u0430\u043C\u044F\u0442|\u5185\u5B58|\u30E1\u30E2\u30EA"
-                    + "|[cg]pu|buffer|huge|swap|cache|heap|rss|working|resident|net|transfer|gress|iops|read|write");
+            "(?iu)m[e\u00E9]m|(?<!prog|diag|pa)ram(?![a-z]{3}|e)|" + WORD_START + "[vd]?ram"
+                    + "|speicher(?!p)|geheugen|minne|muisti|pami|bellek|\u043F\u0430\u043C\u044F\u0442|\u5185\u5B58|\u30E1\u30E2\u30EA"
+                    + "|[cg]pu|buffer|huge|swap|cache|(?<!c)heap|rss|working|resident|transfer|gress|iops|read|write"
+                    + "|bandwidth|traffic|throughput|durchsatz|network|netz|(ether|inter)net|" + WORD_START
+                    + "(v?net(in|out|rx|tx|io|sent|recv|received|up|down|usage|used|total|limit)?|rx|tx)([kmgtp]i?b|bytes)?(?!\\p{L})");
 
     private static final Pattern RATE_WORD = Pattern.compile(
             ".*(speed|throughput|bandwidth|latency|traffic|durchsatz).*|[kmgt]?i?b(it|yte)?s?ps|[kmgt]bit"

@@ -30,7 +30,7 @@ record TablePreparer(Table table, ColumnHeaders headers, InputOptions options, I
                 .filter(roles::isExcluded)
                 .collect(toSet()));
         doubts.stream().filter(doubt -> !roles.isExcluded(doubt.row)).forEach(errors::addError);
-        new RoleColumns(table, roles, reading).markRows(listHosts(row -> true));
+        new RoleColumns(table, roles, inventory, reading).markRows(listHosts(row -> true));
         HostVmCounts.checkCounts(inventory, table, listHosts(row -> true), roles, headers, reading, errors);
         // The names of a hosts file's clusters may differ, so they take precedence.
         if (!reading.rvtools()

@@ -115,10 +115,11 @@ final class TableWorkloadParser {
         unplannedRows.checkUnusedColumns(table, fleet, closedHosts);
         unplannedRows.checkHostColumns(table);
         if (unplannedRows.listNamedHosts().stream().allMatch(String::isEmpty)) {
-            hosts.attributes().checkVmColumns(table, allRows, reading, errors);
+            hosts.attributes().checkVmColumns(table, allRows, fleet, reading, errors);
         }
         EmbeddedHostSizes sizes = new EmbeddedHostSizes(columns, reading, errors);
         sizes.checkColumns(table, currentHosts, Lists.transform(hosts.entries(), HostsFile.Entry::host));
+        unplannedRows.checkHostSizes(table, sizes);
         sizes.checkRows(nameCells, nameHeader);
         MergedGroups.checkColumns(allRows, headers, reading, errors);
         UnnamedColumns.checkColumns(

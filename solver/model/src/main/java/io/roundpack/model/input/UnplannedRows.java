@@ -283,6 +283,21 @@ final class UnplannedRows {
         new HostColumns(plannedHosts.keySet(), options, errors).checkColumns(rows, listHosts(rows), roles);
     }
 
+    /** Checks the unused columns of {@code table} for the size of each host that accepts VMs, in all rows that name it. */
+    void checkHostSizes(Table table, EmbeddedHostSizes sizes) {
+        if (errors.isEmpty() && !clusterRows.isEmpty()) {
+            Table rows = relevantRows.selectRows(row -> getHost(row)
+                    .map(name -> plannedHosts.get(getKey(name)))
+                    .filter(Host::acceptsVms)
+                    .isPresent());
+            rows.copyUsedColumns(table);
+            sizes.checkColumns(
+                    rows,
+                    listHosts(rows),
+                    entries.stream().map(HostsFile.Entry::host).toList());
+        }
+    }
+
     /** Returns the listed hosts, in the state that the rows show, and then the hosts that the removed rows add. */
     List<HostsFile.Entry> listHostEntries() {
         return entries;

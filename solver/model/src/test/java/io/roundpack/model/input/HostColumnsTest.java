@@ -127,4 +127,33 @@ class HostColumnsTest {
         assertThat(Plan.fromItemHosts(workload, new int[] {0, 1}).getHostNames())
                 .containsExactly("h1", "X-new-2");
     }
+
+    @Test
+    void siteOfNewVmsIsComparedWithinTheirCluster() {
+        SiteFixture site = new SiteFixture(directory).withHosts("name,Datacenter,cluster/h1,West,prod/h2,East,dev");
+
+        assertThatThrownBy(() -> site.readRows("name,cpu,Datacenter,cluster/a,1,East,prod/b,1,West,dev"))
+                .hasMessageContainingAll("no host of --hosts has \"East\"", "prod");
+        assertThat(site.readRows("name,cpu,Datacenter,cluster/a,1,West,prod/b,1,East,dev")
+                        .getVms())
+                .hasSize(1);
+    }
+
+    @Test
+    void adviceForADividingColumnOfTheHostsCanBeFollowed() {
+        SiteFixture site = new SiteFixture(directory);
+        String rows = "name,cpu,current_host/a,1,h1/b,1,h2";
+
+        assertThatThrownBy(() -> site.withHosts("name,Zone/h1,z1/h2,z2").readRows(rows))
+                .hasMessageContaining("--hosts-column 'cluster=Zone'")
+                .hasMessageNotContaining("--include");
+        assertThatThrownBy(() -> site.withHosts("name,cluster,Zone/h1,prod,z1/h2,prod,z2")
+                        .readRows(rows))
+                .hasMessageContaining("its own cluster name")
+                .hasMessageNotContainingAny("--include", "cluster=Zone");
+        assertThat(site.withHosts("name,cluster,Zone/h1,prod-z1,z1/h2,prod-z2,z2")
+                        .readRows(rows)
+                        .getVms())
+                .hasSize(1);
+    }
 }

@@ -26,6 +26,10 @@ class MisplacedFactsTest {
             ESX RAM (MB)          | 131072 | 131072 | true
             Cores per host        | 16     | 16     | true
             node_allocatable_cpu  | 31.5   | 31.5   | true
+            Host CPU count        | 16     | 16     | true
+            Host Memory           | 64     | 64.0   | true
+            Host CPU count        | 32     | 32     | false
+            Host memory DIMM count | 8     | 8      | false
             Host Memory           | 256    | 256    | false
             Host Memory (MB)      | 524288 | 524288 | false
             Host Mem              | 12     | 30     | false
@@ -102,5 +106,36 @@ class MisplacedFactsTest {
             })
     void similarCleanFileIsAccepted(String rows) {
         assertThat(createSite().readRows(rows).getVms()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Host Memory, 16GiB, true",
+        "Host Memory (GiB), 16, true",
+        "host_memory_gb, 2, true",
+        "Host Memory, 1024GiB, false",
+        "Host Memory, 1TB, false",
+        "Host Memory (MB), 1048576, false"
+    })
+    void hostSizeIsComparedInItsStatedUnit(String header, String size, boolean isRefused) {
+        SiteFixture site = new SiteFixture(directory, createOptions("memory=1TiB"));
+        String rows = "name,memory,current_host,%s/a,1GiB,h1,%s".formatted(header, size);
+
+        if (isRefused) {
+            assertThatThrownBy(() -> site.readRows(rows)).hasMessageContaining("may be a host's");
+        } else {
+            assertThat(site.readRows(rows).getVms()).hasSize(1);
+        }
+    }
+
+    @Test
+    void stoppedRowShowsTheSizeOfAHostThatCouldReceiveVms() {
+        String rows = "name,cpu,memory,current_host,state,Host Memory/a,1,40,h1,running,256/b,1,4,h2,stopped,64";
+
+        assertThatThrownBy(() -> createSite().withHosts("name/h1/h2").readRows(rows))
+                .hasMessageContainingAll("row 3", "may be a host's");
+        for (String hosts : List.of("name/h1", "name,memory/h1,256/h2,64", "name,state/h1,on/h2,maintenance")) {
+            assertThat(createSite().withHosts(hosts).readRows(rows).getVms()).hasSize(1);
+        }
     }
 }

@@ -188,4 +188,25 @@ class NextNightTest {
         assertThat(writeNextHosts(List.of(InstanceJson.parseWorkload(json.getBytes(UTF_8)))))
                 .isEqualTo("name,state,cpu,plan_action\nh1,on,,keep\nh3,off,32,off\nh2,maintenance,,maintenance\n");
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"name,Datacenter / h1,West", "name,cluster,Datacenter / h1,prod,West", "name,Site / h1,West"})
+    void siteOfListedAndAddedHostsSurvives(String hosts) throws IOException {
+        String header = hosts.contains("Site") ? "Site" : "Datacenter";
+        InputOptions options = fixture.createOptions(hosts, "cpu=8", reading -> reading);
+        Workload workload = InstanceJson.parseWorkload(
+                InstanceJson.formatWorkload(fixture.readFleet("name,cpu,current_host / a,6,h1 / b,6,h1", options)
+                        .get(0)));
+
+        assertThat(writePlans(List.of(Plan.fromItemHosts(workload, new int[] {0, 1})))
+                        .lines()
+                        .skip(1))
+                .hasSize(2)
+                .allMatch(line -> line.contains(",West,"));
+        assertThatThrownBy(() -> fixture.readFleet("name,cpu," + header + " / c,1,East", options))
+                .hasMessageContaining("no host of --hosts has \"East\"");
+        assertThat(fixture.readFleet("name,cpu," + header + " / c,1,West", options))
+                .hasSize(1);
+    }
 }

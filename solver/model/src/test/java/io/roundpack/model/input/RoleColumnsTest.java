@@ -73,6 +73,8 @@ class RoleColumnsTest {
     @CsvSource({
         "Hypervisor availability, running, down",
         "node_ready, true, false",
+        "Host Health, ok, down",
+        "node_heartbeat, ok, failed",
         "Status of ESX, green, Not responding"
     })
     void otherSignOfAFailedHostIsRefusedWithoutTheAdviceToStopItsRows(String header, String first, String second) {
@@ -115,5 +117,30 @@ class RoleColumnsTest {
                         .readRows("name,cpu,current_host,%s/a,1,h1,%s/b,1,h2,%s".formatted(header, first, second))
                         .getHosts())
                 .containsExactly(new Host("h1", Host.State.ON), new Host("h2", Host.State.UNAVAILABLE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Node Ready, True, False", "Host Health, ok, down", "Host State, Connected, Isolated"})
+    void stoppedRowShowsTheFailureOfAHostThatCouldReceiveVms(String header, String usable, String failed) {
+        SiteFixture site = new SiteFixture(directory);
+        String rows =
+                "name,cpu,current_host,state,%s/a,1,h1,running,%s/b,1,h2,stopped,%s".formatted(header, usable, failed);
+
+        assertThatThrownBy(() -> site.withHosts("name/h1/H2").readRows(rows))
+                .hasMessageContainingAll("row 3", "--ignore-column", header);
+        assertThat(listVmNames(site.readRows(rows))).containsExactly("a");
+        for (String state : List.of("disconnected", "maintenance", "off")) {
+            assertThat(listVmNames(
+                            site.withHosts("name,state/h1,on/h2," + state).readRows(rows)))
+                    .containsExactly("a");
+        }
+    }
+
+    @Test
+    void cellOfAStoppedRowDoesNotOverrideARunningRowOfItsHost() {
+        assertThat(listVmNames(new SiteFixture(directory)
+                        .withHosts("name/h1")
+                        .readRows(createRows("state,Host Health", "running,ok", "stopped,unavailable"))))
+                .containsExactly("a");
     }
 }

@@ -99,6 +99,19 @@ class KnownInputIssueTest {
                 .isPositive();
     }
 
+    /** Under such a name, the size may be memory or storage. It counts as storage, which cannot overfill a host. */
+    @Test
+    @ExpectedFailure("the memory of the stopped VM")
+    void stoppedVmUsesNoMemoryUnderAnUnknownName() throws IOException {
+        Workload workload = readRows(
+                "name,assigned_mb,current_host,state/a,6,h1,running/b,6,h1,stopped",
+                InputOptions.forHost(Map.of("assigned_mb", "10")));
+
+        assertThat(workload.getUnplannedVms().get(0).demands().get(0))
+                .as("the memory of the stopped VM")
+                .isZero();
+    }
+
     /** The large VM is rounded down to the usable capacity, and the small one may then use the headroom beside it. */
     @Test
     @ExpectedFailure("the exact load during a move")
