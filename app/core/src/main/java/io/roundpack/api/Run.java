@@ -12,6 +12,7 @@ import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RoundLog;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
+import io.roundpack.output.StoredProof;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunStatus;
@@ -177,6 +178,7 @@ public final class Run implements Closeable {
             RunResult result = storedResult.get();
             // The outcome in result.json must follow a new limit on the gap.
             return (result.isOptimal() || result.maxGap().equals(directory.getMaxGap()))
+                            && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(directory.getPath()))
                             && files.holdsIntactFiles(setup.workload())
                     ? result
                     : resultWriter.writeResult(launcher.getDefinition(), result.stop());

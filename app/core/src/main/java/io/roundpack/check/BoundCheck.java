@@ -132,7 +132,8 @@ public final class BoundCheck implements AutoCloseable {
         ProofTasks tasks = new ProofTasks(claims);
         int threadCount = Math.min(budget.slotCount(), Runtime.getRuntime().availableProcessors());
         boolean usesJob = jobRunner.isPresent() && rest.fitsBatchJob(estimate);
-        if (tasks.getSkippedSubtreeCount() > 0 || !(usesJob || rest.fitsCheck(estimate, threadCount, Duration.ZERO))) {
+        boolean fitsInProcess = rest.fitsCheck(estimate, threadCount, Duration.ZERO);
+        if (tasks.getSkippedSubtreeCount() > 0 || !(usesJob || fitsInProcess)) {
             return runNow(Optional::empty);
         }
         Duration jobTimeout = rest.computeJobTimeout(estimate);
@@ -142,8 +143,8 @@ public final class BoundCheck implements AutoCloseable {
         return new FutureTask<>(() -> {
             if (!usesJob) {
                 var unused = tasks.checkInProcess(threadCount);
-            } else if (fitsAfterJob) {
-                checkWithFallback(tasks, jobTimeout, threadCount);
+            } else if (fitsInProcess) {
+                checkWithFallback(tasks, fitsAfterJob ? jobTimeout : Duration.ZERO, threadCount);
             } else {
                 var unused = tasks.checkInJobs(jobRunner.orElseThrow(), budget.wallTime());
             }

@@ -42,6 +42,13 @@ public final class StoredProof {
         }
     }
 
+    /** Returns whether the proof check has left a bound of the result in {@code directory} undecided. */
+    public static boolean isOwed(Path directory) throws IOException {
+        return StoredResult.readLastBound(directory)
+                .filter(bound -> bound.status() == CheckedBound.Status.OWED || bound.isMoveProofOwed())
+                .isPresent();
+    }
+
     static String describeDefect(String defect) {
         return "The verifier rejects the stored lower bound (" + defect
                 + "). The placement does not depend on it. To get a proven bound, solve the input again.";

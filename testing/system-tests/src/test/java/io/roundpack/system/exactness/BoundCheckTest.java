@@ -128,6 +128,17 @@ class BoundCheckTest {
     }
 
     @Test
+    void checkRunsInThisProcessIfItsJobFailsAndCouldTimeOutOnlyAfterTheDeadline() throws Exception {
+        ProofBudget budget = ProofBudget.forDeadline(AMPLE_TIME, 2, AMPLE_TIME.dividedBy(2));
+
+        try (BoundCheck check =
+                new BoundCheck(run.workload(), createLargeCheck(), BOUND, false, budget, Optional.of(FAILING_RUNNER))) {
+            assertThat(check.usesJob()).isTrue();
+            assertThat(check.awaitBound(() -> false).status()).isEqualTo(Status.PASSED);
+        }
+    }
+
+    @Test
     void checkWhoseJobFindsNoWorkerCancelsItAndRunsInThisProcess() throws Exception {
         CountDownLatch cancellation = new CountDownLatch(1);
         JobRunner runner = request -> {

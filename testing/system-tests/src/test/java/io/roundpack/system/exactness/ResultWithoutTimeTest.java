@@ -19,6 +19,7 @@ import io.roundpack.output.Stop;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ProcessHarness;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -65,6 +66,27 @@ class ResultWithoutTimeTest {
             harness.runCommand("verify", run.directory(), "--full");
         }
         assertThat(run.resumeRun().getLowerBound()).isEqualTo(4);
+        run.auditFiles();
+    }
+
+    @Test
+    void aResumeBeforeTheDeadlineChecksAnOwedBound(@TempDir Path parent) throws Exception {
+        LocalRun run = LocalRun.readInput(
+                parent, CYCLES.replace(".00000000000000000000000001", ""), Map.of("a", "100", "b", "100"));
+        RunResult first = run.solveRun(new SolveOptions().setDeadline(Duration.ofHours(1)));
+        // The verdict of a check that was interrupted.
+        assertThat(run.writeResult(CheckedBound.createUnchecked(first.getLowerBound()))
+                        .stop()
+                        .reason())
+                .isEqualTo(StopReason.OPTIMAL);
+        Path placement = run.directory().resolve("placement.csv");
+        byte[] expectedPlacement = Files.readAllBytes(placement);
+
+        RunResult second = run.resumeRun();
+
+        assertThat(second.bound().status()).isEqualTo(CheckedBound.Status.PASSED);
+        assertThat(second.lastRound().round()).isEqualTo(first.lastRound().round());
+        assertThat(placement).hasBinaryContent(expectedPlacement);
         run.auditFiles();
     }
 
