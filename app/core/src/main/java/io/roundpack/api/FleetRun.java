@@ -5,6 +5,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -49,6 +50,8 @@ public final class FleetRun implements Closeable {
     private final SortedMap<Integer, Run> runs = new ConcurrentSkipListMap<>();
 
     private final LocalWorkers localWorkers;
+    /** By how much this command has moved the runs' deadlines before its own. */
+    private Duration deadlineReserve = Duration.ZERO;
 
     private interface RunFactory {
         Run createRun(int cluster, Path runDirectory, SolveOptions options) throws IOException;
@@ -71,6 +74,7 @@ public final class FleetRun implements Closeable {
     private void setUpRuns(SolveOptions options, long startNanos, RunFactory factory) throws IOException {
         List<Path> runDirectories = directory.listRunDirectories();
         SolveOptions runOptions = deriveRunOptions(options, directory.getIndex());
+        options.deadline.ifPresent(deadline -> deadlineReserve = deadline.minus(runOptions.deadline.orElseThrow()));
         runForEachCluster(directory, cluster -> {
             Run run = factory.createRun(
                     cluster,
@@ -215,8 +219,13 @@ public final class FleetRun implements Closeable {
         }
     }
 
+    /** Returns the part of {@link #estimateOutputTime} that the runs' deadlines do not already leave. */
+    Duration estimateOutputDelay() {
+        return Comparators.max(Duration.ZERO, estimateOutputTime().minus(deadlineReserve));
+    }
+
     /** All runs write their results at once, on the same cores and disk, and the totals follow. */
-    private Duration estimateOutputDelay() {
+    Duration estimateOutputTime() {
         List<RunSetup> setups = runs.values().stream().map(Run::getSetup).toList();
         LongSummaryStatistics outputMillis = setups.stream()
                 .mapToLong(setup -> RunDeadlines.estimateOutputMillis(setup.workload()))

@@ -2,6 +2,7 @@ package io.roundpack.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
@@ -62,6 +63,19 @@ class WriteTimeTest {
 
             assertThat(result.lastRound().round()).isZero();
             assertThat(result.stop().reason()).isEqualTo(StopReason.DEADLINE_WITHOUT_SEARCH);
+        }
+    }
+
+    @Test
+    void aFleetReservesTheTimeOfItsOutputOnce() throws Exception {
+        List<Workload> workloads = readClusters();
+        SolveOptions options = new SolveOptions().setWorkerCount(1).setDeadline(Duration.ofHours(1));
+        try (FleetRun fleet = FleetRun.create(workloads, directory, options)) {
+            // By this much, the deadline of each of two runs precedes the fleet's.
+            Duration reserve = Duration.ofMillis(360);
+
+            assertThat(reserve.plus(fleet.estimateOutputDelay()))
+                    .isEqualTo(Comparators.max(reserve, fleet.estimateOutputTime()));
         }
     }
 
