@@ -135,6 +135,12 @@ final class LeaderMonitor {
         return leader != null && !silenceStart.isExpired();
     }
 
+    /** Like {@link #isLeaderResponsive}, but tolerates a probe that takes up to its timeout. */
+    synchronized boolean isLeaderReachable() {
+        return leader != null
+                && !silenceStart.offset(PROBE_TIMEOUT_MILLIS, MILLISECONDS).isExpired();
+    }
+
     /** Returns why no leader is known. */
     synchronized Throwable getLastFailure() {
         return lastFailure;

@@ -34,6 +34,7 @@ public final class RunFollower {
     private final Runnable commitListener;
     private @Nullable Future<RunUpdate> watch;
     private @Nullable RunStatus lastStatus;
+    private volatile boolean hasBacklog;
 
     /** Becomes the only writer of {@code target}. {@code commitListener} runs after each copied commit. */
     public RunFollower(ClusterClient client, String runId, RunStore target, Runnable commitListener)
@@ -79,8 +80,10 @@ public final class RunFollower {
                 lastStatus = null;
                 RunUpdate update = connection.awaitResponse(response);
                 checkHistory(update.getStatus(), target);
+                hasBacklog = update.getCommitsCount() > 0;
                 copyCommits(update);
                 if (update.getStatus().getCommitCount() <= target.countCommits()) {
+                    hasBacklog = false;
                     lastStatus = update.getStatus();
                     return lastStatus;
                 }
@@ -88,6 +91,11 @@ public final class RunFollower {
                 return lastStatus;
             }
         }
+    }
+
+    /** Returns whether a leader that still responds has reported rounds that the target lacks. Callable from any thread. */
+    public boolean isCopyingBacklog() {
+        return hasBacklog && client.getConnection().monitor.isLeaderReachable();
     }
 
     /** Throws if {@code status} shows that the cluster lacks a round of {@code mirror}. Round 0 may be the client's own. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Status;
@@ -42,13 +43,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The gRPC endpoint of run_service.proto. Status calls, reads and writes each have their own bounded threads, so a flood
- * of submissions delays neither the results of earlier runs nor the probes by which clients know that the leader lives.
+ * The gRPC endpoint of run_service.proto. Status calls, reads and writes each have their own bounded threads and
+ * memory, so a flood of submissions delays neither the results of earlier runs nor the probes by which clients know that the leader lives.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each nested future is unwrapped by thenCompose.
 final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.NonBlockingService {
@@ -62,6 +63,12 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
     /** The limit on the bytes of pending submissions also bounds their number, and so their wait. */
     private static final long MAX_PENDING_SUBMISSION_COUNT = 1024;
 
+    /** The stream, the headers and the futures of a call. */
+    private static final long CALL_OVERHEAD_BYTES = 4096;
+
+    /** The calls that end at once get this fraction of the memory of those that wait or are large. */
+    private static final int SHORT_CALL_DIVISOR = 4;
+
     /** The concurrent reads of runs that an earlier release has stored without their size. */
     private static final int UNSIZED_READ_COUNT = 2;
 
@@ -69,12 +76,17 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
     private final RunQueries queries;
     private final StatusReporter statusReporter;
     private final ClientJobs clientJobs;
-    private final long maxPendingBytes;
     private final int maxReadBytes;
     /** One permit for each byte. */
     private final Semaphore readPermits;
 
-    private final AtomicLong pendingBytes = new AtomicLong();
+    private final CallBudget probeBudget;
+    private final CallBudget readBudget;
+    private final CallBudget writeBudget;
+    private final CallBudget submissionBudget;
+    private final CallBudget blobBudget;
+    private final CallBudget jobBudget;
+
     private final Executor statusThreads = DaemonThreads.createPool("status-call", 2);
     private final Executor readThreads = DaemonThreads.createPool("read-call", 32);
     private final Executor blobThreads = DaemonThreads.createPool("blob-call", 32);
@@ -90,7 +102,14 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
         this.queries = queries;
         this.statusReporter = statusReporter;
         this.clientJobs = clientJobs;
-        this.maxPendingBytes = maxPendingBytes;
+        long shortCallBytes = maxPendingBytes / SHORT_CALL_DIVISOR;
+        probeBudget = new CallBudget("probes", shortCallBytes, CALL_OVERHEAD_BYTES);
+        readBudget = new CallBudget("reads", shortCallBytes, CALL_OVERHEAD_BYTES);
+        writeBudget = new CallBudget("changes of runs", shortCallBytes, CALL_OVERHEAD_BYTES);
+        submissionBudget =
+                new CallBudget("submissions", maxPendingBytes, maxPendingBytes / MAX_PENDING_SUBMISSION_COUNT);
+        blobBudget = new CallBudget("clients that follow runs", maxPendingBytes, CALL_OVERHEAD_BYTES);
+        jobBudget = new CallBudget("batch jobs", maxPendingBytes, CALL_OVERHEAD_BYTES);
         maxReadBytes = Ints.saturatedCast(maxPendingBytes);
         readPermits = new Semaphore(maxReadBytes, /* fair= */ true);
     }
@@ -101,39 +120,45 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void getMasterStatus(Empty request, StreamObserver<MasterStatus> response) {
-        sendResponse(response, CompletableFuture.supplyAsync(statusReporter::getMasterStatus, statusThreads));
+        serveCall(
+                probeBudget,
+                request,
+                response,
+                () -> CompletableFuture.supplyAsync(statusReporter::getMasterStatus, statusThreads));
     }
 
     @Override
     public void getLeaderStatus(Empty request, StreamObserver<LeaderStatus> response) {
-        sendResponse(response, callAsLeader(statusThreads, statusReporter::getLeaderStatus));
+        serveCall(probeBudget, request, response, () -> callAsLeader(statusThreads, statusReporter::getLeaderStatus));
     }
 
     @Override
     public void submitRun(SubmitRunRequest request, StreamObserver<Empty> response) {
-        long byteCount = Math.max(request.getSerializedSize(), maxPendingBytes / MAX_PENDING_SUBMISSION_COUNT);
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
-        CompletableFuture<Empty> result = pendingBytes.getAndAdd(byteCount) >= maxPendingBytes
-                ? CompletableFuture.failedFuture(new IOException("The leader is busy with other submissions."))
-                : writeAsLeader(() -> supervisor.submitRun(request, deadline));
-        sendResponse(response, result.whenComplete((value, failure) -> pendingBytes.addAndGet(-byteCount)));
+        serveCall(
+                submissionBudget,
+                request,
+                response,
+                () -> writeAsLeader(() -> supervisor.submitRun(request, deadline)));
     }
 
     @Override
     public void resumeRun(ResumeRunRequest request, StreamObserver<Empty> response) {
         Deadline deadline =
                 statusReporter.clock().resolveDeadline(request.getRemainingMillis(), request.getLatestDeadline());
-        sendResponse(response, writeAsLeader(() -> supervisor.resumeRun(request, deadline)));
+        serveCall(writeBudget, request, response, () -> writeAsLeader(() -> supervisor.resumeRun(request, deadline)));
     }
 
     @Override
     public void cancelRun(CancelRunRequest request, StreamObserver<RunStatus> response) {
         String runId = request.getRunId();
         // Round 0 gives even a run that is cancelled at once a result.
-        sendResponse(
+        serveCall(
+                writeBudget,
+                request,
                 response,
-                writeAsLeader(() -> supervisor.getDrivers().requestInitialRound(runId))
+                () -> writeAsLeader(() -> supervisor.getDrivers().requestInitialRound(runId))
                         .thenCompose(unused -> watchRound(runId, 0, CANCEL_TIMEOUT_MILLIS, 0))
                         .thenCompose(unused -> callAsLeader(writeThreads, () -> {
                             supervisor.cancelRun(request);
@@ -143,9 +168,11 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void deleteRun(DeleteRunRequest request, StreamObserver<DeleteRunResponse> response) {
-        sendResponse(
+        serveCall(
+                writeBudget,
+                request,
                 response,
-                callAsLeader(
+                () -> callAsLeader(
                         writeThreads,
                         () -> DeleteRunResponse.newBuilder()
                                 .setKept(!supervisor.deleteRun(request))
@@ -154,46 +181,67 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
 
     @Override
     public void listRuns(ListRunsRequest request, StreamObserver<RunList> response) {
-        sendResponse(response, callAsLeader(readThreads, () -> queries.listRuns(request)));
+        serveCall(readBudget, request, response, () -> callAsLeader(readThreads, () -> queries.listRuns(request)));
     }
 
     @Override
     public void getRunStatus(RunRequest request, StreamObserver<RunStatus> response) {
-        sendResponse(response, callAsLeader(readThreads, () -> queries.getStatus(request.getRunId())));
+        serveCall(
+                readBudget,
+                request,
+                response,
+                () -> callAsLeader(readThreads, () -> queries.getStatus(request.getRunId())));
     }
 
     @Override
     public void getRunDefinition(RunRequest request, StreamObserver<RunDefinition> response) {
-        sendBlobs(response, request.getRunId(), completedFuture(true), () -> queries.getDefinition(request.getRunId()));
+        sendBlobs(
+                request,
+                response,
+                request.getRunId(),
+                () -> completedFuture(true),
+                () -> queries.getDefinition(request.getRunId()));
     }
 
     @Override
     public void watchRun(WatchRunRequest request, StreamObserver<RunUpdate> response) {
         long timeoutMillis = Math.max(request.getTimeoutMillis(), DEFAULT_WATCH_TIMEOUT_MILLIS);
         sendBlobs(
+                request,
                 response,
                 request.getRunId(),
-                watchRound(request.getRunId(), request.getFirstRound(), timeoutMillis, WATCH_LINGER_MILLIS),
+                () -> watchRound(request.getRunId(), request.getFirstRound(), timeoutMillis, WATCH_LINGER_MILLIS),
                 () -> queries.readUpdate(request));
     }
 
     @Override
     public void readBlobs(ReadBlobsRequest request, StreamObserver<BlobList> response) {
-        sendBlobs(response, request.getRunId(), completedFuture(true), () -> queries.readBlobs(request));
+        sendBlobs(request, response, request.getRunId(), () -> completedFuture(true), () -> queries.readBlobs(request));
     }
 
     @Override
     public void runJob(JobRequest request, StreamObserver<JobResponse> response) {
         Context call = Context.current();
-        sendResponse(
+        serveCall(
+                jobBudget,
+                request,
                 response,
-                callAsLeader(readThreads, () -> clientJobs.startJob(request, call))
+                () -> callAsLeader(readThreads, () -> clientJobs.startJob(request, call))
                         .thenCompose(job -> job));
+    }
+
+    private static <T> void serveCall(
+            CallBudget budget, MessageLite request, StreamObserver<T> response, Supplier<CompletableFuture<T>> call) {
+        sendResponse(response, budget.startCall(request, call));
     }
 
     /** Runs {@code handler} after {@code start}. Reserves the size of the run's definition until the response is serialized. */
     private <T> void sendBlobs(
-            StreamObserver<T> response, String runId, CompletableFuture<?> start, Callable<T> handler) {
+            MessageLite request,
+            StreamObserver<T> response,
+            String runId,
+            Supplier<CompletableFuture<?>> start,
+            Callable<T> handler) {
         Context call = Context.current();
         CompletableFuture<T> result = new CompletableFuture<>();
         sendResponse(response, result);
@@ -207,7 +255,9 @@ final class RunService extends RunServiceGrpc.RunServiceImplBase implements Rpc.
                 readPermits.release(byteCount);
             }
         };
-        start.thenCompose(unused -> callAsLeader(call, blobThreads, read)).exceptionally(result::completeExceptionally);
+        blobBudget
+                .startCall(request, () -> start.get().thenCompose(unused -> callAsLeader(call, blobThreads, read)))
+                .exceptionally(result::completeExceptionally);
     }
 
     private CompletableFuture<?> watchRound(String runId, int round, long timeoutMillis, long lingerMillis) {

@@ -138,6 +138,13 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                         .withDescription("Run " + definition.getRunId() + " has been deleted.")
                         .asRuntimeException();
             }
+            // A new run is never refused for its id, which a slow clock makes look old.
+            if (request.getResumeIdsCount() > 0 && catalog.precedesTombstones(definition.getRunId())) {
+                throw Status.NOT_FOUND
+                        .withDescription("Run " + definition.getRunId()
+                                + " is older than all deleted runs that the cluster remembers.")
+                        .asRuntimeException();
+            }
             RunInfo run = catalog.createRun(
                     definition.getRunId(),
                     createMetadata(request).toByteString(),
@@ -166,7 +173,10 @@ final class RunSupervisor implements LeadershipListener, Closeable {
             if (!ResumeRules.changesRun(request, run, metadata)) {
                 return;
             }
-            getDrivers().findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
+            run = stopDriver(run);
+            if (!ResumeRules.changesRun(request, run, metadata)) {
+                return;
+            }
             RunInfo reopened = catalog.reopenRun(
                     run.runId(),
                     request.hasRemainingMillis() ? Optional.of(getRemainingTime(deadline)) : Optional.empty(),
@@ -180,11 +190,17 @@ final class RunSupervisor implements LeadershipListener, Closeable {
         try (RunLock unused = lockRun(request.getRunId())) {
             RunInfo run = getRun(request.getRunId());
             if (run.isOpen()
-                    && (!request.hasExpectedReopenCount() || request.getExpectedReopenCount() == getReopenCount(run))) {
-                getDrivers().findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
+                    && (!request.hasExpectedReopenCount() || request.getExpectedReopenCount() == getReopenCount(run))
+                    && stopDriver(run).isOpen()) {
                 context.host().closeRun(run.runId(), new CloseReason(StopReason.CANCELLED, ""));
             }
         }
+    }
+
+    /** Returns the state of {@code run} once its driver, which does not take the run's lock, can no longer close it. */
+    private RunInfo stopDriver(RunInfo run) throws IOException {
+        getDrivers().findDriver(run.runId()).ifPresent(HostedDriver::stopDriver);
+        return run.isOpen() ? getRun(run.runId()) : run;
     }
 
     /** Returns false if the run is kept, because it fails the request's precondition. */

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
+import io.grpc.ManagedChannel;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
@@ -16,6 +17,7 @@ import io.roundpack.engine.plan.PlanningOptions;
 import io.roundpack.engine.testing.SyntheticProblem;
 import io.roundpack.engine.testing.SyntheticTree;
 import io.roundpack.rpc.Credentials;
+import io.roundpack.rpc.Rpc;
 import io.roundpack.search.SearchProblem;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
@@ -99,6 +101,11 @@ abstract class MasterFixture {
     void restartMasterWithFullDisk() throws IOException {
         master.close();
         startMaster(RunPolicy.DEFAULT, Long.MAX_VALUE);
+    }
+
+    /** Returns a channel without the client's retries. The caller shuts it down. */
+    ManagedChannel openChannel() {
+        return Rpc.openChannel(address, credentials);
     }
 
     static SearchTaskFunction createFunction() {

@@ -20,10 +20,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -44,8 +44,8 @@ final class CatalogState {
 
     static final int MAX_TOMBSTONE_COUNT = 50_000;
 
-    /** The ids of the last runs that were deleted, oldest first. No command depends on them, so old logs replay as before. */
-    private final Set<String> deletedRunIds = new LinkedHashSet<>();
+    /** The highest ids of deleted runs. No command depends on them, so old logs replay as before. */
+    private final NavigableSet<String> deletedRunIds = new TreeSet<>();
 
     private final NavigableMap<Long, Run> runsByNumber = new TreeMap<>();
     private String clusterId = "";
@@ -187,6 +187,13 @@ final class CatalogState {
 
     synchronized boolean hasTombstone(String runId) {
         return deletedRunIds.contains(runId) && !runsById.containsKey(runId);
+    }
+
+    /** The lowest tombstone is dropped first, so every dropped one is below all that remain. */
+    synchronized boolean precedesTombstones(String runId) {
+        return deletedRunIds.size() >= MAX_TOMBSTONE_COUNT
+                && runId.compareTo(deletedRunIds.first()) < 0
+                && !runsById.containsKey(runId);
     }
 
     synchronized Optional<Run> findRun(long runNumber) {
@@ -418,7 +425,7 @@ final class CatalogState {
         removeRun(run.getNumber());
         deletedRunIds.add(run.header().getRunId());
         if (deletedRunIds.size() > MAX_TOMBSTONE_COUNT) {
-            deletedRunIds.remove(deletedRunIds.iterator().next());
+            deletedRunIds.pollFirst();
         }
     }
 

@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The runs of a cluster. Every method except {@link #peekRun} and {@link #peekTombstone} is linearizable, and may be repeated after a failure.
+ * The runs of a cluster. Every method except {@link #peekRun} and those on tombstones is linearizable, and may be repeated after a failure.
  * Concurrent calls share their writes and round trips. Under overload a call waits; it throws {@link
  * NotLeaderException} only if this master does not lead, or stops leading. A method that needs an existing run rejects
  * an unknown id with {@link Reason#RUN_NOT_OPEN}.
@@ -103,9 +103,14 @@ public final class RunCatalog {
                 .findAny();
     }
 
-    /** Returns whether {@code runId} is among the last 50,000 deleted runs, in the state that {@link #peekRun} reads. */
+    /** Returns whether {@code runId} is among the 50,000 highest ids of deleted runs, in the state that {@link #peekRun} reads. */
     public boolean peekTombstone(String runId) throws IOException {
         return log.getLeadership().getState().hasTombstone(runId);
+    }
+
+    /** Returns whether {@code runId} is absent and too low for a tombstone. That holds for every deleted run without one. */
+    public boolean precedesTombstones(String runId) throws IOException {
+        return log.getLeadership().getState().precedesTombstones(runId);
     }
 
     /**
