@@ -1,12 +1,16 @@
 package io.roundpack.batch.slurm;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The entries of one owner in the backend's directory. Each name has the owner, because users keep files there too. */
@@ -24,9 +28,41 @@ record OwnerFiles(Path directory, String owner) {
                 .toList();
     }
 
-    /** Returns whether {@code epoch} is new. */
+    /**
+     * Returns whether {@code job} was copied from a directory that still has it. Slurm knows both by one name, and the
+     * arrays belong to the original.
+     */
+    boolean isCopy(JobDirectory job) throws IOException {
+        for (String epoch : listNumbers(getPrefix() + EPOCH_INFIX)) {
+            Optional<Path> original = readDirectory(epoch)
+                    .map(path -> path.resolve(job.getJobName()))
+                    .filter(Files::exists);
+            if (original.isPresent() && !Files.isSameFile(original.get(), job.path())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the directory in which the driver of {@code epoch} ran. */
+    private Optional<Path> readDirectory(String epoch) throws IOException {
+        Path file = resolveEntry(EPOCH_INFIX + epoch);
+        try {
+            return Optional.of(directory
+                    .getFileSystem()
+                    .provider()
+                    .getPath(URI.create(new String(Files.readAllBytes(file), UTF_8))));
+        } catch (IllegalArgumentException e) {
+            // A damaged record must not keep an abandoned array in the queue.
+            return Optional.empty();
+        }
+    }
+
+    /** Records {@code epoch} with the path of the directory, and returns whether it is new. */
     boolean recordEpoch(long epoch) throws IOException {
-        return AtomicFiles.createFile(resolveEntry(EPOCH_INFIX + epoch), ByteString.EMPTY);
+        return AtomicFiles.createFile(
+                resolveEntry(EPOCH_INFIX + epoch),
+                ByteString.copyFromUtf8(directory.toRealPath().toUri().toString()));
     }
 
     boolean hasEpochAbove(long epoch) throws IOException {

@@ -22,6 +22,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SlurmBackend.class);
 
     private final SlurmConfig config;
+    private final DirectoryCheck directoryCheck;
     private final SlurmClient client;
     private final CapacityEstimate capacity;
     private final Map<JobMonitor, String> ownerByRunningJob = new ConcurrentHashMap<>();
@@ -29,8 +30,19 @@ public final class SlurmBackend implements BatchBackend, Closeable {
     /** Removes ended jobs, so that a slow controller or file system cannot delay a job's result. */
     private final ExecutorService cleaner = Executors.newSingleThreadExecutor();
 
+    /** Throws if the caller no longer owns the configured directory. */
+    public interface DirectoryCheck {
+        void checkOwnership() throws IOException;
+    }
+
     /** Does not contact Slurm: every call to it is within a job's time limit. */
     public SlurmBackend(SlurmConfig config) {
+        this(config, () -> {});
+    }
+
+    /** Calls {@code directoryCheck} before it creates the files of a job. */
+    public SlurmBackend(SlurmConfig config, DirectoryCheck directoryCheck) {
+        this.directoryCheck = directoryCheck;
         this.config = config;
         client = new SlurmClient(config);
         capacity = new CapacityEstimate(config.workerCount());
@@ -38,6 +50,7 @@ public final class SlurmBackend implements BatchBackend, Closeable {
 
     @Override
     public JobResult runJob(Job job) throws IOException, InterruptedException {
+        directoryCheck.checkOwnership();
         AtomicFiles.createDirectories(config.directory());
         OwnerFiles files = new OwnerFiles(config.directory(), job.owner());
         if (files.hasEpochAbove(job.epoch())) {
@@ -45,7 +58,9 @@ public final class SlurmBackend implements BatchBackend, Closeable {
         }
         if (files.recordEpoch(job.epoch())) {
             // These jobs belong to a driver that was killed or is now fenced.
-            files.listJobDirectories().forEach(directory -> scheduleRemoval(directory, true));
+            for (JobDirectory directory : files.listJobDirectories()) {
+                cleaner.execute(() -> removeAbandonedJob(files, directory, SlurmClient.COMMAND_TIMEOUT));
+            }
         }
         JobDirectory directory = files.createJobDirectory();
         JobMonitor monitor = new JobMonitor(job, files, directory, client, capacity, config.queryInterval());
@@ -78,12 +93,25 @@ public final class SlurmBackend implements BatchBackend, Closeable {
      */
     public void removeAbandonedJobs(String owner, Duration timeout) {
         Stopwatch stopwatch = Stopwatch.createStarted();
+        OwnerFiles files = new OwnerFiles(config.directory(), owner);
         try {
-            for (JobDirectory directory : new OwnerFiles(config.directory(), owner).listJobDirectories()) {
-                removeJob(directory, /* hasBusyElements= */ true, timeout.minus(stopwatch.elapsed()));
+            for (JobDirectory directory : files.listJobDirectories()) {
+                removeAbandonedJob(files, directory, timeout.minus(stopwatch.elapsed()));
             }
         } catch (IOException e) {
             LOGGER.warn("Cannot list the Slurm jobs in {}: {}", config.directory(), e.toString());
+        }
+    }
+
+    private void removeAbandonedJob(OwnerFiles files, JobDirectory directory, Duration timeout) {
+        try {
+            if (files.isCopy(directory)) {
+                directory.deleteFiles();
+            } else {
+                removeJob(directory, /* hasBusyElements= */ true, timeout);
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot remove Slurm job {}: {}", directory.getJobName(), e.toString());
         }
     }
 

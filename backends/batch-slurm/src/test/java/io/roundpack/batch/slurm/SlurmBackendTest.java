@@ -303,6 +303,45 @@ class SlurmBackendTest {
     }
 
     @Test
+    void driverOfACopiedDirectoryCancelsNoJobOfTheOriginal() throws Exception {
+        try (SlurmBackend original = createBackend(ECHO_COMMAND)) {
+            Future<JobResult> result = startJob(original, "block:" + signalDirectory);
+            waitForBlockedAttempt(1);
+            Path copy = sharedDirectory.resolve("copy");
+            cluster.runCommand("cp", "-r", getBackendDirectory().toString(), copy.toString());
+
+            try (SlurmBackend backend = createBackendIn(copy)) {
+                backend.removeAbandonedJobs("run", LONG_LIMIT);
+            }
+            List<String> runningElements = cluster.listElements("RUNNING");
+            Files.createFile(signalDirectory.resolve(EchoElement.RELEASE_FILE));
+
+            assertThat(result.get().attempts()).extracting(Attempt::outcome).containsExactly(Outcome.SUCCEEDED);
+            assertThat(runningElements).hasSize(1);
+            assertThat(copy).isDirectoryNotContaining(Files::isDirectory);
+        }
+    }
+
+    @Test
+    void driverOfAMovedDirectoryCancelsItsAbandonedJob() throws Exception {
+        OwnerFiles files = new OwnerFiles(Files.createDirectory(getBackendDirectory()), "run");
+        assertThat(files.recordEpoch(1)).isTrue();
+        String jobId = submitPendingJob(files.createJobDirectory().getJobName());
+
+        try (SlurmBackend backend =
+                createBackendIn(Files.move(getBackendDirectory(), sharedDirectory.resolve("moved")))) {
+            backend.removeAbandonedJobs("run", LONG_LIMIT);
+        }
+
+        assertThat(cluster.listElements("PENDING")).doesNotContain(jobId);
+    }
+
+    private static SlurmBackend createBackendIn(Path directory) {
+        return new SlurmBackend(new SlurmConfig(
+                directory, ECHO_COMMAND, 1, List.of(), cluster.getEnvironment(), Duration.ofMillis(300)));
+    }
+
+    @Test
     void rejectedOptionsFailTheFirstJobWithTheMessageOfSbatch() {
         try (SlurmBackend backend = createBackend(ECHO_COMMAND, "--partition=absent")) {
             assertThatIOException()

@@ -18,6 +18,7 @@ import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.store.BlobReader;
 import java.io.IOException;
 import java.lang.ref.Reference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -141,6 +142,24 @@ class LocalClusterTest {
             WordCount.assertComplete(job, cluster.runJob(job));
         }
         assertThat(directory.resolve("workers.log")).content().contains("OutOfMemoryError");
+    }
+
+    @Test
+    void workersKeepTheirLogIfItsDirectoryIsMoved() throws Exception {
+        Path logDirectory = Files.createDirectory(directory.resolve("logs"));
+        Path moved = directory.resolve("moved");
+        try (LocalCluster cluster = LocalCluster.create(
+                createOptions(logDirectory, 1, 1L << 40, WordCount.class, "-XX:+NoSuchOption"),
+                SchedulerOptions.DEFAULT,
+                CompletableFuture.completedFuture(Optional.empty()))) {
+            Files.move(logDirectory, moved);
+            Files.createFile(Files.createDirectory(logDirectory).resolve("workers.log"));
+
+            assertThatThrownBy(() -> cluster.runJob(WordCount.createJob(1, 1, Duration.ofHours(1))))
+                    .hasMessageContaining("cannot start");
+        }
+        assertThat(logDirectory.resolve("workers.log")).isEmptyFile();
+        assertThat(moved.resolve("workers.log")).content().contains("NoSuchOption");
     }
 
     @Test

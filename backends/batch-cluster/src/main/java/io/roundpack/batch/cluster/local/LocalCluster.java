@@ -15,7 +15,6 @@ import io.roundpack.batch.cluster.scheduler.Feature;
 import io.roundpack.batch.cluster.scheduler.SchedulerOptions;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
-import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -80,7 +79,6 @@ public final class LocalCluster implements BatchBackend, AutoCloseable {
             SchedulerOptions schedulerOptions,
             CompletableFuture<Optional<WorkerJvm>> standby)
             throws IOException {
-        AtomicFiles.openLog(options.logFile()).close();
         return new LocalCluster(new WorkerProcessPool(options), schedulerOptions, standby);
     }
 

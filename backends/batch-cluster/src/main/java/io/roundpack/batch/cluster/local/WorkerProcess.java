@@ -8,9 +8,6 @@ import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
@@ -33,20 +30,18 @@ final class WorkerProcess {
 
     private final CompletableFuture<String> output;
 
-    WorkerProcess(WorkerJvm jvm, int slotCount, Path logFile) {
+    WorkerProcess(WorkerJvm jvm, int slotCount, OutputStream log) {
         process = jvm.process();
         this.slotCount = slotCount;
         heapBytesPerSlot = jvm.heapBytes() / slotCount;
         output = CompletableFuture.supplyAsync(
-                () -> copyOutput(logFile),
-                task -> THREAD_FACTORY.newThread(task).start());
+                () -> copyOutput(log), task -> THREAD_FACTORY.newThread(task).start());
     }
 
-    /** Appends the output to {@code logFile} until it ends, and returns its beginning. */
-    private String copyOutput(Path logFile) {
+    /** Appends the output to {@code log} until it ends, and returns its beginning. */
+    private String copyOutput(OutputStream log) {
         ByteArrayOutputStream beginning = new ByteArrayOutputStream();
-        try (BufferedReader reader = process.inputReader(UTF_8);
-                OutputStream log = Files.newOutputStream(logFile, StandardOpenOption.APPEND)) {
+        try (BufferedReader reader = process.inputReader(UTF_8)) {
             // Whole lines, because all workers share the file.
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 byte[] bytes = (line + "\n").getBytes(UTF_8);

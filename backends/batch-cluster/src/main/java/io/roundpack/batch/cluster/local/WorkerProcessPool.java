@@ -1,7 +1,9 @@
 package io.roundpack.batch.cluster.local;
 
 import io.roundpack.batch.cluster.protocol.LocalWorkerConfiguration;
+import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,9 @@ final class WorkerProcessPool implements AutoCloseable {
     private static final Set<Integer> KILLED_STATUSES = Set.of(129, 130, 137, 143);
 
     private final LocalClusterOptions options;
+    /** Opened once, because its path may later name the file of another run. */
+    private final OutputStream log;
+
     private final List<WorkerProcess> children = new ArrayList<>();
     private @Nullable LocalWorkerConfiguration masterConfiguration;
     /** Volatile, so that reading the slot count does not wait for the start of a process. */
@@ -39,8 +44,9 @@ final class WorkerProcessPool implements AutoCloseable {
 
     private boolean closed;
 
-    WorkerProcessPool(LocalClusterOptions options) {
+    WorkerProcessPool(LocalClusterOptions options) throws IOException {
         this.options = options;
+        log = AtomicFiles.openLog(options.logFile());
         heapBytesPerSlot = options.heapBytesPerSlot();
     }
 
@@ -151,7 +157,7 @@ final class WorkerProcessPool implements AutoCloseable {
     }
 
     private void addChild(WorkerJvm jvm, int slotCount) {
-        WorkerProcess child = new WorkerProcess(jvm, slotCount, options.logFile());
+        WorkerProcess child = new WorkerProcess(jvm, slotCount, log);
         children.add(child);
         if (masterConfiguration != null) {
             child.sendConfiguration(masterConfiguration);
@@ -165,5 +171,10 @@ final class WorkerProcessPool implements AutoCloseable {
         children.forEach(child -> child.process.destroyForcibly());
         children.forEach(child -> WorkerJvm.awaitExit(child.process));
         children.clear();
+        try {
+            log.close();
+        } catch (IOException e) {
+            LOGGER.warn("Cannot close {}", options.logFile(), e);
+        }
     }
 }
