@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,7 @@ final class ClusterExecution implements Execution {
     private volatile boolean closed;
     private volatile Deadline responseDeadline = Deadline.after(0, TimeUnit.SECONDS);
     private volatile boolean submitted;
+    private volatile BooleanSupplier isCopyingBacklog = () -> false;
     /** Whether another command has moved the run's deadline beyond that of this command's result. */
     private volatile boolean extended;
 
@@ -97,6 +99,7 @@ final class ClusterExecution implements Execution {
         // A caller of the Java API would otherwise load the writers inside the reserve before its deadline.
         WarmUp.startOutput();
         RunFollower follower = new RunFollower(client, runId, store, commitListener);
+        isCopyingBacklog = follower::isCopyingBacklog;
         Deadline fallbackTime = selectFallbackTime(deadlines.cutoff());
         Thread fallback = new Thread(
                 () -> {
@@ -204,7 +207,9 @@ final class ClusterExecution implements Execution {
             case CANCELLED -> cancellation.isAcknowledged();
             default -> !responseDeadline.isExpired();
         };
-        if (!responded) {
+        if (!responded && expectedReason == StopReason.DEADLINE && isCopyingBacklog.getAsBoolean()) {
+            return Stop.INCOMPLETE_COPY;
+        } else if (!responded) {
             return new Stop(StopReason.CLUSTER_UNREACHABLE, warnings.describeOutage());
         } else if (expectedReason == StopReason.DEADLINE && extended) {
             return new Stop(StopReason.DETACHED);

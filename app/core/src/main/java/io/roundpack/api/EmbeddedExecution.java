@@ -54,6 +54,8 @@ final class EmbeddedExecution implements Execution {
             Workload workload,
             @Nullable LocalWorkers sharedWorkers)
             throws IOException {
+        // The workers' log is opened by its path.
+        directory.checkLock();
         LocalWorkers workers = sharedWorkers == null ? new LocalWorkers(directory.getPath()) : sharedWorkers;
         workers.reserveHeap(workload.getVms().size());
         // Scheduler options are for tests of the workers, which must then get every job.
@@ -82,7 +84,7 @@ final class EmbeddedExecution implements Execution {
 
     static Execution startSlurmBackend(
             OutputDirectory directory, RunFile runFile, RunDeadlines deadlines, int vmCount) {
-        SlurmBackend backend = SlurmBackends.createBackend(directory.getPath(), runFile, vmCount);
+        SlurmBackend backend = SlurmBackends.createBackend(directory, runFile, vmCount);
         return new EmbeddedExecution(directory, runFile, deadlines, backend, backend::close);
     }
 

@@ -19,6 +19,7 @@ import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.proto.RunFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -139,16 +140,25 @@ public final class FleetRun implements Closeable {
     /** As {@link #fetch(Backend.Cluster, Path)}. Of {@code options}, only the limit on the gap is used. */
     public static FleetResult fetch(Backend.Cluster cluster, Path outputDirectory, SolveOptions options)
             throws IOException {
+        return fetch(outputDirectory, options.copyOptions().setBackend(cluster));
+    }
+
+    /**
+     * Updates each run from its own cluster, and then the totals. A run that no cluster owns keeps its result. Of {@code
+     * options}, only the backend and the limit on the gap are used.
+     */
+    public static FleetResult fetch(Path outputDirectory, SolveOptions options) throws IOException {
         try (FleetDirectory directory = FleetDirectory.openFleet(outputDirectory)) {
             List<Path> runDirectories = directory.listRunDirectories();
             return collectResults(
                     directory,
                     index -> {
                         Path runDirectory = runDirectories.get(index);
-                        String runId = OutputDirectory.readRunFile(runDirectory)
-                                .getDefinition()
-                                .getRunId();
-                        return Run.fetch(cluster, runId, runDirectory, options);
+                        RunFile runFile = OutputDirectory.readRunFile(runDirectory);
+                        Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
+                        return backend instanceof Backend.Cluster cluster
+                                ? Run.fetch(cluster, runFile.getDefinition().getRunId(), runDirectory, options)
+                                : ResultFiles.readDeliveredResult(runDirectory);
                     },
                     (index, result, hostCount) -> {
                         Path path = runDirectories.get(index);

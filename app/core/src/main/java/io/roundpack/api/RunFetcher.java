@@ -59,8 +59,8 @@ final class RunFetcher {
                         new ResultWriter(setup, setup.createDeadlines().extendTo(RunDeadlines.LATE_SPARE_TIME));
                 RunFollower follower = new RunFollower(client, runId, directory.getStore(), () -> {});
                 Stop stop = copyRounds(follower);
-                // A run has no round while it is queued, nor if it was cancelled then.
-                if (directory.getStore().countCommits() == 0 && stop.reason() != StopReason.FAILED) {
+                // A run has no round while it is queued, nor if it was cancelled or failed then.
+                if (directory.getStore().countCommits() == 0) {
                     ClusterExecution.computeInitialRound(follower, definition.getSpec());
                 }
                 ResultFiles files = new ResultFiles(directory, definition);

@@ -123,6 +123,7 @@ record RunSetup(
             var unused = backend.writeSettings(builder);
         }
         options.maxGap.ifPresent(builder::setMaxGap);
+        SettingsChanges.removeExpiredDeadlines(builder, System.currentTimeMillis());
         SettingsChange change = SettingsChanges.createChange(status, options, deadlineMillis);
         if (builder.getUnsentChangesCount() > 0 || !change.equals(SettingsChange.getDefaultInstance())) {
             builder.addUnsentChanges(change.toBuilder().setResumeId(ClusterResumption.createResumeId()));
@@ -150,7 +151,7 @@ record RunSetup(
             RunFile runFile = builder.build();
             WriteTime writeTime = WriteTime.probeDirectory(outputDirectory);
             OutputDirectory directory = OutputDirectory.openRun(outputDirectory, status.runFile(), runFile);
-            SlurmBackends.removeAbandonedJobs(outputDirectory, status.runFile(), selectRemovalTimeout(runFile));
+            SlurmBackends.removeAbandonedJobs(directory, status.runFile(), selectRemovalTimeout(runFile));
             StartMode startMode =
                     runFile.getDeadlineUnixMillis() == knownDeadlineMillis ? mode : StartMode.RESUME_WITH_NEW_DEADLINE;
             return new RunSetup(workload, runFile, backend, startMode, startNanos, client, directory, writeTime, null);

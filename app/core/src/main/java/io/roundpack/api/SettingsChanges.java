@@ -77,6 +77,13 @@ final class SettingsChanges {
         return runFile.setMaxRound(changed.getMaxRound()).setMaxWorkerSeconds(changed.getMaxWorkerSeconds());
     }
 
+    /** Such a deadline would end the run at once, which the command that gave it did not ask for. */
+    static void removeExpiredDeadlines(RunFile.Builder runFile, long nowUnixMillis) {
+        runFile.getUnsentChangesBuilderList().stream()
+                .filter(change -> change.getDeadlineUnixMillis() <= nowUnixMillis)
+                .forEach(SettingsChange.Builder::clearDeadlineUnixMillis);
+    }
+
     static boolean changesDeadline(List<SettingsChange> changes) {
         return changes.stream().anyMatch(SettingsChange::hasDeadlineUnixMillis);
     }

@@ -2,12 +2,12 @@ package io.roundpack.api;
 
 import io.roundpack.batch.slurm.SlurmBackend;
 import io.roundpack.batch.slurm.SlurmConfig;
+import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.runtime.SlurmElementMain;
 import io.roundpack.runtime.WorkerHeap;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,21 +18,23 @@ final class SlurmBackends {
 
     private SlurmBackends() {}
 
-    static SlurmBackend createBackend(Path outputDirectory, RunFile runFile, int vmCount) {
+    static SlurmBackend createBackend(OutputDirectory directory, RunFile runFile, int vmCount) {
         List<String> jvmOptions = JavaCommand.createWorkerOptions(WorkerHeap.computeBytesPerSlot(vmCount));
-        return new SlurmBackend(new SlurmConfig(
-                outputDirectory.resolve(DIRECTORY_NAME),
-                JavaCommand.createCommand(SlurmElementMain.class, jvmOptions),
-                runFile.getDefinition().getSpec().getSlotCount(),
-                runFile.getSlurm().getSbatchOptionsList(),
-                Map.of(),
-                SlurmConfig.DEFAULT_QUERY_INTERVAL));
+        return new SlurmBackend(
+                new SlurmConfig(
+                        directory.getPath().resolve(DIRECTORY_NAME),
+                        JavaCommand.createCommand(SlurmElementMain.class, jvmOptions),
+                        runFile.getDefinition().getSpec().getSlotCount(),
+                        runFile.getSlurm().getSbatchOptionsList(),
+                        Map.of(),
+                        SlurmConfig.DEFAULT_QUERY_INTERVAL),
+                directory::checkLock);
     }
 
-    /** Cancels the arrays of a killed driver, which had the settings of {@code runFile}. The directory must be locked. */
-    static void removeAbandonedJobs(Path outputDirectory, RunFile runFile, Duration timeout) {
-        if (Files.isDirectory(outputDirectory.resolve(DIRECTORY_NAME))) {
-            try (SlurmBackend backend = createBackend(outputDirectory, runFile, 0)) {
+    /** Cancels the arrays of a killed driver, which had the settings of {@code runFile}. */
+    static void removeAbandonedJobs(OutputDirectory directory, RunFile runFile, Duration timeout) {
+        if (Files.isDirectory(directory.getPath().resolve(DIRECTORY_NAME))) {
+            try (SlurmBackend backend = createBackend(directory, runFile, 0)) {
                 backend.removeAbandonedJobs(runFile.getDefinition().getRunId(), timeout);
             }
         }

@@ -173,6 +173,11 @@ public final class OutputDirectory implements Closeable {
         return store;
     }
 
+    /** Throws if the directory has been closed, moved or deleted. Call it before a write by path. */
+    public void checkLock() throws IOException {
+        lock.checkHeld();
+    }
+
     DirectoryLock getLock() {
         return lock;
     }

@@ -15,6 +15,7 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetFiles;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -55,6 +57,8 @@ public final class ResultFiles {
     private static final int FALLBACK_NANOS_PER_WORK_UNIT = 10;
 
     private static final long MIN_FALLBACK_TIMEOUT_NANOS = 500_000_000;
+
+    private static final Set<Outcome> USABLE_OUTCOMES = Set.of(Outcome.EXECUTABLE, Outcome.RELOCATION_REQUIRED);
 
     public static final String RESULT_FILE_NAME = "result.json";
     static final List<String> FILE_NAMES = List.of(
@@ -71,6 +75,8 @@ public final class ResultFiles {
     private final OutputDirectory directory;
     private final RunDefinition definition;
     private final ReportFormatter reportFormatter;
+    /** Later rounds are ignored. */
+    private final int maxRound;
 
     interface ReportFormatter {
         byte[] formatReport(RunReport report) throws IOException;
@@ -81,6 +87,12 @@ public final class ResultFiles {
     }
 
     ResultFiles(OutputDirectory directory, RunDefinition definition, ReportFormatter reportFormatter) {
+        this(directory, definition, reportFormatter, Integer.MAX_VALUE);
+    }
+
+    private ResultFiles(
+            OutputDirectory directory, RunDefinition definition, ReportFormatter reportFormatter, int maxRound) {
+        this.maxRound = maxRound;
         this.reportFormatter = reportFormatter;
         this.directory = directory;
         this.definition = definition;
@@ -101,7 +113,7 @@ public final class ResultFiles {
      * @throws IOException also if the verifier rejects the plan
      */
     public CheckedPlan preparePlan(Workload workload, Duration fallbackTime) throws IOException {
-        List<RoundReport> rounds = directory.getRoundLog().getReports();
+        List<RoundReport> rounds = listRounds();
         RoundReport round = rounds.get(rounds.size() - 1);
         Optional<ResultRecord> earlier = StoredResult.readLastRecord(directory.getPath());
         Optional<ResultRecord> stored = earlier.filter(record -> record.getRound() == round.round());
@@ -164,7 +176,7 @@ public final class ResultFiles {
     }
 
     private CheckedPlan checkPlan(Workload workload, ByteString plans, OptionalInt hostCount) throws IOException {
-        List<RoundReport> rounds = directory.getRoundLog().getReports();
+        List<RoundReport> rounds = listRounds();
         try {
             AuditedOutput.checkInstance(workload, directory.getRoundLog().getAuditedRun());
             DeliveredPlan delivered = createDecoder(workload, rounds).decodePlan(plans, hostCount);
@@ -190,7 +202,12 @@ public final class ResultFiles {
 
     /** Replaces {@code result}, which is on disk, by one that delivers its stored plan on {@code hostCount} hosts. */
     public static RunResult deliverPlan(OutputDirectory directory, RunResult result, int hostCount) throws IOException {
-        ResultFiles files = new ResultFiles(directory, directory.getRunFile().getDefinition());
+        // A command that failed or was killed may have committed later rounds.
+        ResultFiles files = new ResultFiles(
+                directory,
+                directory.getRunFile().getDefinition(),
+                ReportHtml::formatReport,
+                result.lastRound().round());
         return files.writeResult(
                 files.checkPlan(
                         result.plan().getWorkload(),
@@ -202,14 +219,14 @@ public final class ResultFiles {
     }
 
     /**
-     * Writes the result of the last round, and returns it. A failure that neither has a later round nor refutes the bound
-     * is only returned, and the files keep the earlier result. No file has changed if this method throws for lack of space.
+     * Writes the result of the last round, and returns it. A failure that does not refute the bound is only returned if the
+     * files hold a result of the same round, or one that may be executed. No file has changed if this method throws for lack of space.
      */
     public RunResult writeResult(CheckedPlan plan, Stop stop, CheckedBound checkedBound, Duration wallTime)
             throws IOException {
         DeliveredPlan delivered = plan.delivered();
         Workload workload = delivered.plan().getWorkload();
-        List<RoundReport> rounds = directory.getRoundLog().getReports();
+        List<RoundReport> rounds = listRounds();
         RoundReport round = rounds.get(rounds.size() - 1);
         ResultDecoder decoder = createDecoder(workload, rounds);
         CheckedBound bound = decoder.applyCertificates(delivered, checkedBound)
@@ -217,10 +234,10 @@ public final class ResultFiles {
                 .orElse(checkedBound)
                 .confirmPlacement(workload, round.lowerBound(), countFewestHosts(delivered));
         // The search for few moves may have saved the hosts above the bound.
-        boolean isSearchWaived =
-                RunOutcomes.isSearchWaived(directory) || countFewestHosts(delivered) == bound.hostCount();
+        boolean isSearchWaived = RunOutcomes.isSearchWaived(directory.getRunFile(), round)
+                || countFewestHosts(delivered) == bound.hostCount();
         ResultRecord.Builder record = ResultRecord.newBuilder()
-                .setSearchMissing(!isSearchWaived && RunOutcomes.isSearchMissing(directory))
+                .setSearchMissing(!isSearchWaived && RunOutcomes.isSearchMissing(rounds))
                 .setSearchWaived(isSearchWaived)
                 .setRound(round.round())
                 .setHostCount(delivered.plan().getHostCount())
@@ -235,23 +252,35 @@ public final class ResultFiles {
                 ProblemRecord.parseFrom(definition.getSpec().getProblem()));
         record.setStop(RunStop.newBuilder().setReason(resultStop.reason())).setCause(resultStop.cause());
         RunResult result = decoder.createResult(delivered, record.build());
-        if (resultStop.reason() == StopReason.FAILED
-                && bound.status() != CheckedBound.Status.FAILED
-                && holdsResultWithoutFailure(round, workload)) {
+        OptionalInt keptRound = resultStop.reason() == StopReason.FAILED && bound.status() != CheckedBound.Status.FAILED
+                ? findRoundToKeep(rounds, workload)
+                : OptionalInt.empty();
+        if (keptRound.isPresent()) {
             return result.withStop(new Stop(
                     StopReason.FAILED,
                     CharMatcher.is('.').trimTrailingFrom(resultStop.cause())
-                            + ". The files keep the earlier result of round " + round.round() + "."));
+                            + ". The files keep the earlier result of round " + keptRound.getAsInt() + "."));
         }
         writeFiles(result, record.build(), new CommittedRun(directory.getStore()).readRootCertificate(round.round()));
         return result;
     }
 
-    private boolean holdsResultWithoutFailure(RoundReport round, Workload workload) throws IOException {
-        return findRecord(Optional.of(round), workload)
-                        .filter(record -> record.getStop().getReason() != StopReason.FAILED)
-                        .isPresent()
-                && holdsIntactFiles(workload);
+    /** Returns the round of the result in the files, if a failure after the last of {@code rounds} would be a worse one. */
+    private OptionalInt findRoundToKeep(List<RoundReport> rounds, Workload workload) throws IOException {
+        Optional<RoundReport> storedRound = StoredResult.readRecord(directory.getPath())
+                .filter(record -> record.getRound() < rounds.size())
+                .map(record -> rounds.get(record.getRound()));
+        Optional<ResultRecord> stored = findRecord(storedRound, workload)
+                .filter(record -> record.getStop().getReason() != StopReason.FAILED);
+        if (stored.isEmpty() || !holdsIntactFiles(workload)) {
+            return OptionalInt.empty();
+        }
+        int round = stored.get().getRound();
+        return round == rounds.size() - 1
+                        || USABLE_OUTCOMES.contains(
+                                readDeliveredResult(directory.getPath()).getOutcome())
+                ? OptionalInt.of(round)
+                : OptionalInt.empty();
     }
 
     /** Returns whether writing {@code stored} again for the end of the search, {@code stop}, would keep its stop reason. */
@@ -260,6 +289,12 @@ public final class ResultFiles {
         ProblemRecord problem = ProblemRecord.parseFrom(definition.getSpec().getProblem());
         return reason == stop.reason()
                 || reason == selectStop(stored.withStop(stop), problem).reason();
+    }
+
+    private List<RoundReport> listRounds() {
+        return directory.getRoundLog().getReports().stream()
+                .limit(maxRound + 1L)
+                .toList();
     }
 
     private ResultDecoder createDecoder(Workload workload, List<RoundReport> rounds) throws IOException {
@@ -372,13 +407,13 @@ public final class ResultFiles {
                 result.moves(),
                 result.bound(),
                 PlanRisks.listRisks(result),
-                directory.getRoundLog().getReports(),
+                listRounds(),
                 rootCertificate));
     }
 
     /** Returns the stored result if it describes the last committed round. */
     public Optional<RunResult> readResult(Workload workload) throws IOException {
-        List<RoundReport> rounds = directory.getRoundLog().getReports();
+        List<RoundReport> rounds = listRounds();
         Optional<ResultRecord> stored = findRecord(Streams.findLast(rounds.stream()), workload);
         return stored.isEmpty()
                 ? Optional.empty()

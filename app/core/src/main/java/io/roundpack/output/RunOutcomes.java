@@ -24,9 +24,9 @@ final class RunOutcomes {
     }
 
     /** Returns whether no task of the search for fewer hosts has completed. Those of the migration phase do not count. */
-    static boolean isSearchMissing(OutputDirectory directory) {
+    static boolean isSearchMissing(List<RoundReport> rounds) {
         long previousTaskCount = 0;
-        for (RoundReport round : directory.getRoundLog().getReports()) {
+        for (RoundReport round : rounds) {
             if (round.totalCompleteTaskCount() > previousTaskCount
                     && !round.refinement().getOwnRound()) {
                 return false;
@@ -37,10 +37,8 @@ final class RunOutcomes {
     }
 
     /** Returns whether the run's options ask for no further search for fewer hosts. */
-    static boolean isSearchWaived(OutputDirectory directory) throws IOException {
-        RunFile runFile = directory.getRunFile();
-        List<RoundReport> rounds = directory.getRoundLog().getReports();
-        int hostCount = rounds.get(rounds.size() - 1).incumbentObjective();
+    static boolean isSearchWaived(RunFile runFile, RoundReport lastRound) throws IOException {
+        int hostCount = lastRound.incumbentObjective();
         return runFile.getMaxRound() == 0
                 || PlanningOptions.parseFrom(runFile.getDefinition().getSpec().getPlanningOptions())
                         .objectiveTarget()

@@ -14,6 +14,10 @@ public record Stop(StopReason reason, String cause) {
     private static final Stop REMOTE_CANCELLATION =
             new Stop(StopReason.CANCELLED, "The run was cancelled on its cluster.");
 
+    public static final Stop INCOMPLETE_COPY = new Stop(
+            StopReason.DETACHED,
+            "The deadline passed before all rounds were copied from the cluster. Fetch the run for its last result.");
+
     public static Stop fromStatus(RunStatus status) {
         if (!status.hasStop()) {
             return new Stop(StopReason.DETACHED);

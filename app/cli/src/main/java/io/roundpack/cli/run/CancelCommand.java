@@ -22,7 +22,7 @@ public final class CancelCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         int exitStatus = ExitCode.OK;
-        for (RunArgument run : target.listRuns()) {
+        for (RunArgument run : target.listClusterRuns()) {
             try (ClusterClient client = run.getCluster().openClient()) {
                 RunStatus status = client.cancelRun(run.getRunId());
                 Console.printLine("Run " + run.getRunId()

@@ -83,7 +83,7 @@ public final class DeleteCommand implements Callable<Integer> {
         // A command that was killed may have submitted or deleted only some runs of a fleet.
         Set<String> fleetRunIds = new HashSet<>();
         for (Path name : names) {
-            for (RunArgument run : new RunArgument(name, clusterOptions).listRuns()) {
+            for (RunArgument run : new RunArgument(name, clusterOptions).listClusterRuns()) {
                 if (FleetIndex.holdsFleet(name)) {
                     fleetRunIds.add(run.getRunId());
                 }

@@ -46,8 +46,10 @@ public final class FetchCommand implements Callable<Integer> {
                         "--output does not apply to a directory with several clusters, which is updated in place.");
             }
             Path directory = run.findFleetDirectory().orElseThrow();
+            // Refuses a directory with nothing to fetch.
+            var unused = run.listClusterRuns();
             return new FleetPresenter(presenter, directory)
-                    .presentResult(FleetRun.fetch(run.listRuns().get(0).getCluster(), directory, options));
+                    .presentResult(FleetRun.fetch(directory, options.setBackendSelector(run::applyOptions)));
         }
         Path directory = Optional.ofNullable(outputDirectory)
                 .or(run::findDirectory)

@@ -8,6 +8,7 @@ import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
@@ -45,6 +46,26 @@ final class RunArgument {
                 .toList();
     }
 
+    /** As {@link #listRuns}, without the runs that have continued on another backend. Throws if none is left. */
+    List<RunArgument> listClusterRuns() throws IOException {
+        List<RunArgument> clusterRuns = new ArrayList<>();
+        for (RunArgument run : listRuns()) {
+            if (run.findDirectory().isEmpty()
+                    || OutputDirectory.readRunFile(run.name).hasCluster()) {
+                clusterRuns.add(run);
+            }
+        }
+        if (clusterRuns.isEmpty()) {
+            throw createOwnerException();
+        }
+        return clusterRuns;
+    }
+
+    /** Returns {@code stored} with the addresses and credentials of the options, if it is a cluster. */
+    Backend applyOptions(Backend stored) {
+        return stored instanceof Backend.Cluster cluster ? clusterOptions.applyTo(cluster) : stored;
+    }
+
     String getRunId() throws IOException {
         return findDirectory().isEmpty()
                 ? name.toString()
@@ -58,6 +79,10 @@ final class RunArgument {
         if (Backend.readSettings(OutputDirectory.readRunFile(name)) instanceof Backend.Cluster cluster) {
             return clusterOptions.applyTo(cluster);
         }
-        throw new BadInputException("The run in " + name + " is not owned by a cluster.");
+        throw createOwnerException();
+    }
+
+    private BadInputException createOwnerException() {
+        return new BadInputException("The run in " + name + " is not owned by a cluster.");
     }
 }

@@ -12,10 +12,12 @@ import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.DirectoryStatus;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -178,10 +180,11 @@ public final class StatusCommand implements Callable<Integer> {
             }
         }
         Optional<StopReason> stopReason = summary.stop().map(Stop::reason);
-        // A failure replaces no result of the same round.
+        // After a failure, the files may keep an earlier result.
         boolean hasResult = summary.lastRound().equals(local.lastRound())
                 && (stopReason.equals(local.stop().map(Stop::reason))
-                        || (local.stop().isPresent() && stopReason.equals(Optional.of(StopReason.FAILED))));
+                        || (stopReason.equals(Optional.of(StopReason.FAILED))
+                                && Files.exists(directory.resolve(ResultFiles.RESULT_FILE_NAME))));
         boolean needsFetch = !summary.active() && !hasResult;
         if (status.locked() || needsFetch) {
             return new RunState(summary, List.of(status.locked() ? "status" : "fetch"));

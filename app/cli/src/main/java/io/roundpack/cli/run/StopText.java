@@ -31,7 +31,10 @@ final class StopText {
             case FAILED -> "The search failed: " + stop.cause();
             case CLUSTER_UNREACHABLE ->
                 "The cluster is unreachable. This is the best result on this machine; the cluster may hold a better one.";
-            case DETACHED -> "The run continues on the cluster. This is the best result so far.";
+            case DETACHED ->
+                stop.equals(Stop.INCOMPLETE_COPY)
+                        ? stop.cause()
+                        : "The run continues on the cluster. This is the best result so far.";
         };
     }
 
@@ -40,14 +43,8 @@ final class StopText {
         return switch (stop.reason()) {
             case DEADLINE_WITHOUT_SEARCH, TASKS_FAILED, FAILED, CLUSTER_UNREACHABLE -> true;
             case CANCELLED -> stop.isRemoteCancellation();
-            case OPTIMAL,
-                    DEADLINE,
-                    MAX_ROUNDS,
-                    MAX_WORKER_SECONDS,
-                    TARGET_DECIDED,
-                    MAX_MOVES,
-                    ROUNDED_DEMANDS,
-                    DETACHED -> false;
+            case DETACHED -> stop.equals(Stop.INCOMPLETE_COPY);
+            case OPTIMAL, DEADLINE, MAX_ROUNDS, MAX_WORKER_SECONDS, TARGET_DECIDED, MAX_MOVES, ROUNDED_DEMANDS -> false;
         };
     }
 

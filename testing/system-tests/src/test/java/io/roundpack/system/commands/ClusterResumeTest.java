@@ -20,6 +20,7 @@ import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.service.proto.RunStatus;
 import io.roundpack.system.harness.RunServiceProxy;
 import io.roundpack.system.harness.TestInstance;
 import java.io.IOException;
@@ -348,5 +349,61 @@ class ClusterResumeTest extends InProcessMasterTestBase {
         assertThat(directories)
                 .map(directory -> OutputDirectory.readRunFile(directory).hasCluster())
                 .containsExactly(false, true);
+    }
+
+    @Test
+    void anUnsentDeadlineThatHasExpiredEndsNoRun() throws Exception {
+        String runId = submitRun(new SolveOptions());
+        Run.open(
+                        output.directory(),
+                        new SolveOptions()
+                                .setDeadline(Duration.ofSeconds(1))
+                                .setElapsedTime(Duration.ofSeconds(2))
+                                .setMaxRounds(7))
+                .close();
+
+        resumeAndDetach(new SolveOptions());
+
+        assertThat(client.getRunStatus(runId).getRemainingMillis()).isGreaterThan(HOUR_MILLIS / 2);
+        assertThat(client.getRunStatus(runId).getMaxRound()).isEqualTo(7);
+        assertThat(OutputDirectory.readRunFile(output.directory()).getDeadlineUnixMillis())
+                .isGreaterThan(System.currentTimeMillis() + HOUR_MILLIS / 2);
+    }
+
+    @Test
+    void commandsOnSeveralClustersSkipARunThatContinuedLocally() throws Exception {
+        List<Path> directories = submitFleet();
+        harness.runCommand("resume", directories.get(0), "--backend=local");
+
+        harness.runCommand("cancel", output);
+        harness.runCommand("fetch", output);
+        harness.runCommand("delete", output);
+
+        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(2);
+        assertThat(client.listRuns()).hasSize(1);
+    }
+
+    @Test
+    void aFetchOfSeveralClustersKeepsTheMastersOfEach() throws Exception {
+        List<Path> directories = submitFleet();
+        try (Run run = Run.open(directories.get(0), new SolveOptions().setBackend(proxy.getBackend()))) {
+            run.submit();
+        }
+
+        harness.runCommand("fetch", output);
+
+        assertThat(directories)
+                .map(directory -> Backend.readSettings(OutputDirectory.readRunFile(directory)))
+                .containsExactly(proxy.getBackend(), cluster.getBackend());
+    }
+
+    /** Returns the directories of two runs that have stopped as optimal. */
+    private List<Path> submitFleet() throws IOException {
+        cluster.startWorker(1);
+        Path input = Files.writeString(
+                harness.resolvePath("vms.csv"), "name,cpu,current_host,cluster\na,1,h1,east\nb,1,h2,west\n");
+        harness.runCommand("solve", input, "--host=cpu=4", "-o", output, "--detach", cluster.getClusterOption());
+        waitUntil("the end of all runs", () -> client.listRuns().stream().allMatch(RunStatus::hasStop));
+        return FleetIndex.findRunDirectories(output.directory());
     }
 }

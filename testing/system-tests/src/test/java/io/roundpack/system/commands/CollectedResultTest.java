@@ -10,6 +10,7 @@ import io.grpc.Deadline;
 import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
 import io.roundpack.output.OutputDirectory;
@@ -18,6 +19,8 @@ import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.proto.RunMetadata;
+import io.roundpack.service.proto.RunStatus;
+import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.store.Commit;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunReader;
@@ -193,6 +196,66 @@ class CollectedResultTest extends ApiTestBase {
         storeDeadline(0);
 
         assertThat(resumeRun(new SolveOptions()).lastRound().round()).isGreaterThanOrEqualTo(lastRound);
+    }
+
+    @Test
+    void aFailureAfterNewRoundsKeepsAnExecutableResult() throws Exception {
+        cluster.startWorker(1);
+        RunResult first =
+                solveRun(new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(0));
+        assertThat(first.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        Map<Path, String> files = hashResultFiles();
+
+        RunResult failed;
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            failed = run.solve(round -> {
+                throw new IllegalStateException("The listener is faulty.");
+            });
+        }
+
+        assertThat(failed.stop().reason()).isEqualTo(StopReason.FAILED);
+        assertThat(failed.lastRound().round()).isPositive();
+        assertThat(hashResultFiles()).isEqualTo(files);
+        auditDirectory(output.directory());
+
+        resumeRun(new SolveOptions().setMaxRounds(failed.lastRound().round()));
+        assertThat(output.readResult().get("rounds").intValue()).isPositive();
+        auditDirectory(output.directory());
+    }
+
+    @Test
+    void aFailureAfterNewRoundsReplacesAResultThatIsNotExecutable() throws Exception {
+        String runId = submitRun(new SolveOptions().setWorkerCount(1));
+        assertThat(Run.fetch(cluster.getBackend(), runId, output.directory()).getOutcome())
+                .isEqualTo(Outcome.NOT_SEARCHED);
+        cluster.startWorker(1);
+
+        try (Run run = Run.open(output.directory(), new SolveOptions())) {
+            run.solve(round -> {
+                throw new IllegalStateException("The listener is faulty.");
+            });
+        }
+
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("failed");
+        assertThat(output.readResult().get("rounds").intValue()).isPositive();
+    }
+
+    @Test
+    void fetchWritesTheInitialPlacementOfARunThatFailedBeforeItsFirstRound() throws Exception {
+        String runId = submitRun(new SolveOptions());
+        try (RunServiceProxy proxy = new RunServiceProxy(cluster.getBackend())) {
+            proxy.setUpdateFilter(update -> RunUpdate.newBuilder()
+                    .setStatus(RunStatus.newBuilder()
+                            .setRunId(runId)
+                            .setStop(RunStop.newBuilder().setReason(StopReason.FAILED))
+                            .setCause("The disks are full."))
+                    .build());
+
+            RunResult result = Run.fetch(proxy.getBackend(), runId, output.directory());
+
+            assertThat(result.stop()).isEqualTo(new Stop(StopReason.FAILED, "The disks are full."));
+        }
+        auditDirectory(output.directory());
     }
 
     /** Returns the id of a run that has stopped after round 1, and whose deadline has passed on the cluster. */

@@ -3,6 +3,7 @@ package io.roundpack.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import io.roundpack.api.Backend;
 import io.roundpack.api.FleetRun;
@@ -17,6 +18,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.TaskCode;
@@ -192,8 +194,19 @@ class ResultRetentionTest extends ApiTestBase {
                         .setPlanningOverride(planning -> planning.withBudgetRange(1, 1000)))) {
             first = run.solve(round -> run.cancel());
         }
-        // As a command that is killed after its first round.
         Path path = output.directory();
+        commitRoundWithoutResult(path);
+
+        RunResult second = resumeRun(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+
+        assertThat(second.lastRound().round()).isGreaterThan(first.lastRound().round());
+        assertThat(second.getHostCount()).isLessThanOrEqualTo(first.getHostCount());
+        assertThat(second.plan().listMigrations()).hasSizeLessThanOrEqualTo(200);
+        auditDirectory(path);
+    }
+
+    /** As a command that is killed after its first round. */
+    private static void commitRoundWithoutResult(Path path) throws IOException, InterruptedException {
         RunDriver driver = new InProcessBackend(TaskCode.createTaskFunction(), 1, InProcessBackend.Faults.NONE)
                 .createDriver(DirectoryRunStore.open(path.resolve("store")));
         driver.startRun(
@@ -201,12 +214,29 @@ class ResultRetentionTest extends ApiTestBase {
                         OutputDirectory.readRunFile(path).getDefinition().getSpec()),
                 RunLimits.NONE,
                 report -> driver.cancelRun());
+    }
 
-        RunResult second = resumeRun(new SolveOptions().setDeadline(Duration.ofMillis(1)));
+    @Test
+    void anotherPlanOfAnEarlierResultIsDeliveredForItsOwnRound() throws IOException, InterruptedException {
+        try (Run run = createRunWithCurrentHosts(
+                90,
+                new SolveOptions()
+                        .setMaxMoves(90)
+                        .setPlanningOverride(planning -> planning.withBudgetRange(1, 1000)))) {
+            run.solve(round -> run.cancel());
+        }
+        Path path = output.directory();
+        commitRoundWithoutResult(path);
+        RunResult earlier = ResultFiles.readDeliveredResult(path);
+        int hostCount =
+                Iterables.getLast(earlier.moves().orElseThrow().tradeOffs()).hostCount();
 
-        assertThat(second.lastRound().round()).isGreaterThan(first.lastRound().round());
-        assertThat(second.getHostCount()).isLessThanOrEqualTo(first.getHostCount());
-        assertThat(second.plan().listMigrations()).hasSizeLessThanOrEqualTo(200);
+        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            assertThat(ResultFiles.deliverPlan(directory, earlier, hostCount)
+                            .lastRound()
+                            .round())
+                    .isEqualTo(earlier.lastRound().round());
+        }
         auditDirectory(path);
     }
 

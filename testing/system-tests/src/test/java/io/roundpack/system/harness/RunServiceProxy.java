@@ -14,10 +14,12 @@ import io.roundpack.rpc.Credentials;
 import io.roundpack.rpc.Rpc;
 import io.roundpack.service.proto.MasterStatus;
 import io.roundpack.service.proto.RunServiceGrpc;
+import io.roundpack.service.proto.RunUpdate;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 
 /** Forwards the calls of clients to a single master, whose address it hides, and lets a test delay or lose them. */
 public final class RunServiceProxy implements AutoCloseable {
@@ -26,6 +28,7 @@ public final class RunServiceProxy implements AutoCloseable {
     private final Backend.Cluster backend;
     private final ManagedChannel channel;
     private final Server server;
+    private volatile UnaryOperator<RunUpdate> updateFilter = UnaryOperator.identity();
 
     /** An IOException fails the call as UNAVAILABLE. */
     public interface Hook {
@@ -60,6 +63,11 @@ public final class RunServiceProxy implements AutoCloseable {
         });
     }
 
+    /** Replaces each response of WatchRun by the result of {@code filter}. */
+    public void setUpdateFilter(UnaryOperator<RunUpdate> filter) {
+        updateFilter = filter;
+    }
+
     @Override
     public void close() {
         server.shutdownNow();
@@ -73,7 +81,7 @@ public final class RunServiceProxy implements AutoCloseable {
                 channel.resetConnectBackoff();
                 R response = ClientCalls.blockingUnaryCall(channel, method, CallOptions.DEFAULT, request);
                 responseHooks.getOrDefault(method.getBareMethodName(), () -> {}).run();
-                observer.onNext(hideAddresses(response));
+                observer.onNext(filterUpdate(hideAddresses(response)));
                 observer.onCompleted();
             } catch (IOException | InterruptedException e) {
                 observer.onError(Status.UNAVAILABLE.withCause(e).asException());
@@ -88,5 +96,10 @@ public final class RunServiceProxy implements AutoCloseable {
         return response instanceof MasterStatus status
                 ? (R) status.toBuilder().clearMasterAddresses().build()
                 : response;
+    }
+
+    @SuppressWarnings("unchecked") // R is RunUpdate in that branch.
+    private <R> R filterUpdate(R response) {
+        return response instanceof RunUpdate update ? (R) updateFilter.apply(update) : response;
     }
 }
