@@ -27,14 +27,11 @@ A term has one leader, which writes each index once under a random id. An entry 
 later vote of theirs came after it; an old disk shows a state that its master really had. So the first two verdicts never hit a log of this cluster, and counting it as a
 lost disk is safe. The third can, with an old disk and an uncommitted entry of an earlier term, so it only waits.
 
-## What stays open
-
-If only one of the other two holds the original's later entries, as when the third is excluded, they cannot be told from an uncommitted tail. Waiting then would stop a cluster whose
-leader lost power and whose follower lost its disk. A new id for each copy was rejected: nothing tells a copy from a restart, since addresses may change.
+If only one of the other two holds the original's later entries, this comparison cannot tell them from an uncommitted tail. [A later fix](bug-restored-copy-beside-a-lagging-master.md) does.
 
 ## Tests
 
-`ClusterIdentityTest.directoryOfAClusterThatWasStartedFromABackupIsRejected`, `LogHistoriesTest`, and the expected failure in `ReplicaLimitTest`.
+`ClusterIdentityTest.directoryOfAClusterThatWasStartedFromABackupIsRejected` and `LogHistoriesTest`.
 
 ## Cost
 

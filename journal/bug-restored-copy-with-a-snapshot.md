@@ -23,4 +23,4 @@ A snapshot that may have dropped a tombstone proves nothing, and is not judged.
 
 ## Cost
 
-The cluster has no leader until that directory is moved away.
+The cluster had no leader until that directory was moved away. Since [a later fix](bug-restored-copy-beside-a-lagging-master.md) the other two continue.

@@ -4,6 +4,7 @@ import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import io.roundpack.store.replicated.proto.Command;
+import io.roundpack.store.replicated.proto.TermRecord;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -45,6 +46,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     private final CatalogState state = new CatalogState();
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final LogStorage logStorage;
+    private final TermRecorder termRecorder;
     private final Consumer<Throwable> logFailureHandler;
     private final int snapshotInterval;
     private volatile @Nullable RaftStorageDirectory directory;
@@ -61,8 +63,13 @@ final class CatalogStateMachine extends BaseStateMachine {
     /** A durable snapshot that Ratis does not know yet. It checks the transfer of a snapshot against the MD5 hash. */
     private record NewSnapshot(Path file, TermIndex lastEntry, MD5Hash hash) {}
 
-    CatalogStateMachine(LogStorage logStorage, int snapshotInterval, Consumer<Throwable> logFailureHandler) {
+    CatalogStateMachine(
+            LogStorage logStorage,
+            TermRecorder termRecorder,
+            int snapshotInterval,
+            Consumer<Throwable> logFailureHandler) {
         this.logStorage = logStorage;
+        this.termRecorder = termRecorder;
         this.snapshotInterval = snapshotInterval;
         this.logFailureHandler = logFailureHandler;
     }
@@ -132,6 +139,8 @@ final class CatalogStateMachine extends BaseStateMachine {
             Command command = Command.parseFrom(
                     entry.getStateMachineLogEntry().getLogData().toByteArray());
             logStorage.recordAppliedEntry(TermIndex.valueOf(entry));
+            termRecorder.recordWriter(entry);
+            termRecorder.recordAppliedEntry(TermIndex.valueOf(entry));
             Reply reply = new Reply(state.applyEntry(entry.getIndex(), command));
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             return CompletableFuture.completedFuture(reply);
@@ -139,6 +148,13 @@ final class CatalogStateMachine extends BaseStateMachine {
             logFailureHandler.accept(e);
             throw new UncheckedIOException("Cannot apply log entry " + entry.getIndex(), e);
         }
+    }
+
+    /** Ratis calls this method instead of {@link #applyTransaction} for a configuration. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        super.notifyTermIndexUpdated(term, index);
+        termRecorder.recordAppliedEntry(TermIndex.valueOf(term, index));
     }
 
     /**
@@ -155,8 +171,10 @@ final class CatalogStateMachine extends BaseStateMachine {
                 return RaftLog.INVALID_LOG_INDEX;
             }
             Supplier<CatalogSnapshot> content = state.captureSnapshot();
+            List<TermRecord> terms = termRecorder.captureSnapshot();
             pending = CompletableFuture.supplyAsync(
-                    () -> writeSnapshot(content.get(), lastApplied),
+                    () -> writeSnapshot(
+                            content.get().toBuilder().addAllTerms(terms).build(), lastApplied),
                     task -> new Thread(task, "snapshot-writer").start());
             pendingSnapshot = pending;
         }
@@ -225,8 +243,10 @@ final class CatalogStateMachine extends BaseStateMachine {
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
         if (snapshot != null) {
-            state.restoreSnapshot(
-                    ChecksummedFiles.readMessage(snapshot.getFile().getPath(), CatalogSnapshot.parser()));
+            CatalogSnapshot content =
+                    ChecksummedFiles.readMessage(snapshot.getFile().getPath(), CatalogSnapshot.parser());
+            state.restoreSnapshot(content);
+            termRecorder.restoreSnapshot(content.getTermsList(), snapshot.getTermIndex());
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
     }

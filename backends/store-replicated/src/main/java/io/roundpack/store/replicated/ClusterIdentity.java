@@ -53,11 +53,21 @@ final class ClusterIdentity {
     /** Removes the log and the cluster clock from the reply of a master that may belong to another cluster. */
     ProbeReply filterReply(ProbeReply reply) {
         DirectoryOrigin peerOrigin = resolveOrigin(reply.getClusterId(), reply.getOrigin());
+        if (peerOrigin == DirectoryOrigin.ORIGIN_VERIFIED && isDivergedCopy(reply)) {
+            peerOrigin = DirectoryOrigin.ORIGIN_UNVERIFIED;
+        }
         ProbeReply.Builder filtered = reply.toBuilder().setOrigin(peerOrigin);
         if (peerOrigin != DirectoryOrigin.ORIGIN_VERIFIED) {
             filtered.clearLog().clearClusterClockMillis();
         }
         return filtered.build();
+    }
+
+    /** Returns whether {@code reply} is from a master that has this cluster's id and another history. */
+    boolean isDivergedCopy(ProbeReply reply) {
+        return reply.getContradictsCaller()
+                && !reply.getClusterId().isEmpty()
+                && reply.getClusterId().equals(clusterId);
     }
 
     /** Guards a Raft request or an upload. */

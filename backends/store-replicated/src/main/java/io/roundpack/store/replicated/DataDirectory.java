@@ -1,12 +1,10 @@
 package io.roundpack.store.replicated;
 
 import com.google.common.io.MoreFiles;
-import com.google.protobuf.ByteString;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.FileLocks;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
-import io.roundpack.store.replicated.proto.AppliedEntry;
 import io.roundpack.store.replicated.proto.MasterFormat;
 import io.roundpack.store.replicated.proto.StoredClusterId;
 import java.io.Closeable;
@@ -25,9 +23,6 @@ final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 2;
     private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
     private static final String CLUSTER_ID_FILE = "cluster-id";
-
-    /** Exceeds the 22 bytes of the longest term and index, since an empty padding field is not encoded. */
-    private static final int PADDED_ENTRY_BYTES = 32;
 
     private final Path root;
     private final long reservedBytes;
@@ -95,33 +90,13 @@ final class DataDirectory implements Closeable {
         Files.delete(Files.createTempFile(root, ".write-test", AtomicFiles.TEMPORARY_SUFFIX));
     }
 
-    /**
-     * Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. Only the first call
-     * needs free space: later ones overwrite a part of one sector, which a disk writes atomically.
-     */
+    /** Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. */
     void writeAppliedEntry(TermIndex entry) throws IOException {
-        AppliedEntry message = AppliedEntry.newBuilder()
-                .setTerm(entry.getTerm())
-                .setIndex(entry.getIndex())
-                .build();
-        ByteString padding = ByteString.copyFrom(new byte[PADDED_ENTRY_BYTES - message.getSerializedSize()]);
-        ByteString content = ChecksummedFiles.encodeMessage(
-                message.toBuilder().setPadding(padding).build());
-        Path file = root.resolve("applied");
-        if (file.toFile().length() == content.size()) {
-            Files.write(file, content.toByteArray(), StandardOpenOption.WRITE);
-            AtomicFiles.syncPath(file);
-        } else {
-            AtomicFiles.writeFile(file, content);
-        }
+        new EntryFile(root.resolve("applied")).writeEntry(entry, /* sync= */ true);
     }
 
     Optional<TermIndex> readAppliedEntry() throws IOException {
-        if (Files.notExists(root.resolve("applied"))) {
-            return Optional.empty();
-        }
-        AppliedEntry message = ChecksummedFiles.readMessage(root.resolve("applied"), AppliedEntry.parser());
-        return Optional.of(TermIndex.valueOf(message.getTerm(), message.getIndex()));
+        return new EntryFile(root.resolve("applied")).readEntry();
     }
 
     /** Returns the empty string if the directory has no id. One that has neither a log nor packs belongs to no cluster. */

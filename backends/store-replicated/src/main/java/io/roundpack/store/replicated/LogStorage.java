@@ -37,6 +37,7 @@ final class LogStorage {
     private final Path groupDirectory;
     private final Path logDirectory;
     private final Path receiveDirectory;
+    private final EntryFile committedEntryFile;
 
     /** An entry that a single master's log must hold. Written by the one thread that applies entries. */
     private volatile TermIndex appliedEntry;
@@ -55,6 +56,7 @@ final class LogStorage {
                 .resolve(RaftSettings.GROUP_ID.getUuid().toString());
         logDirectory = groupDirectory.resolve("current");
         receiveDirectory = groupDirectory.resolve("tmp");
+        committedEntryFile = new EntryFile(groupDirectory.resolve("committed"));
         appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
     }
 
@@ -129,6 +131,23 @@ final class LogStorage {
         if (isSingleMaster && entry.getIndex() > appliedEntry.getIndex()) {
             directory.writeAppliedEntry(entry);
             appliedEntry = entry;
+        }
+    }
+
+    /** Returns an entry that is known to be committed. Unlike {@link #getAppliedEntry}, it need not be in the log. */
+    TermIndex readCommittedEntry() {
+        try {
+            return committedEntryFile.readEntry().orElse(RecoveryGuard.EMPTY_LOG);
+        } catch (IOException e) {
+            LOGGER.warn("Ignoring {} until the next commit: {}", committedEntryFile.file(), e.toString());
+            return RecoveryGuard.EMPTY_LOG;
+        }
+    }
+
+    /** A single master has no peer to compare its commits with. */
+    void writeCommittedEntry(TermIndex entry, boolean sync) throws IOException {
+        if (!isSingleMaster) {
+            committedEntryFile.writeEntry(entry, sync);
         }
     }
 

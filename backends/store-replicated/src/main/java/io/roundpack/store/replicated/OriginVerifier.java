@@ -81,6 +81,9 @@ final class OriginVerifier {
             identity.storeClusterId(node.getState().getClusterId());
         }
         settled |= node.getGuard().findTermBound().isPresent();
+        if (reportDivergedPeers(node)) {
+            return;
+        }
         if (settled) {
             setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
         } else if (!diverged) {
@@ -106,6 +109,44 @@ final class OriginVerifier {
         return hasEarlierRelease || !listVerifiedPeerIds().isEmpty()
                 ? Optional.empty()
                 : Optional.of(UUID.randomUUID().toString());
+    }
+
+    /**
+     * Sets the origin and returns true if the {@link TermHistory} of a peer contradicts this master's. Of two such
+     * masters either may have the copy, so both wait unless the third contradicts one of them too.
+     */
+    private boolean reportDivergedPeers(RaftNode node) {
+        int divergedCount = 0;
+        Peer undecidedPeer = null;
+        for (Peer peer : peers) {
+            ProbeReply reply =
+                    peer.getLastProbe().map(Peer.Probe::unfilteredReply).orElse(null);
+            if (reply != null && identity.isDivergedCopy(reply)) {
+                divergedCount++;
+                undecidedPeer = reply.getOrigin() == DirectoryOrigin.ORIGIN_FOREIGN ? null : peer;
+            }
+        }
+        if (divergedCount == 2) {
+            setOrigin(DirectoryOrigin.ORIGIN_FOREIGN, describeMissingEntries());
+            return true;
+        }
+        if (undecidedPeer == null || diverged) {
+            return false;
+        }
+        setOrigin(
+                node.getGuard().findTermBound().isPresent()
+                        ? DirectoryOrigin.ORIGIN_VERIFIED
+                        : DirectoryOrigin.ORIGIN_UNVERIFIED,
+                "This master and " + undecidedPeer
+                        + " hold different commits, so one of their data directories is from a"
+                        + " cluster that was started from a backup. Move that one away");
+        return true;
+    }
+
+    private String describeMissingEntries() {
+        return "The log in " + options.dataDirectory() + " lacks entries that the other two masters hold,"
+                + " as that of a cluster started from a backup does. Start this master with its own directory, or move"
+                + " this one away";
     }
 
     private void compareWithPeers(RaftNode node) throws IOException {
@@ -157,7 +198,8 @@ final class OriginVerifier {
     }
 
     private Evidence compareWithPeer(Peer peer, RaftNode node, LogState ownLog) throws IOException {
-        ProbeReply reply = peer.getLastProbe().map(Peer.Probe::unfilteredReply).orElse(null);
+        ProbeReply reply =
+                node.findProbeSinceStart(peer).map(Peer.Probe::unfilteredReply).orElse(null);
         if (reply == null) {
             return Evidence.NONE;
         }
@@ -170,9 +212,11 @@ final class OriginVerifier {
         if (isEmpty(ownLog)) {
             return Evidence.NONE;
         }
+        // A run may have been submitted to two clusters.
+        Evidence matchEvidence = reply.getContradictsCaller() ? Evidence.OTHER_CLUSTER : Evidence.SAME_CLUSTER;
         boolean earlierRelease = !reply.hasClusterId();
         if ((earlierRelease || reply.getHoldsPacks()) && sharesRun(peer)) {
-            return Evidence.SAME_CLUSTER;
+            return matchEvidence;
         }
         if (!reply.hasLog()) {
             return Evidence.NONE;
@@ -183,7 +227,7 @@ final class OriginVerifier {
         // The packs of a deleted run are gone, but its id is remembered.
         if (!earlierRelease
                 && !Collections.disjoint(Set.copyOf(node.readHistory().getRunIdsList()), peer.listKnownRunIds())) {
-            return Evidence.SAME_CLUSTER;
+            return matchEvidence;
         }
         if (store.holdsPacks()) {
             return reply.getClusterId().isEmpty() ? Evidence.NO_COMMON_RUN : Evidence.OTHER_CLUSTER;
@@ -218,9 +262,7 @@ final class OriginVerifier {
                                 peers.get(0).readHistory(), peers.get(1).readHistory()));
         settled = conflict == Conflict.NONE;
         diverged = !settled;
-        String description = "The log in " + options.dataDirectory() + " lacks entries that the other two masters hold,"
-                + " as that of a cluster started from a backup does. Start this master with its own directory, or move"
-                + " this one away";
+        String description = describeMissingEntries();
         switch (conflict) {
             case NONE -> setOrigin(DirectoryOrigin.ORIGIN_VERIFIED, "");
             case LIKELY -> setOrigin(DirectoryOrigin.ORIGIN_UNVERIFIED, description);

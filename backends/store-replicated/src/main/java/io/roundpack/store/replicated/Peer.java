@@ -45,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to another master. */
@@ -83,12 +84,16 @@ final class Peer implements AutoCloseable {
     private final Predicate<HostAndPort> isListening;
     private final ClusterClock clock;
     private final ClusterIdentity identity;
+    private final Supplier<TermHistory> ownHistory;
     /** A failed probe cancels these, so that nobody waits for a silent peer until the long pack timeout. */
     private final Set<Future<?>> pendingTransfers = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Probe lastProbe;
     private volatile String probeError = "";
     private volatile boolean absent;
+    /** Whether the last reply was from a copy of this cluster. A failed probe does not reset it. */
+    private volatile boolean diverged;
+
     private volatile long lastReplyNanos = System.nanoTime();
     private long lastLogNanos = System.nanoTime();
     private int timeoutCount;
@@ -99,7 +104,9 @@ final class Peer implements AutoCloseable {
             Credentials credentials,
             Predicate<HostAndPort> isListening,
             ClusterClock clock,
-            ClusterIdentity identity) {
+            ClusterIdentity identity,
+            Supplier<TermHistory> ownHistory) {
+        this.ownHistory = ownHistory;
         this.clock = clock;
         this.identity = identity;
         this.isListening = isListening;
@@ -173,9 +180,9 @@ final class Peer implements AutoCloseable {
     void refreshProbe() {
         long sentNanos = System.nanoTime();
         try {
-            ProbeReply reply = ReplicationGrpc.newBlockingStub(controlChannel)
+            ProbeReply reply = compareTerms(ReplicationGrpc.newBlockingStub(controlChannel)
                     .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, SECONDS)
-                    .probe(ProbeRequest.getDefaultInstance());
+                    .probe(createProbeRequest()));
             if (reply.getMasterIndex() != masterIndex || reply.getMasterCount() != masterCount) {
                 throw Status.FAILED_PRECONDITION
                         .withDescription("it has index %d of %d masters, expected %d of %d"
@@ -186,6 +193,7 @@ final class Peer implements AutoCloseable {
             lastReplyNanos = probe.receivedNanos();
             // Publishing the probe can end this master's recovery, by which time it must have the peer's clocks.
             clock.observeProbe(probe);
+            diverged = identity.isDivergedCopy(reply);
             lastProbe = probe;
             probeError = "";
             timeoutCount = 0;
@@ -217,12 +225,12 @@ final class Peer implements AutoCloseable {
         ListenableFuture<ProbeReply> call = ReplicationGrpc.newFutureStub(controlChannel)
                 .withExecutor(MoreExecutors.directExecutor())
                 .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, SECONDS)
-                .probe(ProbeRequest.getDefaultInstance());
+                .probe(createProbeRequest());
         CompletableFuture<ProbeReply> reply = new CompletableFuture<>();
         call.addListener(
                 () -> {
                     try {
-                        reply.complete(identity.filterReply(requireNonNull(Futures.getDone(call))));
+                        reply.complete(identity.filterReply(compareTerms(requireNonNull(Futures.getDone(call)))));
                     } catch (ExecutionException e) {
                         reply.completeExceptionally(e);
                     }
@@ -234,6 +242,9 @@ final class Peer implements AutoCloseable {
     /** Runs {@code whileWaiting} at intervals until the peer replies. */
     byte[] callRaft(MethodDescriptor<RaftMessage, RaftMessage> method, byte[] request, Waiting.Check whileWaiting)
             throws IOException {
+        if (diverged) {
+            throw new IOException("The log of " + this + " has diverged from that of this master");
+        }
         RaftMessage.Builder message = RaftMessage.newBuilder()
                 .setRequest(UnsafeByteOperations.unsafeWrap(request))
                 .setClusterId(identity.getClusterId());
@@ -297,6 +308,19 @@ final class Peer implements AutoCloseable {
     @Override
     public String toString() {
         return "master " + address;
+    }
+
+    private ProbeRequest createProbeRequest() {
+        return ProbeRequest.newBuilder()
+                .addAllRecentTerms(ownHistory.get().listRecentRecords())
+                .build();
+    }
+
+    /** Each master compares the other's recent terms with all of its own, so either may be the only one to see a conflict. */
+    private ProbeReply compareTerms(ProbeReply reply) {
+        return ownHistory.get().contradictsRecords(reply.getRecentTermsList())
+                ? reply.toBuilder().setContradictsCaller(true).build()
+                : reply;
     }
 
     private ReplicationGrpc.ReplicationFutureStub createPackStub() {

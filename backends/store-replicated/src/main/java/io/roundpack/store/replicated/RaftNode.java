@@ -18,6 +18,7 @@ import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -66,16 +68,17 @@ final class RaftNode implements Closeable {
     private final boolean mayCreateCluster;
     private final LogStorage storage;
     private final LogScrubber scrubber;
+    private final TermRecorder termRecorder;
     private final CatalogStateMachine stateMachine;
     private final RaftTransport transport;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final long startNanos = System.nanoTime();
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Object snapshotTransferLock = new Object();
     private volatile boolean readmitting;
+    private volatile OptionalLong startNanos = OptionalLong.empty();
 
     /** Loads the log and starts the server. */
     RaftNode(ReplicaOptions options, DataDirectory directory, FileSyncer syncer, List<Peer> peers, int snapshotInterval)
@@ -85,7 +88,8 @@ final class RaftNode implements Closeable {
         guard = new RecoveryGuard(/* trustDisk= */ peers.isEmpty());
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
         storage = new LogStorage(directory, syncer, /* isSingleMaster= */ peers.isEmpty());
-        stateMachine = new CatalogStateMachine(storage, snapshotInterval, this::recordFailure);
+        termRecorder = new TermRecorder(storage);
+        stateMachine = new CatalogStateMachine(storage, termRecorder, snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
         HostAndPort address = options.masterAddresses().get(options.masterIndex());
         transport = new RaftTransport(address, peers, guard, storage);
@@ -104,7 +108,11 @@ final class RaftNode implements Closeable {
         try {
             server.start();
             division = server.getDivision(RaftSettings.GROUP_ID);
-            checkLogIsComplete(division.getRaftLog(), appliedEntry);
+            RaftLog log = division.getRaftLog();
+            checkLogIsComplete(log, appliedEntry);
+            if (!peers.isEmpty()) {
+                termRecorder.recordLoadedLog(readEntries(log, log.getNextIndex() - 1), log.getSnapshotIndex());
+            }
         } catch (IOException | RuntimeException e) {
             server.close();
             throw new IOException("Cannot load the log in " + raftDirectory + ": " + Throwables.getRootCause(e), e);
@@ -114,8 +122,18 @@ final class RaftNode implements Closeable {
         trustDisk = options.startMode() == StartMode.TRUST_DISK && describeLog().getLastEntryIndex() >= 0;
     }
 
-    RaftServer getServer() {
-        return server;
+    /** Must follow the publication of this node, after which every probe carries its {@link #getTermHistory}. */
+    void recordStart() {
+        startNanos = OptionalLong.of(System.nanoTime());
+    }
+
+    /** A probe from before this node's start says nothing about its disk. */
+    Optional<Peer.Probe> findProbeSinceStart(Peer peer) {
+        return peer.getLastProbe().filter(probe -> probe.sentNanos() - startNanos.orElse(probe.sentNanos()) > 0);
+    }
+
+    TermHistory getTermHistory() {
+        return termRecorder.getHistory();
     }
 
     RaftTransport getTransport() {
@@ -236,27 +254,30 @@ final class RaftNode implements Closeable {
         TermIndex lastEntry = getLastEntry();
         LogHistory.Builder history =
                 LogHistory.newBuilder().setLastEntryTerm(lastEntry.getTerm()).setLastEntryIndex(lastEntry.getIndex());
-        RaftLog log = division.getRaftLog();
-        long startIndex = log.getStartIndex();
-        for (long index = startIndex; startIndex >= 0 && index <= lastEntry.getIndex(); index++) {
-            LogEntryProto entry = log.get(index);
-            // A snapshot may have replaced it meanwhile.
-            if (entry != null) {
-                StateMachineLogEntryProto content = entry.getStateMachineLogEntry();
-                history.putEntryByIndex(
-                        index,
-                        EntryId.newBuilder()
-                                .setTerm(entry.getTerm())
-                                .setWriterId(ByteString.copyFrom(
-                                        content.getClientId().toByteArray()))
-                                .build());
-                history.addAllRunIds(CatalogState.listCreatedRunIds(
-                        Command.parseFrom(content.getLogData().toByteArray())));
-            }
+        for (LogEntryProto entry : readEntries(division.getRaftLog(), lastEntry.getIndex())) {
+            StateMachineLogEntryProto content = entry.getStateMachineLogEntry();
+            history.putEntryByIndex(
+                    entry.getIndex(),
+                    EntryId.newBuilder()
+                            .setTerm(entry.getTerm())
+                            .setWriterId(
+                                    ByteString.copyFrom(content.getClientId().toByteArray()))
+                            .build());
+            history.addAllRunIds(CatalogState.listCreatedRunIds(
+                    Command.parseFrom(content.getLogData().toByteArray())));
         }
         return history.addAllRunIds(getState().listKnownRunIds())
                 .setTerm(getCurrentTerm())
                 .build();
+    }
+
+    AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        guard.checkLeader(request.getLeaderTerm());
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+            request.getEntriesList().forEach(termRecorder::recordWriter);
+        }
+        return reply;
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
@@ -399,11 +420,9 @@ final class RaftNode implements Closeable {
         return Comparators.max(lastEntry, getLastApplied());
     }
 
-    /** A probe from before this node's start says nothing about its disk. */
     private List<ProbeReply> listRepliesSinceStart(List<Peer> peers) {
         return peers.stream()
-                .flatMap(peer -> peer.getLastProbe().stream())
-                .filter(probe -> probe.sentNanos() - startNanos > 0)
+                .flatMap(peer -> findProbeSinceStart(peer).stream())
                 .map(probe -> replaceForeignLog(probe.reply()))
                 .filter(ProbeReply::hasLog)
                 .toList();
@@ -431,6 +450,18 @@ final class RaftNode implements Closeable {
                 }),
                 Waiting.CHECK_INTERVAL,
                 check);
+    }
+
+    private static List<LogEntryProto> readEntries(RaftLog log, long lastIndex) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (long index = log.getStartIndex(); index >= 0 && index <= lastIndex; index++) {
+            LogEntryProto entry = log.get(index);
+            // A snapshot may have replaced it meanwhile.
+            if (entry != null) {
+                entries.add(entry);
+            }
+        }
+        return entries;
     }
 
     /** Ratis itself starts from a log whose snapshot or last entries are missing. */

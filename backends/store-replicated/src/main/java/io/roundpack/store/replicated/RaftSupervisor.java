@@ -153,7 +153,7 @@ final class RaftSupervisor implements Closeable {
     private void startNode() throws IOException {
         directory.checkWritable();
         try {
-            node = new RaftNode(options, directory, syncer, peers, snapshotInterval);
+            openNode();
         } catch (IOException e) {
             long sinceNanos = firstLoadFailureNanos.orElse(System.nanoTime());
             firstLoadFailureNanos = OptionalLong.of(sinceNanos);
@@ -164,6 +164,12 @@ final class RaftSupervisor implements Closeable {
             replaceLog(String.valueOf(e.getMessage()));
         }
         firstLoadFailureNanos = OptionalLong.empty();
+    }
+
+    private void openNode() throws IOException {
+        RaftNode newNode = new RaftNode(options, directory, syncer, peers, snapshotInterval);
+        node = newNode;
+        newNode.recordStart();
     }
 
     private void closeNode(RaftNode current) throws IOException {
@@ -188,7 +194,7 @@ final class RaftSupervisor implements Closeable {
     private void replaceLog(String problem) throws IOException {
         Path target = directory.quarantineLog();
         LOGGER.warn("{}. Moved it to {}; restoring the log from the other masters", problem, target);
-        node = new RaftNode(options, directory, syncer, peers, snapshotInterval);
+        openNode();
     }
 
     /** Returns whether every other member of the quorum has a log. */

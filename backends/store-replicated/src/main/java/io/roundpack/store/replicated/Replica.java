@@ -89,7 +89,8 @@ public final class Replica implements Closeable {
         identity = new ClusterIdentity(directory);
         peers = IntStream.range(0, options.getMasterCount())
                 .filter(index -> index != options.masterIndex())
-                .mapToObj(index -> new Peer(options, index, credentials, isListening, clock, identity))
+                .mapToObj(index ->
+                        new Peer(options, index, credentials, isListening, clock, identity, this::getTermHistory))
                 .toList();
         supervisor = new RaftSupervisor(options, directory, syncer, identity, peers, snapshotInterval);
         originVerifier = new OriginVerifier(options, identity, supervisor, store, peers);
@@ -193,6 +194,7 @@ public final class Replica implements Closeable {
             problems.add(maintenance.isScrubbed() ? "" : "Checking the stored packs");
             problems.addAll(maintenance.listMissingPackProblems());
             problems.add(lagMonitor.getProblem());
+            problems.add(originVerifier.getProblem());
             for (Peer peer : peers) {
                 if (peer.isUnreachable() && !Membership.excludesMaster(log, peer.getMasterIndex())) {
                     problems.add("No contact with " + peer);
@@ -233,6 +235,10 @@ public final class Replica implements Closeable {
                 LOGGER.warn("A background thread of the replica is still running after {} s", CLOSE_TIMEOUT_SECONDS);
             }
         }
+    }
+
+    private TermHistory getTermHistory() {
+        return supervisor.findNode().map(RaftNode::getTermHistory).orElseGet(TermHistory::new);
     }
 
     private Duration probePeer(Peer peer) {

@@ -76,7 +76,10 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
             supervisor
                     .findNode()
                     .ifPresentOrElse(
-                            node -> reply.setLog(node.describeLog()),
+                            node -> reply.setLog(node.describeLog())
+                                    .addAllRecentTerms(node.getTermHistory().listRecentRecords())
+                                    .setContradictsCaller(
+                                            node.getTermHistory().contradictsRecords(request.getRecentTermsList())),
                             () -> reply.setLoadingLog(supervisor.isLoading()));
             clock.describeClocks(reply);
             return reply.build();
@@ -94,11 +97,11 @@ final class ReplicationService extends ReplicationGrpc.ReplicationImplBase {
 
     @Override
     public void appendEntries(RaftMessage message, StreamObserver<RaftMessage> observer) {
-        sendRaftReply(message, observer, (node, payload) -> {
-            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
-            node.getGuard().checkLeader(request.getLeaderTerm());
-            return node.getServer().appendEntries(request).toByteArray();
-        });
+        sendRaftReply(
+                message,
+                observer,
+                (node, payload) -> node.appendEntries(AppendEntriesRequestProto.parseFrom(payload))
+                        .toByteArray());
     }
 
     @Override

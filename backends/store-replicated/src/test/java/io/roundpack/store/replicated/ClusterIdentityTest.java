@@ -213,6 +213,27 @@ class ClusterIdentityTest extends ReplicaFixture {
         assertThat(listReadableRuns()).hasSize(2);
     }
 
+    /** Both clusters store the run under the same id, and with the same packs. */
+    @Test
+    void runThatWasSubmittedToTwoClustersDoesNotMakeTheirDirectoriesMatch() throws IOException {
+        cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+        startMasters();
+        commitRounds(3);
+        waitForPacks(2);
+        waitForAppliedEntries(2);
+        replaceClusterExceptBackup();
+        Files.deleteIfExists(root.resolve("backup/cluster-id"));
+        startMasters();
+        waitForAppliedEntries(0);
+        waitForAppliedEntries(1);
+        restoreDisk(2);
+
+        cluster.startMaster(2, StartMode.JOIN);
+
+        waitForRejection(2);
+        assertNoCommitIsLost();
+    }
+
     @Test
     void damagedIdIsRestored() throws IOException {
         startCluster(3);
@@ -267,18 +288,6 @@ class ClusterIdentityTest extends ReplicaFixture {
     private void waitForEqualLogs() {
         ReplicaCluster.waitUntilFilesMatch(() ->
                 readLogEntries(0).equals(readLogEntries(1)) && readLogEntries(0).equals(readLogEntries(2)));
-    }
-
-    private void waitForOneId() {
-        ReplicaCluster.waitUntil(() -> Files.exists(getIdFile(0))
-                && Files.exists(getIdFile(1))
-                && Files.exists(getIdFile(2))
-                && Files.mismatch(getIdFile(0), getIdFile(1)) < 0
-                && Files.mismatch(getIdFile(0), getIdFile(2)) < 0);
-    }
-
-    private Path getIdFile(int index) {
-        return cluster.getDirectory(index).resolve("cluster-id");
     }
 
     private List<RunInfo> listReadableRuns() throws IOException {

@@ -149,6 +149,24 @@ abstract class ReplicaFixture {
         ReplicaCluster.waitUntil(() -> cluster.getStatus(index).problem().contains(expectedText));
     }
 
+    void waitForOneId() {
+        ReplicaCluster.waitUntil(() -> Files.exists(getIdFile(0))
+                && Files.exists(getIdFile(1))
+                && Files.exists(getIdFile(2))
+                && Files.mismatch(getIdFile(0), getIdFile(1)) < 0
+                && Files.mismatch(getIdFile(0), getIdFile(2)) < 0);
+    }
+
+    Path getIdFile(int index) {
+        return cluster.getDirectory(index).resolve("cluster-id");
+    }
+
+    /** Waits until the master has applied all that the leader has applied now. */
+    void waitForAppliedEntries(int index) {
+        long appliedIndex = cluster.getStatus(cluster.waitForLeader()).appliedIndex();
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(index).appliedIndex() >= appliedIndex);
+    }
+
     void saveDisk(int index) throws IOException {
         cluster.stopMaster(index);
         copyDirectory(cluster.getDirectory(index), root.resolve("backup"));

@@ -88,7 +88,8 @@ class ReplicaLimitTest {
     @Test
     @ExpectedFailure("a leader of the two live masters")
     void excludedMasterStandsInForALostOne() throws IOException, InterruptedException {
-        excludeMaster2();
+        startHealthyCluster("original");
+        excludeMaster(2);
         stopMasters(0);
 
         startMaster(2, "original");
@@ -103,27 +104,20 @@ class ReplicaLimitTest {
                         run -> true);
     }
 
-    /** Master 0 alone holds the run, and its entries look like an uncommitted tail. */
+    /** Masters 1 and 2 see the same as if the copy were their cluster, and master 2 had returned with an old disk. */
     @Test
     @ExpectedFailure("the acknowledged runs")
-    void directoryOfARestoredCopyErasesNoRunWhileAMasterIsExcluded() throws IOException, InterruptedException {
-        excludeMaster2();
+    void restoredCopyDoesNotTakeOverWhileTheOnlyCurrentMasterIsDown() throws IOException, InterruptedException {
+        startHealthyCluster("original");
         stopAll();
-        try (Stream<Path> paths = Files.walk(root.resolve("original"))) {
-            for (Path path : paths.toList()) {
-                Files.copy(
-                        path,
-                        root.resolve("copy").resolve(root.resolve("original").relativize(path)));
-            }
-        }
-        long originalTerm = createRun("original", "acknowledged");
-        for (long term = 0; term <= originalTerm; ) {
-            term = createRun("copy", "trial");
-        }
+        copyOriginalCluster("backup");
+        copyOriginalCluster("copy");
+        createRunWithoutMaster(2, "original", "acknowledged");
+        createRunWithoutMaster(0, "copy", "trial");
 
-        startMaster(0, "original");
         startMaster(1, "copy");
-        startMaster(2, "original");
+        // As if master 2 had received no entry since the backup.
+        startMaster(2, "backup");
 
         assertThat(callLeader(() -> getLeaderCatalog().listOpenRuns()))
                 .as("the acknowledged runs")
@@ -167,32 +161,45 @@ class ReplicaLimitTest {
         return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
     }
 
-    private void excludeMaster2() throws IOException, InterruptedException {
+    private void startHealthyCluster(String clusterName) throws IOException {
         for (int index = 0; index < 3; index++) {
-            startMaster(index, "original");
+            startMaster(index, clusterName);
         }
         waitUntil(
                 "a healthy cluster with an id",
                 () -> Stream.of(0, 1, 2)
                         .allMatch(index ->
                                 replicas.get(index).getStatus().problem().isEmpty()
-                                        && Files.exists(root.resolve("original/master-" + index + "/cluster-id"))));
-        stopMasters(2);
+                                        && Files.exists(
+                                                root.resolve(clusterName + "/master-" + index + "/cluster-id"))));
+    }
+
+    private void excludeMaster(int index) throws IOException, InterruptedException {
+        stopMasters(index);
         waitUntil(
                 "the exclusion",
                 () -> replicas.values().stream()
                         .allMatch(replica -> replica.getStatus().problem().contains("The quorum excludes")));
     }
 
-    /** Starts and stops masters 0 and 1, and returns their last term. */
-    private long createRun(String clusterName, String runId) throws IOException, InterruptedException {
-        startMaster(0, clusterName);
-        startMaster(1, clusterName);
+    private void createRunWithoutMaster(int excludedIndex, String clusterName, String runId)
+            throws IOException, InterruptedException {
+        startHealthyCluster(clusterName);
+        excludeMaster(excludedIndex);
         var unused =
                 callLeader(() -> getLeaderCatalog().createRun(runId, ByteString.EMPTY, List.of(), Duration.ofHours(1)));
-        long term = replicas.get(0).getStatus().term();
         stopAll();
-        return term;
+    }
+
+    private void copyOriginalCluster(String clusterName) throws IOException {
+        try (Stream<Path> paths = Files.walk(root.resolve("original"))) {
+            for (Path path : paths.toList()) {
+                Files.copy(
+                        path,
+                        root.resolve(clusterName)
+                                .resolve(root.resolve("original").relativize(path)));
+            }
+        }
     }
 
     private static <T> T callLeader(Callable<T> call) {

@@ -1,0 +1,126 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A directory of a cluster that was started from a backup meets only one master with the original's later commits. */
+class RestoredCopyTest extends ReplicaFixture {
+    private static final String CONFLICT_PROBLEM = "hold different commits";
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3 * SNAPSHOT_INTERVAL})
+    void copyErasesNoCommitWhileTheThirdMasterIsExcluded(int trialRunCount) throws IOException {
+        startCluster(3);
+        waitForOneId();
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        cluster.stopAll();
+        runTrialCluster(trialRunCount, 0, 1);
+        joinMasters(0, 1);
+        commitRounds(1);
+        cluster.stopAll();
+        installDirectory("trial", 1);
+
+        cluster.startAll(StartMode.JOIN);
+
+        waitForProblem(0, CONFLICT_PROBLEM);
+        waitForProblem(1, CONFLICT_PROBLEM);
+        assertNeverLeader(0, 1, 2);
+        assertRecoveryWithEmptyDisk(1);
+    }
+
+    /** Master 2 is a member, and its log is a prefix of both others, so it would vote for the copy. */
+    @Test
+    void copyErasesNoCommitOfARunningMasterWhileTheThirdLags() throws IOException {
+        startCluster(3);
+        waitForOneId();
+        saveDisk(2);
+        commitRounds(1);
+        cluster.stopAll();
+        runTrialCluster(1, 0, 1, 2);
+        deleteDirectory(cluster.getDirectory(2));
+        copyDirectory(root.resolve("backup"), cluster.getDirectory(2));
+        // A starting master follows no leader until it has heard from both others.
+        cluster.cutCalls(2, 1);
+        cluster.startAll(StartMode.JOIN);
+        commitRounds(1);
+        waitForPacks(0);
+        cluster.stopMaster(1);
+        cluster.stopMaster(2);
+        installDirectory("trial", 1);
+        cluster.healNetwork();
+
+        joinMasters(1, 2);
+
+        waitForProblem(1, "started from a backup");
+        assertRecoveryWithEmptyDisk(1);
+    }
+
+    @Test
+    void damagedRecordOfTheCommittedEntryIsRewritten() throws IOException {
+        startCluster(3);
+        ReplicaCluster.waitUntil(() -> !listFiles(1, "committed").isEmpty());
+        cluster.stopAll();
+        Path file = listFiles(1, "committed").get(0);
+        Damage.FLIPPED_BYTE.applyTo(List.of(file));
+
+        cluster.startAll(StartMode.JOIN);
+
+        ReplicaCluster.waitUntilFilesMatch(() -> new EntryFile(file).readEntry().isPresent());
+        assertNoCommitIsLost();
+        assertThat(listFiles(1, DAMAGED_LOGS)).isEmpty();
+    }
+
+    /** Starts the stopped cluster twice, so that its term exceeds the original's next one, and then restores it. */
+    private void runTrialCluster(int runCount, int... indexes) throws IOException {
+        saveDirectories("original");
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            joinMasters(indexes);
+            RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
+            for (int runIndex = 0; runIndex < runCount; runIndex++) {
+                catalog.createRun("trial " + startIndex + " " + runIndex, ByteString.EMPTY, List.of(), TIME_LIMIT);
+            }
+            waitForAppliedEntries(1);
+            cluster.stopAll();
+        }
+        saveDirectories("trial");
+        for (int index = 0; index < 3; index++) {
+            installDirectory("original", index);
+        }
+    }
+
+    /** Asserts that the cluster has every commit once master {@code index} has restarted with an empty directory. */
+    private void assertRecoveryWithEmptyDisk(int index) throws IOException {
+        cluster.stopMaster(index);
+        deleteDirectory(cluster.getDirectory(index));
+        cluster.startMaster(index, StartMode.JOIN);
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
+    }
+
+    private void joinMasters(int... indexes) throws IOException {
+        for (int index : indexes) {
+            cluster.startMaster(index, StartMode.JOIN);
+        }
+    }
+
+    private void saveDirectories(String name) throws IOException {
+        for (int index = 0; index < 3; index++) {
+            copyDirectory(cluster.getDirectory(index), root.resolve(name + "-" + index));
+        }
+    }
+
+    private void installDirectory(String name, int index) throws IOException {
+        deleteDirectory(cluster.getDirectory(index));
+        Files.move(root.resolve(name + "-" + index), cluster.getDirectory(index));
+    }
+}
