@@ -8,7 +8,9 @@ import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.MasterFormat;
 import io.roundpack.store.replicated.proto.StoredClusterId;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,19 +18,28 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToLongFunction;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /** The layout of a master's data directory, which one process holds locked. */
 final class DataDirectory implements Closeable {
     private static final int FORMAT_VERSION = 2;
     private static final int MIN_FREE_BYTES_FOR_LOG = 16 << 20;
+    /** Enough for a new segment of the log, and so for an election and a change of the members. */
+    private static final int MIN_FREE_BYTES_FOR_ELECTION = 2 << 20;
+
+    private static final int RESERVE_FILE_BYTES = 2 * MIN_FREE_BYTES_FOR_ELECTION;
+    private static final String RESERVE_FILE = "reserve";
     private static final String CLUSTER_ID_FILE = "cluster-id";
 
     private final Path root;
     private final long reservedBytes;
+    private final ToLongFunction<File> freeSpaceReader;
     private final FileChannel lockChannel;
 
-    DataDirectory(ReplicaOptions options) throws IOException {
+    DataDirectory(ReplicaOptions options, ToLongFunction<File> freeSpaceReader) throws IOException {
+        this.freeSpaceReader = freeSpaceReader;
         root = options.dataDirectory();
         reservedBytes = options.reservedBytes();
         AtomicFiles.createDirectories(root);
@@ -76,7 +87,7 @@ final class DataDirectory implements Closeable {
     }
 
     long getFreeBytes() {
-        return root.toFile().getUsableSpace();
+        return freeSpaceReader.applyAsLong(root.toFile());
     }
 
     /** Returns why {@link #checkSpaceForPacks} would fail. */
@@ -84,9 +95,30 @@ final class DataDirectory implements Closeable {
         return findSpaceProblem(reservedBytes);
     }
 
-    /** Fails if the disk is full or read-only, which must not be mistaken for a damaged log. */
-    void checkWritable() throws IOException {
-        checkFreeSpace(MIN_FREE_BYTES_FOR_LOG);
+    /** Takes the space that {@link #checkWritable} can release, unless the disk is full. */
+    void createReserveFile() throws IOException {
+        Path file = root.resolve(RESERVE_FILE);
+        if (file.toFile().length() < RESERVE_FILE_BYTES && findSpaceProblem().isEmpty()) {
+            // A file system may compress zeros.
+            byte[] content = new byte[RESERVE_FILE_BYTES];
+            ThreadLocalRandom.current().nextBytes(content);
+            Files.deleteIfExists(file);
+            try (OutputStream output = AtomicFiles.openLog(file)) {
+                output.write(content);
+            }
+        }
+    }
+
+    /**
+     * Fails if the disk is full or read-only, which must not be mistaken for a damaged log.
+     *
+     * @param mayUseReserve whether the log may take the last free space, and that of the reserve file
+     */
+    void checkWritable(boolean mayUseReserve) throws IOException {
+        if (mayUseReserve && getFreeBytes() < MIN_FREE_BYTES_FOR_ELECTION) {
+            Files.deleteIfExists(root.resolve(RESERVE_FILE));
+        }
+        checkFreeSpace(mayUseReserve ? MIN_FREE_BYTES_FOR_ELECTION : MIN_FREE_BYTES_FOR_LOG);
         Files.delete(Files.createTempFile(root, ".write-test", AtomicFiles.TEMPORARY_SUFFIX));
     }
 

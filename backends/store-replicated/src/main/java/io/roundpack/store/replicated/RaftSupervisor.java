@@ -151,7 +151,11 @@ final class RaftSupervisor implements Closeable {
     }
 
     private void startNode() throws IOException {
-        directory.checkWritable();
+        // Without a leader, the others may need this log to restart, or to change the members.
+        directory.checkWritable(
+                /* mayUseReserve= */ !peers.isEmpty()
+                        && listRepliesWithLog().stream()
+                                .noneMatch(reply -> reply.getLog().getLeader()));
         try {
             openNode();
         } catch (IOException e) {
@@ -161,6 +165,8 @@ final class RaftSupervisor implements Closeable {
             if (!isUnusable || !canRestoreLog()) {
                 throw e;
             }
+            // A full disk can fail the loading of an intact log, and has no space for a second one.
+            directory.checkWritable(/* mayUseReserve= */ false);
             replaceLog(String.valueOf(e.getMessage()));
         }
         firstLoadFailureNanos = OptionalLong.empty();

@@ -12,6 +12,7 @@ import io.roundpack.store.replicated.ReplicaStatus.Role;
 import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.LogState;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,10 +77,11 @@ public final class Replica implements Closeable {
             Supplier<Optional<Uptime>> uptimeClock,
             Predicate<HostAndPort> isListening,
             FileSyncer syncer,
+            ToLongFunction<File> freeSpaceReader,
             int snapshotInterval)
             throws IOException {
         this.options = options;
-        directory = new DataDirectory(options);
+        directory = new DataDirectory(options, freeSpaceReader);
         try {
             store = new PackStore(directory);
         } catch (IOException | RuntimeException e) {
@@ -111,6 +114,7 @@ public final class Replica implements Closeable {
                 Uptime::readUptime,
                 Peer::acceptsConnection,
                 AtomicFiles::syncPath,
+                File::getUsableSpace,
                 RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
     }
 
@@ -157,6 +161,12 @@ public final class Replica implements Closeable {
             store.compactFiles();
             return MAINTENANCE_INTERVAL;
         });
+        if (!peers.isEmpty()) {
+            startLoop("reserve disk space", () -> {
+                directory.createReserveFile();
+                return MAINTENANCE_INTERVAL;
+            });
+        }
         startLoop("scrub packs", this::scrubPacks);
         startLoop("record the clock and the cluster id", this::recordClockAndId);
     }

@@ -7,6 +7,7 @@ import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.AppliedEntry;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,8 @@ class DataDirectoryTest {
                 AppliedEntry.newBuilder().setTerm(1).setIndex(5).build();
         AtomicFiles.writeFile(file, ChecksummedFiles.encodeMessage(releasedEntry));
         List<HostAndPort> addresses = List.of(HostAndPort.fromParts("127.0.0.1", 1));
-        try (DataDirectory directory = new DataDirectory(new ReplicaOptions(root, addresses, 0, StartMode.CREATE))) {
+        try (DataDirectory directory =
+                new DataDirectory(new ReplicaOptions(root, addresses, 0, StartMode.CREATE), File::getUsableSpace)) {
             assertThat(directory.readAppliedEntry()).contains(TermIndex.valueOf(1, 5));
             directory.writeAppliedEntry(TermIndex.valueOf(2, 6));
             Path hardLink = Files.createLink(root.resolve("link"), file);

@@ -172,6 +172,25 @@ class DiskFaultTest extends ReplicaFixture {
         assertThat(cluster.getStatus((leader + 1) % 3).problem()).contains("is full");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "8, false", "0, true"})
+    void memberWithoutSpaceForItsLogBlocksNoRestart(long freeMebibytes, boolean excludesThird) throws IOException {
+        startCluster(3);
+        ReplicaCluster.waitUntilFilesMatch(
+                () -> Files.size(cluster.getDirectory(0).resolve("reserve")) > 0);
+        if (excludesThird) {
+            cluster.stopMaster(2);
+            cluster.waitForExclusion(2);
+        }
+        cluster.stopAll();
+        cluster.setFreeBytes(0, freeMebibytes << 20);
+
+        cluster.startAll(StartMode.JOIN);
+
+        commitRoundsAcrossFailovers(1);
+        assertNoCommitIsLost();
+    }
+
     /** Nothing but the repair writes a pack here. */
     @Test
     void leaderThatCannotStoreTheRepairOfAPackGivesWay() throws IOException {

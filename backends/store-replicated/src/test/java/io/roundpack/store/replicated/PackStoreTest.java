@@ -10,6 +10,7 @@ import io.roundpack.store.Blob;
 import io.roundpack.store.Pack;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.SegmentFile.NewEntry;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -34,7 +35,8 @@ class PackStoreTest {
     @BeforeEach
     void writeSegment() throws IOException {
         directory = new DataDirectory(
-                new ReplicaOptions(root, List.of(HostAndPort.fromParts("127.0.0.1", 0)), 0, StartMode.CREATE));
+                new ReplicaOptions(root, List.of(HostAndPort.fromParts("127.0.0.1", 0)), 0, StartMode.CREATE),
+                File::getUsableSpace);
         store = new PackStore(directory);
         store.writePacks(List.of(createPack(1), createPack(2), createPack(3)));
         segment = directory.getSegmentDirectory().resolve("1.segment");

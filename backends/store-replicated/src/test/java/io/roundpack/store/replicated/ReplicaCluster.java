@@ -26,6 +26,7 @@ import io.roundpack.store.replicated.proto.PackContent;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import io.roundpack.store.replicated.proto.RaftMessage;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -72,6 +73,7 @@ final class ReplicaCluster implements AutoCloseable {
     private final Set<Integer> pausedMasters = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, Long> termByLeader = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> freeBytesByMaster = new ConcurrentHashMap<>();
     private final Map<Integer, Duration> clockOffsets = new ConcurrentHashMap<>();
     private final Map<MethodDescriptor<?, ?>, Duration> replyDelays = new ConcurrentHashMap<>();
     private final Set<Endpoint> failingEndpoints = ConcurrentHashMap.newKeySet();
@@ -139,6 +141,13 @@ final class ReplicaCluster implements AutoCloseable {
         startMaster(index, StartMode.JOIN, Long.MAX_VALUE);
     }
 
+    /** The disk of a stopped master reports {@code freeBytes}, and more once the master deletes its reserve file. */
+    void setFreeBytes(int index, long freeBytes) {
+        freeBytesByMaster.put(
+                index,
+                freeBytes + getDirectory(index).resolve("reserve").toFile().length());
+    }
+
     /** Answers probes like a master whose disk has no room even for the log. */
     void startWithoutLog(int index) throws IOException {
         openReplica(index, StartMode.JOIN, Long.MAX_VALUE);
@@ -162,6 +171,9 @@ final class ReplicaCluster implements AutoCloseable {
                     AtomicFiles.syncPath(path);
                     syncedPaths.add(path);
                 },
+                directory -> freeBytesByMaster.containsKey(index)
+                        ? freeBytesByMaster.get(index) - new File(directory, "reserve").length()
+                        : directory.getUsableSpace(),
                 snapshotInterval);
         replicas.put(index, replica);
     }
