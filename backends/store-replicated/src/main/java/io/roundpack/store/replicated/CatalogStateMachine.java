@@ -1,10 +1,10 @@
 package io.roundpack.store.replicated;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import io.roundpack.store.replicated.proto.Command;
-import io.roundpack.store.replicated.proto.TermRecord;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -52,6 +53,12 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile @Nullable RaftStorageDirectory directory;
     private volatile @Nullable CompletableFuture<NewSnapshot> pendingSnapshot;
 
+    /** Ratis also announces the configuration that arrives with a snapshot, which need not be committed. */
+    private volatile Optional<LogEntryProto> announcedConfiguration = Optional.empty();
+
+    private volatile Optional<LogEntryProto> appliedConfiguration = Optional.empty();
+    private volatile Optional<LogEntryProto> snapshotConfiguration = Optional.empty();
+
     /** The reply to a log entry. It never leaves this process, so it needs no encoding. */
     record Reply(List<CatalogState.Outcome> outcomes) implements Message {
         @Override
@@ -61,7 +68,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     }
 
     /** A durable snapshot that Ratis does not know yet. It checks the transfer of a snapshot against the MD5 hash. */
-    private record NewSnapshot(Path file, TermIndex lastEntry, MD5Hash hash) {}
+    private record NewSnapshot(Path file, TermIndex lastEntry, MD5Hash hash, Optional<LogEntryProto> configuration) {}
 
     CatalogStateMachine(
             LogStorage logStorage,
@@ -82,6 +89,10 @@ final class CatalogStateMachine extends BaseStateMachine {
         return Optional.ofNullable(snapshots.getLatestSnapshot());
     }
 
+    void checkMembersFile() throws IOException {
+        logStorage.checkMembersFile(findSnapshot().isPresent(), snapshotConfiguration);
+    }
+
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
@@ -91,6 +102,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         snapshots.init(storage);
         directory = storage.getStorageDir();
         reinitialize();
+        checkMembersFile();
         // Ratis has locked the storage, and loads the log next.
         logStorage.prepareLog(getSnapshotIndex());
     }
@@ -150,10 +162,19 @@ final class CatalogStateMachine extends BaseStateMachine {
         }
     }
 
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+        announcedConfiguration = Optional.of(LogEntryProto.newBuilder()
+                .setIndex(index)
+                .setConfigurationEntry(members)
+                .build());
+    }
+
     /** Ratis calls this method instead of {@link #applyTransaction} for a configuration. */
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
         super.notifyTermIndexUpdated(term, index);
+        appliedConfiguration = announcedConfiguration.filter(entry -> entry.getIndex() == index);
         termRecorder.recordAppliedEntry(TermIndex.valueOf(term, index));
     }
 
@@ -171,10 +192,16 @@ final class CatalogStateMachine extends BaseStateMachine {
                 return RaftLog.INVALID_LOG_INDEX;
             }
             Supplier<CatalogSnapshot> content = state.captureSnapshot();
-            List<TermRecord> terms = termRecorder.captureSnapshot();
+            CatalogSnapshot.Builder logFields =
+                    CatalogSnapshot.newBuilder().addAllTerms(termRecorder.captureSnapshot());
+            appliedConfiguration.ifPresent(
+                    entry -> logFields.setConfigurationEntry(UnsafeByteOperations.unsafeWrap(entry.toByteArray())));
             pending = CompletableFuture.supplyAsync(
                     () -> writeSnapshot(
-                            content.get().toBuilder().addAllTerms(terms).build(), lastApplied),
+                            content.get().toBuilder()
+                                    .mergeFrom(logFields.build())
+                                    .build(),
+                            lastApplied),
                     task -> new Thread(task, "snapshot-writer").start());
             pendingSnapshot = pending;
         }
@@ -205,7 +232,8 @@ final class CatalogStateMachine extends BaseStateMachine {
                 ChecksummedFiles.encodeMessage(content).writeTo(output);
             }
             AtomicFiles.syncPath(file);
-            return new NewSnapshot(file, lastEntry, MD5FileUtil.computeMd5ForFile(file.toFile()));
+            return new NewSnapshot(
+                    file, lastEntry, MD5FileUtil.computeMd5ForFile(file.toFile()), parseConfiguration(content));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -223,6 +251,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         MD5FileUtil.saveMD5File(file, snapshot.hash());
         snapshots.updateLatestSnapshot(
                 new SingleFileSnapshotInfo(new FileInfo(file.toPath(), snapshot.hash()), lastEntry));
+        snapshotConfiguration = snapshot.configuration();
         return lastEntry.getIndex();
     }
 
@@ -247,7 +276,16 @@ final class CatalogStateMachine extends BaseStateMachine {
                     ChecksummedFiles.readMessage(snapshot.getFile().getPath(), CatalogSnapshot.parser());
             state.restoreSnapshot(content);
             termRecorder.restoreSnapshot(content.getTermsList(), snapshot.getTermIndex());
+            appliedConfiguration = parseConfiguration(content);
+            snapshotConfiguration = appliedConfiguration;
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
+    }
+
+    private static Optional<LogEntryProto> parseConfiguration(CatalogSnapshot content) throws IOException {
+        return content.hasConfigurationEntry()
+                ? Optional.of(
+                        LogEntryProto.parseFrom(content.getConfigurationEntry().toByteArray()))
+                : Optional.empty();
     }
 }

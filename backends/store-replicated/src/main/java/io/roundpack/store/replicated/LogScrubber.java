@@ -60,6 +60,7 @@ final class LogScrubber {
         long committedIndex = Math.min(log.getLastCommittedIndex(), log.getFlushIndex());
         try {
             checkVoteFile();
+            stateMachine.checkMembersFile();
             long byteCount = layout.snapshot().isPresent()
                     ? checkSnapshot(layout.snapshot().get())
                     : 0;

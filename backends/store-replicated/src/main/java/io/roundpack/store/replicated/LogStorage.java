@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +40,7 @@ final class LogStorage {
     private final Path logDirectory;
     private final Path receiveDirectory;
     private final EntryFile committedEntryFile;
+    private final MembersFile membersFile;
 
     /** An entry that a single master's log must hold. Written by the one thread that applies entries. */
     private volatile TermIndex appliedEntry;
@@ -47,16 +50,17 @@ final class LogStorage {
     /** The time alone is too coarse, and the names alone miss a file that was replaced. */
     private record Listing(FileTime modifiedTime, Set<Path> files) {}
 
-    LogStorage(DataDirectory directory, FileSyncer syncer, boolean isSingleMaster) throws IOException {
+    LogStorage(DataDirectory directory, FileSyncer syncer, int masterCount) throws IOException {
         this.syncer = syncer;
         this.directory = directory;
-        this.isSingleMaster = isSingleMaster;
+        isSingleMaster = masterCount == 1;
         groupDirectory = directory
                 .getRaftDirectory()
                 .resolve(RaftSettings.GROUP_ID.getUuid().toString());
         logDirectory = groupDirectory.resolve("current");
         receiveDirectory = groupDirectory.resolve("tmp");
         committedEntryFile = new EntryFile(groupDirectory.resolve("committed"));
+        membersFile = new MembersFile(logDirectory.resolve("raft-meta.conf"), masterCount);
         appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
     }
 
@@ -76,6 +80,24 @@ final class LogStorage {
 
     TermIndex getAppliedEntry() {
         return appliedEntry;
+    }
+
+    /** Must precede the start of Ratis. Without the file it takes all masters as members, which is right for a single one. */
+    void deleteRedundantMembersFile() throws IOException {
+        if (isSingleMaster) {
+            Files.deleteIfExists(membersFile.file());
+        }
+    }
+
+    /**
+     * Fails if a restart would use wrong members. The file may be missing while the log has every configuration.
+     *
+     * @param snapshotEntry the last configuration up to the snapshot, unless an earlier release has written that
+     */
+    void checkMembersFile(boolean hasSnapshot, Optional<LogEntryProto> snapshotEntry) throws IOException {
+        if (!isSingleMaster && (hasSnapshot || Files.exists(membersFile.file()))) {
+            membersFile.checkContent(snapshotEntry);
+        }
     }
 
     /** Removes a torn last write before Ratis loads the log. Changes no file of a log that it rejects. */

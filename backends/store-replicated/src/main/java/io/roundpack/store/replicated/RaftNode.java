@@ -87,7 +87,8 @@ final class RaftNode implements Closeable {
         masterCount = options.getMasterCount();
         guard = new RecoveryGuard(/* trustDisk= */ peers.isEmpty());
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
-        storage = new LogStorage(directory, syncer, /* isSingleMaster= */ peers.isEmpty());
+        storage = new LogStorage(directory, syncer, masterCount);
+        storage.deleteRedundantMembersFile();
         termRecorder = new TermRecorder(storage);
         stateMachine = new CatalogStateMachine(storage, termRecorder, snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();

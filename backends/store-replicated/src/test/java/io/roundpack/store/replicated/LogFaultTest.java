@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -115,7 +116,12 @@ class LogFaultTest extends ReplicaFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"DELETION," + LOG_SEGMENTS, "FLIPPED_BYTE," + LOG_SEGMENTS, "DELETION,raft-meta"})
+    @CsvSource({
+        "DELETION," + LOG_SEGMENTS,
+        "FLIPPED_BYTE," + LOG_SEGMENTS,
+        "DELETION,raft-meta",
+        "TRUNCATION,raft-meta.conf"
+    })
     void runningFollowerRestoresItsLog(Damage damage, String namePattern) throws IOException {
         int follower = (startWithoutSnapshots(3) + 1) % 3;
 
@@ -147,6 +153,35 @@ class LogFaultTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    /** Masters 0 and 1 are the members. One flipped bit gives either id, and an empty one stands for an empty file. */
+    @ParameterizedTest
+    @ValueSource(strings = {"laster-0", "master-2", ""})
+    void logWithADamagedListOfMembersIsReplaced(String damagedId) throws IOException {
+        startCluster(3);
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        stopWithoutConfigurationEntry(1);
+        replaceMemberId(1, damagedId);
+
+        cluster.startMaster(1, StartMode.JOIN);
+
+        waitForProblem(1, "raft-meta.conf is damaged");
+        cluster.startMaster(0, StartMode.JOIN);
+        waitForLogReplacement(1);
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void singleMasterNeedsNoListOfMembers() throws IOException {
+        startCluster(1);
+        stopWithoutConfigurationEntry(0);
+        replaceMemberId(0, "master-1");
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+    }
+
     @Test
     void runningSingleMasterNamesItsDamagedLog() throws IOException {
         startCluster(1);
@@ -165,6 +200,21 @@ class LogFaultTest extends ReplicaFixture {
         ReplicaCluster.waitUntil(() -> IntStream.range(0, masterCount)
                 .allMatch(index -> cluster.getStatus(index).appliedIndex() >= lastIndex));
         return leader;
+    }
+
+    /** Stops all masters once a snapshot has replaced every configuration in the log of master {@code index}. */
+    private void stopWithoutConfigurationEntry(int index) throws IOException {
+        ReplicaCluster.waitUntilFilesMatch(() -> {
+            var unused = openLeaderStore().acquireEpoch();
+            return readLogEntries(index).stream().noneMatch(LogEntryProto::hasConfigurationEntry);
+        });
+        cluster.stopAll();
+    }
+
+    private void replaceMemberId(int index, String newId) throws IOException {
+        Path file = Iterables.getOnlyElement(listFiles(index, "raft-meta.conf"));
+        String content = Files.readString(file, ISO_8859_1).replace("master-0", newId);
+        Files.writeString(file, newId.isEmpty() ? "" : content, ISO_8859_1);
     }
 
     private void waitForLogReplacement(int index) {

@@ -1,0 +1,67 @@
+package io.roundpack.store.replicated;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+
+/**
+ * The file in which Ratis keeps the last applied configuration, without a checksum. Ratis ignores an error in reading or
+ * writing it. See journal/bug-damaged-members-file.md.
+ */
+record MembersFile(Path file, int masterCount) {
+    /** Fails unless the file names a majority of the masters, and holds {@code snapshotEntry} or a later configuration. */
+    void checkContent(Optional<LogEntryProto> snapshotEntry) throws IOException {
+        LogEntryProto entry;
+        try {
+            entry = LogEntryProto.parseFrom(Files.readAllBytes(file));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IOException(file + " is damaged: " + e.getMessage());
+        }
+        RaftConfigurationProto members = entry.getConfigurationEntry();
+        if (!isMajority(members.getPeersList())
+                || (members.getOldPeersCount() > 0 && !isMajority(members.getOldPeersList()))
+                || members.getListenersCount() > 0
+                || !members.getUnknownFields().asMap().isEmpty()) {
+            throw new IOException(file + " is damaged: it does not name the members of a quorum");
+        }
+        if (snapshotEntry.isPresent() && !equalsOrFollows(entry, snapshotEntry.get())) {
+            throw new IOException(file + " is damaged or outdated: the snapshot has other members");
+        }
+    }
+
+    private boolean isMajority(List<RaftPeerProto> members) {
+        long knownCount = RaftSettings.createGroup(masterCount).getPeers().stream()
+                .map(RaftPeer::getId)
+                .map(RaftPeerId::toByteString)
+                .filter(Lists.transform(members, RaftPeerProto::getId)::contains)
+                .count();
+        return knownCount == members.size() && 2 * knownCount > masterCount;
+    }
+
+    /** With a snapshot, a leader sends its configuration under its own term, and in any order. */
+    private static boolean equalsOrFollows(LogEntryProto entry, LogEntryProto other) {
+        return entry.getIndex() > other.getIndex()
+                || (entry.getIndex() == other.getIndex()
+                        && describeMembers(entry).equals(describeMembers(other)));
+    }
+
+    private static List<Set<String>> describeMembers(LogEntryProto entry) {
+        RaftConfigurationProto members = entry.getConfigurationEntry();
+        return Lists.transform(
+                List.of(members.getPeersList(), members.getOldPeersList()),
+                side -> side.stream()
+                        .map(member -> member.getId().toStringUtf8() + ":" + member.getPriority())
+                        .collect(Collectors.toSet()));
+    }
+}
