@@ -50,7 +50,6 @@ import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.awaitility.Awaitility;
 
 /**
  * Replicas in one process that talk over loopback. Each direction between two masters has its own port, so that a test
@@ -58,11 +57,6 @@ import org.awaitility.Awaitility;
  */
 final class ReplicaCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
-    static {
-        // The filter that replaces Awaitility's own check is in BackgroundFailures.
-        Awaitility.doNotCatchUncaughtExceptionsByDefault();
-    }
 
     private final Path root;
     private final int masterCount;

@@ -36,14 +36,12 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A new cluster with one run for each test, and a record of the commits that the cluster has acknowledged. */
 @Execution(ExecutionMode.CONCURRENT)
-@ExtendWith(BackgroundFailures.class)
 abstract class ReplicaFixture {
     static final String RUN_ID = "run";
     static final Duration TIME_LIMIT = Duration.ofMinutes(30);

@@ -96,7 +96,6 @@ class ReplicaLimitTest {
 
         // If master 1 was the leader, it reports that role for a moment longer, but it cannot commit.
         Awaitility.await("a leader of the two live masters")
-                .dontCatchUncaughtExceptions()
                 .ignoreExceptions()
                 .atMost(ELECTION_WINDOW)
                 .until(
@@ -150,7 +149,6 @@ class ReplicaLimitTest {
         startMaster(2, "original");
 
         Awaitility.await("the return of the upgraded master")
-                .dontCatchUncaughtExceptions()
                 .atMost(ELECTION_WINDOW)
                 .until(() -> replicas.get(2).getStatus().role() == Role.FOLLOWER);
     }
@@ -204,7 +202,6 @@ class ReplicaLimitTest {
 
     private static <T> T callLeader(Callable<T> call) {
         return Awaitility.await()
-                .dontCatchUncaughtExceptions()
                 .ignoreExceptions()
                 .atMost(Duration.ofMinutes(3))
                 .until(call, result -> true);

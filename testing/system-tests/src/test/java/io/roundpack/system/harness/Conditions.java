@@ -24,7 +24,6 @@ public final class Conditions {
                     .pollDelay(Duration.ZERO)
                     .pollInterval(Duration.ofMillis(10))
                     .pollInSameThread()
-                    .dontCatchUncaughtExceptions()
                     .until(condition);
         } catch (ConditionTimeoutException e) {
             throw new AssertionError("Timeout while waiting for " + description.get(), e);
