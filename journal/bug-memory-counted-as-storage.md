@@ -5,4 +5,4 @@
 - **Cause.** The pattern for memory and traffic missed `ram` before another word and the words for rates, and found `net` inside any word.
 - **Fix.** `ram` counts at the start of any word, also in camel case, and `net` only as a word or with a direction or a unit. The words for rates count too.
 - **Test.** `StorageResourceTest`.
-- **Cost.** A size whose name says neither, such as `assigned_mb`, still counts as storage, which cannot overfill a host. `KnownInputIssueTest.stoppedVmUsesNoMemoryUnderAnUnknownName` shows it. `--column memory=assigned_mb` states its meaning.
+- **Cost.** A size whose name says neither, such as `assigned_mb`, still counts as storage, which cannot overfill a host. `KnownInputIssueTest.stoppedVmUsesNoMemoryUnderAnUnknownName` shows it. `--column memory=assigned_mb`, or a name that starts with `running_`, states its meaning.

@@ -46,6 +46,14 @@ def compute_capacity(resource):
     return math.floor(compute_usable_quantity(resource) * resource["scale"])
 
 
+def compute_exact_loads(resources, vms):
+    """Returns the total demands of `vms` in the resources' units, without rounding."""
+    if all("exact_demands" in vm for vm in vms):
+        return [sum(vm["exact_demands"][dimension] for vm in vms) for dimension in range(len(resources))]
+    totals = map(sum, zip(*(vm["demands"] for vm in vms)))
+    return [Fraction(total, resource["scale"]) for total, resource in zip(totals, resources)]
+
+
 def check_fields(result, expected_fields):
     for field, expected in expected_fields.items():
         check_condition(result[field] == expected, f"result.json: {field} is {result[field]}, expected {expected}")
@@ -101,12 +109,12 @@ def check_placement(instance, rows):
     for host in list_closed_hosts(instance):
         check_condition(host not in vms_by_host, f"host {host!r} is in maintenance or unavailable")
     for host, vms in vms_by_host.items():
+        exact_loads = compute_exact_loads(instance["resources"], vms)
         for dimension, resource in enumerate(instance["resources"]):
             load, capacity = sum(vm["demands"][dimension] for vm in vms), compute_capacity(resource)
             check_condition(load <= capacity, f"host {host!r} is overloaded: {resource['name']} {load} > {capacity}")
-            exact_load = sum(vm["exact_demands"][dimension] for vm in vms if "exact_demands" in vm)
             message = f"host {host!r} is overloaded: the exact demands for {resource['name']} exceed its capacity"
-            check_condition(exact_load <= compute_usable_quantity(resource), message)
+            check_condition(exact_loads[dimension] <= compute_usable_quantity(resource), message)
         for group, count in Counter(group for vm in vms for group in vm["anti_affinity_groups"]).items():
             check_condition(count == 1, f"host {host!r} holds {count} VMs of anti-affinity group {group!r}")
     return len(vms_by_host)
@@ -115,10 +123,13 @@ def check_placement(instance, rows):
 def check_target(resources, host, vms, arriving_vm):
     """Checks a host that holds `vms`, which include `arriving_vm`, and returns whether it is in its headroom."""
     move, uses_headroom = f"the move of {arriving_vm['name']!r} to {host!r}", False
+    exact_loads = compute_exact_loads(resources, vms)
     for dimension, resource in enumerate(resources):
         load = sum(vm["demands"][dimension] for vm in vms)
         limit = compute_limit_quantity(resource) * resource["scale"]
         check_condition(load <= limit, f"{move} exceeds capacity x overcommit: {resource['name']} {load} > {limit}")
+        message = f"{move} exceeds capacity x overcommit with the exact demands for {resource['name']}"
+        check_condition(exact_loads[dimension] <= compute_limit_quantity(resource), message)
         uses_headroom |= load > compute_capacity(resource)
     groups = set(arriving_vm["anti_affinity_groups"])
     is_joined = any(vm is not arriving_vm and groups.intersection(vm["anti_affinity_groups"]) for vm in vms)
@@ -148,7 +159,7 @@ def replay_moves(instance, result, moves, final_hosts):
             check_condition(target not in closed_hosts, f"step {step}: {target!r} is in maintenance or unavailable")
             targets[name], vms_by_host[target][name] = target, vms[name]
             headroom_move_count += check_target(real_resources[target], target, vms_by_host[target].values(), vms[name])
-            loads = list(map(sum, zip(*(vm["demands"] for vm in vms_by_host[target].values()))))
+            loads = compute_exact_loads(instance["resources"], vms_by_host[target].values())
             peak_loads[target] = list(map(max, loads, peak_loads.get(target, loads)))
             for host in (source, target):
                 moving_vms_by_host[host].append(vms[name])
@@ -266,9 +277,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
             hosts_by_group[group].add(host)
 
     for vm in instance["vms"]:
-        demands = [
-            Fraction(demand, resource["scale"]) for demand, resource in zip(vm["demands"], instance["resources"])
-        ]
+        demands = compute_exact_loads(instance["resources"], [vm])
         subtract_demands(residuals, host_by_name[vm["name"]], demands)
         subtract_demands(initial_residuals, vm.get("current_host"), demands)
     for row, vm, is_emptied in stopped_rows:
@@ -277,7 +286,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
         check_condition(not is_violated, f"unplanned.csv: the moves violate a group of {row[0]!r} if it stays")
     for host, loads in peak_loads.items():
         pairs = zip(real_resources[host], loads)
-        peak_residual = [compute_limit_quantity(entry) - Fraction(load, entry["scale"]) for entry, load in pairs]
+        peak_residual = [compute_limit_quantity(entry) - load for entry, load in pairs]
         residuals[host] = list(map(min, peak_residual, residuals.get(host, peak_residual)))
     for entry in stopped_rows:
         if entry[0][3] == "stay":

@@ -12,6 +12,7 @@ import io.roundpack.model.Host;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedAction;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.PlanCsv;
@@ -19,6 +20,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The lines of a command's summary that show how the input was read, and what of it the plan leaves alone. */
 public final class InputSummary {
@@ -142,8 +144,28 @@ public final class InputSummary {
                             + " takes their storage or violates their groups: " + vms.size() + " (" + joinEntries(vms)
                             + "). "
                             + PlanCsv.UNPLANNED_FILE_NAME
-                            + " lists them with the action relocate and, where one has room, a target host.");
+                            + " lists them with the action relocate and, where one has room, a target host."
+                            + describeStorage(plan));
         }
         return warnings;
+    }
+
+    /** Names the resources that count as storage if the plan lacks some, because one may count only for its unknown name. */
+    private static String describeStorage(Plan plan) {
+        List<Resource> resources = plan.getWorkload().getResources();
+        List<UnplannedVm> vms = plan.listUnplannedActions().stream()
+                .filter(action -> action.precedesMoves() || action.lacksTarget())
+                .map(UnplannedAction::vm)
+                .toList();
+        List<String> names = IntStream.range(0, resources.size())
+                .filter(dimension ->
+                        vms.stream().anyMatch(vm -> vm.demands().get(dimension).signum() > 0))
+                .mapToObj(dimension -> quoteText(resources.get(dimension).name()))
+                .toList();
+        return names.isEmpty()
+                ? ""
+                : " A stopped VM keeps its " + joinEntries(names)
+                        + " as storage. If only running VMs use a resource, call it"
+                        + " running_NAME in --host, and pass --column running_NAME=HEADER.";
     }
 }

@@ -9,6 +9,7 @@ import io.roundpack.migration.proto.HostSize;
 import io.roundpack.migration.proto.HostState;
 import io.roundpack.migration.proto.MigrationRecord;
 import io.roundpack.migration.proto.VmRecord;
+import io.roundpack.model.ExactDemands;
 import io.roundpack.model.Host;
 import io.roundpack.model.PackingRecords;
 import io.roundpack.model.Resource;
@@ -20,6 +21,7 @@ import io.roundpack.records.packing.ProblemRecord;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +135,7 @@ public final class MigrationRecords {
         Map<Object, Integer> unitIds = new HashMap<>();
         Map<String, Integer> groupIds = new HashMap<>();
         List<Vm> vms = workload.getVms();
+        BitSet loweredItems = ExactDemands.findLoweredItems(workload);
         for (int vmIndex = 0; vmIndex < vms.size(); vmIndex++) {
             Vm vm = vms.get(vmIndex);
             if (vm.currentHost() != null) {
@@ -141,6 +144,11 @@ public final class MigrationRecords {
                         .setUnit(assignId(unitIds, vm.affinityGroup() == null ? vmIndex : vm.affinityGroup()))
                         .setHost(assignId(hostIndexes, vm.currentHost()))
                         .addAllDemands(vm.demands());
+                if (loweredItems.get(vmRecord.getItem())) {
+                    for (int dimension = 0; dimension < vm.demands().size(); dimension++) {
+                        vmRecord.addDeficits(ExactDemands.computeDeficit(workload, List.of(vm), dimension));
+                    }
+                }
                 vm.antiAffinityGroups().stream()
                         .mapToInt(group -> assignId(groupIds, group))
                         .sorted()

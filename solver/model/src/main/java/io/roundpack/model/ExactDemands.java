@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -153,6 +154,44 @@ public final class ExactDemands {
                 }
             }
         }
+    }
+
+    /**
+     * Returns the items that fill a host in a dimension in which one of their demands is rounded down, as by {@link
+     * #fitItems}. Only a placement keeps other demands away from them: a move or a restart may use the headroom.
+     */
+    public static BitSet findLoweredItems(Workload workload) {
+        Instance instance = workload.getInstance();
+        BitSet items = new BitSet();
+        for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
+            int item = workload.getItemOfVm(vmIndex);
+            for (int dimension = 0; dimension < instance.getDimensionCount(); dimension++) {
+                if (instance.getDemand(item, dimension) == instance.getCapacity(dimension)
+                        && computeDeficit(workload, List.of(workload.getVms().get(vmIndex)), dimension) > 0) {
+                    items.set(item);
+                }
+            }
+        }
+        return items;
+    }
+
+    /** Returns how far the exact demand of {@code vms} exceeds their scaled one, rounded up to a scaled integer. */
+    public static long computeDeficit(Workload workload, List<Vm> vms, int dimension) {
+        Resource resource = workload.getResources().get(dimension);
+        return sumQuantities(vms, dimension, resource)
+                .multiply(new BigDecimal(resource.scale()))
+                .setScale(0, RoundingMode.CEILING)
+                .toBigInteger()
+                .subtract(Workload.sumDemands(vms, dimension))
+                .max(BigInteger.ZERO)
+                .longValueExact();
+    }
+
+    /** Returns the exact demand of {@code vms}, in the unit of {@code resource}. */
+    static BigDecimal sumQuantities(List<Vm> vms, int dimension, Resource resource) {
+        return vms.stream().anyMatch(vm -> vm.exactDemands().isEmpty())
+                ? resource.toQuantity(Workload.sumDemands(vms, dimension))
+                : vms.stream().map(vm -> vm.exactDemands().get(dimension)).reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 
     /** Returns whether the {@code quantities} of {@code vms} fit the usable capacity together. */

@@ -115,7 +115,7 @@ final class FreeStorage {
         Arrays.setAll(residual, dimension -> {
             Resource resource = resources.get(dimension);
             BigDecimal limit = isFinal ? resource.computeUsableQuantity() : resource.computeLimitQuantity();
-            return limit.subtract(resource.toQuantity(Workload.sumDemands(vms, dimension)));
+            return limit.subtract(ExactDemands.sumQuantities(vms, dimension, resource));
         });
         return residual;
     }

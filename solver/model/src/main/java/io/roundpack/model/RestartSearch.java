@@ -76,6 +76,30 @@ final class RestartSearch {
                 hostNames.stream().map(groupStoppedVms(plan)::get),
                 Arrays.stream(freeCapacities),
                 (vms, capacities) -> subtractStorage(vms, workload.getResources(), capacities));
+        subtractDeficits(workload);
+    }
+
+    /** A lowered item lacks under one scaled unit, which it needs wherever it shares a host with another load. */
+    private void subtractDeficits(Workload workload) {
+        BitSet dimensions = new BitSet();
+        for (int item : ExactDemands.findLoweredItems(workload).stream().toArray()) {
+            long[] capacities = freeCapacities[hostByItem[item]];
+            for (int dimension = 0; dimension < capacities.length; dimension++) {
+                if (ExactDemands.computeDeficit(workload, workload.getVmsOfItem(item), dimension) > 0) {
+                    capacities[dimension] = Math.max(0, capacities[dimension] - 1);
+                    dimensions.set(dimension);
+                }
+            }
+        }
+        for (int dimension : dimensions.stream().toArray()) {
+            for (int item = 0; item < hostByItem.length; item++) {
+                long[] capacities = freeCapacities[hostByItem[item]];
+                if (instance.getDemand(item, dimension) > 0
+                        && capacities[dimension] == instance.getCapacity(dimension)) {
+                    capacities[dimension]--;
+                }
+            }
+        }
     }
 
     /** Returns the stopped VMs by the host that stores them after the plan. */

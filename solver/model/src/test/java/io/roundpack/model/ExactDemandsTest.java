@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -147,5 +148,18 @@ class ExactDemandsTest {
                         .get(0)
                         .scaleQuantity(BigDecimal.valueOf(7))
                         .longValueExact());
+    }
+
+    /** The large VM is rounded down to the usable capacity. */
+    @ParameterizedTest
+    @CsvSource({"99999999.999999999999999,0", "99999998.999999999999999,2"})
+    void failureIsAbsorbedOnlyWithinTheExactLoadLimit(String smallDemand, int expectedCount) {
+        Workload workload = readCsv(
+                "name,disk\nlarge,899999999.1\nsmall," + smallDemand,
+                createOptions("disk=999999999").withHeadroom(Map.of("disk", "10%")));
+
+        assertThat(RestartSearch.analyzeFailures(new Plan(workload, List.of("0", "1")))
+                        .absorbedCount())
+                .isEqualTo(expectedCount);
     }
 }

@@ -11,6 +11,9 @@ public final class RunningVm {
     public final int unit;
     public final int host;
     public final long[] demands;
+    /** See {@link VmRecord#getDeficitsList}. */
+    public final long[] deficits;
+
     public final int[] groups;
 
     RunningVm(int index, VmRecord record) {
@@ -19,6 +22,7 @@ public final class RunningVm {
         unit = record.getUnit();
         host = record.getHost();
         demands = Longs.toArray(record.getDemandsList());
+        deficits = Longs.toArray(record.getDeficitsList());
         groups = Ints.toArray(record.getGroupsList());
     }
 }

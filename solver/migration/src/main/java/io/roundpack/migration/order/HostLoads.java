@@ -1,5 +1,6 @@
 package io.roundpack.migration.order;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
@@ -8,7 +9,9 @@ import io.roundpack.migration.fleet.RunningVm;
 import io.roundpack.migration.proto.HostSize;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The VMs on each host, with exact loads. A VM may be on two hosts at once. */
 final class HostLoads {
@@ -20,6 +23,7 @@ final class HostLoads {
 
     private final long[][] loadLimits;
     private final SetMultimap<Integer, RunningVm> groupedVms = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, RunningVm> loweredVms = LinkedHashMultimap.create();
     /** The low 63 bits of each load, indexed by {@code host * dimensionCount + dimension}. */
     private long[] loads = new long[0];
     /** The higher bits, which only a host that is overloaded to begin with can have. */
@@ -54,12 +58,18 @@ final class HostLoads {
         if (vm.groups.length > 0) {
             groupedVms.put(host, vm);
         }
+        if (vm.deficits.length > 0) {
+            loweredVms.put(host, vm);
+        }
     }
 
     void removeVm(RunningVm vm, int host) {
         addLoad(vm, host, -1);
         if (vm.groups.length > 0) {
             groupedVms.remove(host, vm);
+        }
+        if (vm.deficits.length > 0) {
+            loweredVms.remove(host, vm);
         }
     }
 
@@ -103,8 +113,32 @@ final class HostLoads {
                 return false;
             }
         }
+        boolean hasDeficit = !loweredVms.isEmpty() && loweredVms.containsKey(host);
         for (RunningVm vm : vms) {
             if (vm.groups.length > 0 && hasConflict(vm, host)) {
+                return false;
+            }
+            hasDeficit |= vm.deficits.length > 0;
+        }
+        return !hasDeficit || fitsDeficits(host, vms, getLimits(host, true));
+    }
+
+    /** An item whose demands were rounded down fits a host alone. Beside any other load, its deficits must fit too. */
+    private boolean fitsDeficits(int host, List<RunningVm> vms, long[] limits) {
+        for (int dimension = 0; dimension < dimensionCount; dimension++) {
+            long load = loads[host * dimensionCount + dimension];
+            for (RunningVm vm : vms) {
+                load += vm.demands[dimension];
+            }
+            long deficit = 0;
+            Map<Integer, Long> loadsByItem = new HashMap<>();
+            for (RunningVm vm : Iterables.concat(loweredVms.get(host), vms)) {
+                if (vm.deficits.length > 0) {
+                    deficit += vm.deficits[dimension];
+                    loadsByItem.merge(vm.item, vm.demands[dimension], Long::sum);
+                }
+            }
+            if (deficit > limits[dimension] - load && !loadsByItem.containsValue(load)) {
                 return false;
             }
         }

@@ -79,6 +79,11 @@ final class ColumnHeaders {
                 resource, getHeader(resource), requireNonNullElse(host.findValue(resource), ""));
     }
 
+    boolean mayBeStorage(String resource) {
+        return StorageResource.mayBeStorage(
+                resource, getHeader(resource), requireNonNullElse(host.findValue(resource), ""));
+    }
+
     /** Returns whether a table may lack names, which no option asks for. */
     boolean allowsMissingNames() {
         return !reading.rvtools() && !isMapped(NAME);

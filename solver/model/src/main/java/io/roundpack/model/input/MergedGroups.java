@@ -1,5 +1,7 @@
 package io.roundpack.model.input;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.roundpack.model.ReadOptions;
@@ -8,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Refuses a group column whose merged cells were saved as CSV, so that only the first member of each group has its name.
@@ -15,27 +18,33 @@ import java.util.Set;
  * is named after them or is not the only such one.
  */
 final class MergedGroups {
+    private static final Pattern SINGLE_COUNT = Pattern.compile("(0*1([.,]0*)?)?");
+
     private MergedGroups() {}
 
     /** {@code table} has all rows, also those that are not placed. */
     static void checkColumns(Table table, ColumnHeaders headers, ReadOptions options, InputErrors errors) {
-        // Copies share the groups of their row.
-        if (options.emptyValues().contains("")
-                || headers.readOptionalColumn(table, ColumnHeaders.COUNT).isPresent()) {
+        if (options.emptyValues().contains("")) {
             return;
         }
+        Set<Integer> copiedRows = headers.readOptionalColumn(table, ColumnHeaders.COUNT).orElse(List.of()).stream()
+                .filter(cell -> !SINGLE_COUNT.matcher(cell.text()).matches())
+                .map(Cell::row)
+                .collect(toSet());
         List<Cell> names = table.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
         for (String column : List.of(ColumnHeaders.AFFINITY_GROUP, ColumnHeaders.ANTI_AFFINITY_GROUP)) {
             headers.readOptionalColumn(table, column)
-                    .map(cells -> findMergedCells(cells, names, options))
+                    .map(cells -> findMergedCells(cells, names, copiedRows, options))
                     .orElse(List.of())
                     .forEach(cell -> errors.addError(cell.createError(
-                            "may stand for the group above it, since no group has two VMs. Fill in the groups, or pass"
+                            "may stand for the group above it, since no group has two rows. Fill in the groups, or pass"
                                     + " --empty-value= if these VMs have none.")));
         }
     }
 
-    private static List<Cell> findMergedCells(List<Cell> cells, List<Cell> names, ReadOptions options) {
+    /** The copies of each of {@code copiedRows} share its groups, which therefore need no other row. */
+    private static List<Cell> findMergedCells(
+            List<Cell> cells, List<Cell> names, Set<Integer> copiedRows, ReadOptions options) {
         Set<String> groups = new HashSet<>();
         for (Cell cell : cells) {
             for (String group : LabelReader.LIST_SPLITTER.split(cell.text())) {
@@ -54,7 +63,8 @@ final class MergedGroups {
         List<Cell> mergedCells = new ArrayList<>();
         boolean isNamedAfterStem = false;
         for (int start = 0; start < cells.size(); start++) {
-            if (LabelChecker.isEmpty(cells.get(start).text(), options)) {
+            if (LabelChecker.isEmpty(cells.get(start).text(), options)
+                    || copiedRows.contains(cells.get(start).row())) {
                 continue;
             }
             String stem = stems.get(start);

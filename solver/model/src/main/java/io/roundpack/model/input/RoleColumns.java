@@ -29,8 +29,8 @@ final class RoleColumns {
     private static final Pattern RUNNING_HEADER = Pattern.compile("(is)?(running|poweredon)");
     private static final Pattern CONNECTION_HEADER = Pattern.compile(
             "(runtime)?connectionstate|(vm|parent|physical|compute|esxi?)?(host|node|hypervisor|esxi?)(connection)?(state|status)");
-    private static final Pattern REACHABLE_HEADER =
-            Pattern.compile(".*(ready|(?<!dis)connected|(?<!un)reachable|online)");
+    private static final Pattern REACHABLE_HEADER = Pattern.compile(
+            ".*(ready|(?<!dis)connected|(?<!un)(reachable|healthy)|online|alive|(?<!p|grou)ping|heartbeat)");
     private static final Pattern OWNER_HEADER =
             Pattern.compile(".*(owner|kind|controll|createdby).*|(workload|job|scheduler)?type|workload");
     private static final Pattern OWNER_KIND_HEADER =

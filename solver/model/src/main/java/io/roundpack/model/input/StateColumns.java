@@ -32,15 +32,22 @@ final class StateColumns {
 
     private static final Pattern OTHER_SCRIPT = Pattern.compile("[\\p{L}&&\\P{IsLatin}]");
 
+    private static final String COMPONENT_WORDS =
+            "guest|tools|agent|service|backup|replica|monitor|link|job|task|antivirus|firewall"
+                    + "|desired|action|policy|response|last|previous";
+
+    /** These describe the guest, unless the header names the host. */
+    private static final String PROBE_WORDS = "heartbeat|health|ping";
+
     /** The state of something inside or beside the VM, which may be stopped while the VM runs. */
-    private static final Pattern COMPONENT_HEADER = Pattern.compile(
-            ".*(guest|tools|agent|service|backup|replica|heartbeat|monitor|health|ping|link|job|task|antivirus|firewall"
-                    + "|desired|action|policy|response|last|previous).*");
+    private static final Pattern COMPONENT_HEADER =
+            Pattern.compile(".*(" + COMPONENT_WORDS + "|" + PROBE_WORDS + ").*");
 
     /** The header of a column about the VM's host. */
     static final Pattern HOST_HEADER = Pattern.compile(
-            "(?!" + COMPONENT_HEADER + "$).*(host(?!ed|ing)|node|hypervisor|esx).*"
-                    + "|(vm|parent|physical|compute|esxi?)?(host|node|hypervisor|esxi?)(health|heartbeat|ping)(state|status|check)?");
+            "(?!.*(" + COMPONENT_WORDS + "|hostname(" + PROBE_WORDS + "))).*(host(?!ed|ing)|node|hypervisor|esx).*");
+
+    private static final Pattern FAILED_PROBE = Pattern.compile("(?i)dead|unhealthy|lost|timed?.?out");
 
     /** A column with more values than this holds no states. */
     private static final int MAX_STATE_COUNT = 30;
@@ -54,7 +61,8 @@ final class StateColumns {
 
     /** Any attribute may be unknown, so that word alone shows no failure. */
     static boolean isFailedHost(String text) {
-        return HostStates.findState(text) == Host.State.UNAVAILABLE && !text.equalsIgnoreCase("unknown");
+        return (HostStates.findState(text) == Host.State.UNAVAILABLE && !text.equalsIgnoreCase("unknown"))
+                || FAILED_PROBE.matcher(text).matches();
     }
 
     static boolean hasStateColumn(Table table) {

@@ -1,14 +1,16 @@
 package io.roundpack.model.input;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Splitter;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Recognizes the resources that a stopped VM still uses: those named for storage, unless they are its rates, and any other size
- * that is not known to end with the VM. */
+/** Recognizes the resources that a stopped VM may still use: all that are not known to end with the VM. */
 final class StorageResource {
     private static final Pattern STORAGE_NAME = Pattern.compile(
-            "(?!.*(iops|read|write)).*(disk|storage|(provisioned|used)space|datastore|ssd|hdd|nvme|volume|festplatte|disque|disco).*",
+            "(?!running_|.*(iops|read|write)).*(disk|storage|(provisioned|used)space|datastore|ssd|hdd|nvme|volume|festplatte|disque|disco).*",
             Pattern.CASE_INSENSITIVE);
     private static final Pattern SIZE_SUFFIX =
             Pattern.compile("(?is).*([mgtp]i?b|bytes)\\W*|.*(provisioned|speicherplatz).*");
@@ -20,9 +22,14 @@ final class StorageResource {
     private static final Pattern VOLATILE_NAME = Pattern.compile(
             "(?iu)m[e\u00E9]m|(?<!prog|diag|pa)ram(?![a-z]{3}|e)|" + WORD_START + "[vd]?ram"
                     + "|speicher(?!p)|geheugen|minne|muisti|pami|bellek|\u043F\u0430\u043C\u044F\u0442|\u5185\u5B58|\u30E1\u30E2\u30EA"
-                    + "|[cg]pu|buffer|huge|swap|cache|(?<!c)heap|rss|working|resident|transfer|gress|iops|read|write"
+                    + "|running|[cg]pu|buffer|huge|swap|cache|(?<!c)heap|rss|working|resident|transfer|gress|iops|read|write"
                     + "|bandwidth|traffic|throughput|durchsatz|network|netz|(ether|inter)net|" + WORD_START
                     + "(v?net(in|out|rx|tx|io|sent|recv|received|up|down|usage|used|total|limit)?|rx|tx)([kmgtp]i?b|bytes)?(?!\\p{L})");
+
+    /** What a host counts only for a running VM: processors, devices, slots, power and traffic. */
+    private static final Pattern RUNTIME_WORD = Pattern.compile("compute|numa|power|[kmg]hz|[prq]ps"
+            + "|((v|m|milli)?core|v?proc|socket|ecu|tpu|fpga|accelerator|nic|vf|slot|pod|vm|instance|task|licen[cs]e"
+            + "|watt|session|connection|packet)s?");
 
     private static final Pattern RATE_WORD = Pattern.compile(
             ".*(speed|throughput|bandwidth|latency|traffic|durchsatz).*|[kmgt]?i?b(it|yte)?s?ps|[kmgt]bit"
@@ -33,18 +40,49 @@ final class StorageResource {
 
     private StorageResource() {}
 
-    /** {@code capacity} is the resource's text in --host, and {@code header} that of its column. */
+    /**
+     * Returns whether the resource is storage, or nothing shows what it is. Charging a stopped VM for it cannot overfill a
+     * host, whereas omitting it can.
+     */
+    static boolean mayBeStorage(String name, String header, String capacity) {
+        Unit unit = findUnit(capacity);
+        return isStorage(name, header, capacity)
+                || ((unit.isNone() || unit.kind() == Unit.Kind.SIZE)
+                        && Stream.of(name, header).noneMatch(StorageResource::endsWithVm));
+    }
+
+    private static boolean endsWithVm(String name) {
+        return VOLATILE_NAME.matcher(name).find()
+                || namesRate(name)
+                || ResourceFamily.findByMention(name)
+                        .filter(family -> family != ResourceFamily.STORAGE)
+                        .isPresent()
+                || WORD_SPLITTER
+                        .splitToStream(name)
+                        .anyMatch(word -> RUNTIME_WORD
+                                .matcher(word.toLowerCase(Locale.ROOT))
+                                .matches());
+    }
+
+    private static Unit findUnit(String capacity) {
+        return requireNonNullElse(
+                Unit.findUnit(QuantityText.splitQuantity(capacity).unit()), Unit.NONE);
+    }
+
+    /**
+     * Returns whether the resource is named for storage and is no rate, or is another size but memory and traffic. {@code
+     * capacity} is its text in --host, and {@code header} that of its column.
+     */
     static boolean isStorage(String name, String header, String capacity) {
-        Unit unit = Unit.findUnit(QuantityText.splitQuantity(capacity).unit());
+        Unit unit = findUnit(capacity);
         // A prefix alone, as in 100k, also counts other things than bytes.
-        boolean isSize =
-                (unit != null && unit.kind() == Unit.Kind.SIZE && unit.symbol().matches(".*[Bi]"))
-                        || SIZE_SUFFIX.matcher(name).matches()
-                        || SIZE_SUFFIX.matcher(header).matches();
+        boolean isSize = (unit.kind() == Unit.Kind.SIZE && unit.symbol().matches(".*[Bi]"))
+                || SIZE_SUFFIX.matcher(name).matches()
+                || SIZE_SUFFIX.matcher(header).matches();
         return (STORAGE_NAME.matcher(name).matches()
                         || (isSize
                                 && !VOLATILE_NAME.matcher(name + " " + header).find()))
-                && switch (unit == null ? Unit.Kind.NONE : unit.kind()) {
+                && switch (unit.kind()) {
                     case SIZE -> true;
                     case FREQUENCY, DATA_RATE, OPERATION_RATE -> false;
                     // The suffix m is also typed for megabytes.

@@ -163,7 +163,7 @@ final class UnplannedRows {
         removedRows.removeAll(rows);
         rows.forEach(row -> roles.markRow(row, Role.PINNED));
         for (String resource : headers.listResources()) {
-            boolean isStorage = headers.isStorage(resource);
+            boolean isStorage = headers.mayBeStorage(resource);
             table.replaceCells(
                     headers.getHeader(resource),
                     cell -> rows.contains(cell.row()) && (!isStorage || isMissing(cell.text())),
@@ -319,7 +319,7 @@ final class UnplannedRows {
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
             String name = column.resource().name();
-            boolean isStorage = headers.isStorage(name);
+            boolean isStorage = headers.mayBeStorage(name);
             List<Cell> cells = rows.readColumn(headers.getHeader(name), name);
             for (int index = 0; index < cells.size(); index++) {
                 Kind kind = rowVms.get(index).kind();

@@ -138,4 +138,15 @@ class MisplacedFactsTest {
             assertThat(createSite().withHosts(hosts).readRows(rows).getVms()).hasSize(1);
         }
     }
+
+    @Test
+    void countExemptsOnlyTheGroupOfARowWithCopies() {
+        String rows = "name,cpu,memory,count,anti_affinity_group/db1,1,1,%s,db/db2,1,1,1,/web,1,1,3,web";
+
+        for (String count : List.of("1", "1.0")) {
+            assertThatThrownBy(() -> createSite().readRows(rows.formatted(count)))
+                    .hasMessageContainingAll("row 3", "may stand for the group above it");
+        }
+        assertThat(createSite().readRows(rows.formatted("2")).getVms()).hasSize(6);
+    }
 }

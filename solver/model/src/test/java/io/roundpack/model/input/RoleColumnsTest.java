@@ -75,6 +75,10 @@ class RoleColumnsTest {
         "node_ready, true, false",
         "Host Health, ok, down",
         "node_heartbeat, ok, failed",
+        "Health of host, ok, down",
+        "Host Overall Health, healthy, unhealthy",
+        "Host Healthy, true, false",
+        "Host Ping, ok, timeout",
         "Status of ESX, green, Not responding"
     })
     void otherSignOfAFailedHostIsRefusedWithoutTheAdviceToStopItsRows(String header, String first, String second) {
@@ -142,5 +146,18 @@ class RoleColumnsTest {
                         .withHosts("name/h1")
                         .readRows(createRows("state,Host Health", "running,ok", "stopped,unavailable"))))
                 .containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Health, ok, down",
+        "Hostname ping, ok, timeout",
+        "Host agent health, ok, dead",
+        "Host Health, green, yellow",
+        "Host swapping, true, false"
+    })
+    void healthThatShowsNoFailedHostIsAccepted(String header, String first, String second) {
+        assertThat(listVmNames(new SiteFixture(directory).readRows(createRows(header, first, second))))
+                .hasSize(2);
     }
 }

@@ -17,6 +17,7 @@ import io.roundpack.model.Resource;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.verifier.VerificationException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +42,10 @@ public final class MigrationReplay {
     private final Map<String, String> hostByVm = new HashMap<>();
     private final Map<String, Integer> moveCountByVm = new HashMap<>();
     private final Map<String, BigInteger[]> loads = new HashMap<>();
-    private final Map<String, BigInteger[]> peakLoads = new HashMap<>();
+    /** By host: the loads at the same scale, but without rounding. */
+    private final Map<String, BigDecimal[]> exactLoads = new HashMap<>();
+
+    private final Map<String, BigDecimal[]> peakLoads = new HashMap<>();
     /** By host, the VMs that have an anti-affinity group. */
     private final SetMultimap<String, String> groupedVms = HashMultimap.create();
 
@@ -54,9 +58,12 @@ public final class MigrationReplay {
     private final Map<String, String> finalHosts = new HashMap<>();
     private int headroomMoveCount;
 
-    private record LoadLimits(BigInteger maxLoad, BigInteger usableLoad) {
+    private record LoadLimits(BigInteger maxLoad, BigDecimal maxExactLoad, BigInteger usableLoad) {
         LoadLimits(Resource resource) {
-            this(resource.computeLoadLimit(), resource.scaleQuantity(resource.computeUsableQuantity()));
+            this(
+                    resource.computeLoadLimit(),
+                    resource.computeLimitQuantity().multiply(new BigDecimal(resource.scale())),
+                    resource.scaleQuantity(resource.computeUsableQuantity()));
         }
     }
 
@@ -91,8 +98,8 @@ public final class MigrationReplay {
         return runReplay(plan, maxParallelMoves).headroomMoveCount;
     }
 
-    /** Returns for each target of a move the greatest load, in each resource, that it has when a VM arrives. */
-    static Map<String, BigInteger[]> computePeakLoads(Plan plan) {
+    /** Returns for each target of a move the greatest exact load, at the scale of each resource, that it has when a VM arrives. */
+    static Map<String, BigDecimal[]> computePeakLoads(Plan plan) {
         return plan.isOrdered() ? runReplay(plan, Integer.MAX_VALUE).peakLoads : Map.of();
     }
 
@@ -189,8 +196,9 @@ public final class MigrationReplay {
         checkCondition(!closedHosts.contains(host), "host %s is in maintenance or unavailable", quoteText(host));
         checkAntiAffinity(vm, host);
         BigInteger[] load = changeLoad(vm, host, true);
-        BigInteger[] peakLoad = peakLoads.computeIfAbsent(host, unused -> load.clone());
-        Arrays.setAll(peakLoad, dimension -> peakLoad[dimension].max(load[dimension]));
+        BigDecimal[] exactLoad = Objects.requireNonNull(exactLoads.get(host));
+        BigDecimal[] peakLoad = peakLoads.computeIfAbsent(host, unused -> exactLoad.clone());
+        Arrays.setAll(peakLoad, dimension -> peakLoad[dimension].max(exactLoad[dimension]));
         boolean usesHeadroom = false;
         List<Resource> resources = resourcesByTarget.computeIfAbsent(host, workload::getHostResources);
         List<LoadLimits> hostLimits = limitsByResources.computeIfAbsent(
@@ -198,7 +206,8 @@ public final class MigrationReplay {
         for (int dimension = 0; dimension < load.length; dimension++) {
             Resource resource = resources.get(dimension);
             LoadLimits limits = hostLimits.get(dimension);
-            if (load[dimension].compareTo(limits.maxLoad()) > 0) {
+            if (load[dimension].compareTo(limits.maxLoad()) > 0
+                    || exactLoad[dimension].compareTo(limits.maxExactLoad()) > 0) {
                 throw new VerificationException(
                         "VM %s takes the %s of host %s above capacity x overcommit",
                         quoteText(vm.name()), resource.name(), quoteText(host));
@@ -255,6 +264,7 @@ public final class MigrationReplay {
             long demand = vm.demands().get(dimension);
             return load[dimension].add(BigInteger.valueOf(enters ? demand : -demand));
         });
+        changeExactLoad(vm, host, enters);
         Multiset<String> groups = groupsByTarget.get(host);
         if (groups != null) {
             vm.antiAffinityGroups().forEach(enters ? groups::add : groups::remove);
@@ -265,5 +275,21 @@ public final class MigrationReplay {
             groupedVms.put(host, vm.name());
         }
         return load;
+    }
+
+    private void changeExactLoad(Vm vm, String host, boolean enters) {
+        BigDecimal[] load = exactLoads.computeIfAbsent(
+                host,
+                unused -> Collections.nCopies(vm.demands().size(), BigDecimal.ZERO)
+                        .toArray(BigDecimal[]::new));
+        Arrays.setAll(load, dimension -> {
+            BigDecimal demand = vm.exactDemands().isEmpty()
+                    ? BigDecimal.valueOf(vm.demands().get(dimension))
+                    : vm.exactDemands()
+                            .get(dimension)
+                            .multiply(new BigDecimal(
+                                    workload.getResources().get(dimension).scale()));
+            return enters ? load[dimension].add(demand) : load[dimension].subtract(demand);
+        });
     }
 }

@@ -81,11 +81,13 @@ public final class UnplannedAudit {
         }
         for (int vmIndex = 0; vmIndex < workload.getVms().size(); vmIndex++) {
             Vm vm = workload.getVms().get(vmIndex);
-            List<BigDecimal> demands = Streams.zip(
-                            workload.getResources().stream(),
-                            vm.demands().stream().map(BigInteger::valueOf),
-                            Resource::toQuantity)
-                    .toList();
+            List<BigDecimal> demands = !vm.exactDemands().isEmpty()
+                    ? vm.exactDemands()
+                    : Streams.zip(
+                                    workload.getResources().stream(),
+                                    vm.demands().stream().map(BigInteger::valueOf),
+                                    Resource::toQuantity)
+                            .toList();
             subtractDemands(demands, residuals.get(plan.getHostOfVm(vmIndex)));
             subtractDemands(demands, initialResiduals.get(vm.currentHost()));
             addMember(
@@ -102,8 +104,8 @@ public final class UnplannedAudit {
             BigDecimal[] residual = new BigDecimal[loads.length];
             Arrays.setAll(residual, dimension -> {
                 Resource resource = resources.get(dimension);
-                BigDecimal peakResidual =
-                        resource.computeLimitQuantity().subtract(resource.toQuantity(loads[dimension]));
+                BigDecimal peakResidual = resource.computeLimitQuantity()
+                        .subtract(loads[dimension].divide(new BigDecimal(resource.scale())));
                 return finalResidual == null ? peakResidual : peakResidual.min(finalResidual[dimension]);
             });
             residuals.put(host, residual);

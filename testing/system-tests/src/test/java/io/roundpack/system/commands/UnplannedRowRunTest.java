@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whole runs with excluded rows, stopped rows and rounded demands, and what both checkers make of their files. */
 class UnplannedRowRunTest extends CommandTestBase {
@@ -120,5 +122,48 @@ class UnplannedRowRunTest extends CommandTestBase {
                 "2.000000000000000000000000001",
                 "the exact demands",
                 true);
+    }
+
+    /** Each swap would fit the scaled load limit without a third host, but not the exact one. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            999999999 | 10% | large,899999999.1,h2,,/small,99999999.999999999999999,h1,,/p,5,h2,,true
+            10        | 0%  | a,3.333333333333333333333333333,h1,g,/b,6.666666666666666666666666667,h2,g,true/x,6.6666667,h2,,
+            """)
+    void movesFitTheExactDemandsOfAnItemThatFillsAHost(String capacity, String headroom, String rows)
+            throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name\nh1\nh2\nh3\n");
+        solveRows(
+                "name,disk,current_host,affinity_group,pinned\n" + rows.replace('/', '\n'),
+                "--host=disk=" + capacity,
+                "--headroom=disk=" + headroom,
+                "--hosts=hosts.csv");
+
+        assertThat(output.directory().resolve("migrations.csv")).content().contains(",h3,");
+    }
+
+    /** The thirds are rounded down, which leaves the stopped VM room that does not exist. */
+    @ParameterizedTest
+    @CsvSource({"disk, 3.333333333333333333333333333, 3.3333334", "vsan, 3, 5"})
+    void stoppedVmOverfillsNoHost(String resource, String runningDemand, String stoppedDemand) throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,maintenance\n");
+        Files.writeString(
+                harness.resolvePath("vms.csv"),
+                "name,%1$s,current_host,state\na,%2$s,h1,running\nb,%2$s,h2,running\ns,%3$s,h2,stopped\n"
+                        .formatted(resource, runningDemand, stoppedDemand));
+
+        assertThat(harness.startCommand(
+                                "solve",
+                                "vms.csv",
+                                "--host=" + resource + "=10",
+                                "--hosts=hosts.csv",
+                                "--workers=1",
+                                "--output",
+                                output)
+                        .expectExit(9)
+                        .readStderr())
+                .contains("keeps its \"" + resource + "\" as storage");
+        harness.startStandaloneChecker(output).expectExit(0);
+        assertEditIsRejected("unplanned.csv", "relocate,", "relocate,h1", "no storage left", true);
     }
 }

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
-import io.roundpack.model.Resource;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -86,19 +84,6 @@ class KnownInputIssueTest {
                 .isEqualTo(readRows(misread.rows).getVms());
     }
 
-    /** Under such a name, the resource may as well be memory or a license. */
-    @Test
-    @ExpectedFailure("the storage of the stopped VM")
-    void stoppedVmKeepsStorageWithoutAUnitOrAKnownName() throws IOException {
-        Workload workload = readRows(
-                "name,vsan,current_host,state/a,5,h1,running/b,4,h1,stopped",
-                InputOptions.forHost(Map.of("vsan", "10")));
-
-        assertThat(workload.getUnplannedVms().get(0).demands().get(0))
-                .as("the storage of the stopped VM")
-                .isPositive();
-    }
-
     /** Under such a name, the size may be memory or storage. It counts as storage, which cannot overfill a host. */
     @Test
     @ExpectedFailure("the memory of the stopped VM")
@@ -110,22 +95,5 @@ class KnownInputIssueTest {
         assertThat(workload.getUnplannedVms().get(0).demands().get(0))
                 .as("the memory of the stopped VM")
                 .isZero();
-    }
-
-    /** The large VM is rounded down to the usable capacity, and the small one may then use the headroom beside it. */
-    @Test
-    @ExpectedFailure("the exact load during a move")
-    void scaledLoadLimitImpliesTheExactOne() throws IOException {
-        Workload workload = readRows(
-                "name,disk/large,899999999.1/small,99999999.999999999999999",
-                InputOptions.forHost(Map.of("disk", "999999999")).withHeadroom(Map.of("disk", "10%")));
-        Resource disk = workload.getResources().get(0);
-        boolean fitsScaled = Workload.sumDemands(workload.getVms(), 0).compareTo(disk.computeLoadLimit()) <= 0;
-        BigDecimal exactLoad =
-                workload.getVms().stream().map(vm -> vm.exactDemands().get(0)).reduce(BigDecimal.ZERO, BigDecimal::add);
-
-        assertThat(!fitsScaled || exactLoad.compareTo(disk.computeLimitQuantity()) <= 0)
-                .as("the exact load during a move")
-                .isTrue();
     }
 }
