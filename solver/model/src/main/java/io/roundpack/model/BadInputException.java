@@ -6,6 +6,11 @@ import java.util.List;
 
 /** An input file or option that its user must correct. The message is complete: commands print it and exit with 2. */
 public final class BadInputException extends IllegalArgumentException {
+    /** Includes the Unicode line separators, and the controls that reorder the text after them. */
+    public static final CharMatcher CONTROL_CHARACTERS = CharMatcher.javaIsoControl()
+            .or(CharMatcher.inRange((char) 0x2028, (char) 0x202E))
+            .or(CharMatcher.inRange((char) 0x2066, (char) 0x2069));
+
     private static final long serialVersionUID = 1;
     private static final int MAX_QUOTED_LENGTH = 120;
     private static final int MAX_LISTED_COUNT = 20;
@@ -33,7 +38,7 @@ public final class BadInputException extends IllegalArgumentException {
     /** Quotes a user's text for a terminal, with a bounded length and without control characters. */
     public static String quoteText(String text) {
         String shortened = Ascii.truncate(text, MAX_QUOTED_LENGTH, "...");
-        return '"' + CharMatcher.javaIsoControl().replaceFrom(shortened, '?') + '"';
+        return '"' + CONTROL_CHARACTERS.replaceFrom(shortened, '?') + '"';
     }
 
     /** Joins the first entries of a list and counts the rest. */

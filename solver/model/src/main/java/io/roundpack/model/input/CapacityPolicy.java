@@ -66,7 +66,7 @@ final class CapacityPolicy {
                 .orElseThrow(() -> headroom.createError(name, unit.describeAmbiguity(hostUnit))));
     }
 
-    private BigDecimal parseOvercommit(String name) {
+    BigDecimal parseOvercommit(String name) {
         String text = overcommit.findValue(name);
         BigDecimal factor = text == null ? BigDecimal.ONE : NumberParser.parseOptionNumber(text);
         if (factor == null || factor.signum() == 0) {

@@ -11,6 +11,14 @@ record Cell(int row, String column, String text, boolean isNumeric) {
     /** The text of a formula without a trustworthy saved value. Every column refuses the text of an error. */
     static final String UNCALCULATED = "#UNCALCULATED!";
 
+    /** The text of a cell that is merged with one in another column, whose value may or may not apply to it. */
+    static final String MERGED = "#MERGED!";
+
+    /** Returns whether a workbook gives the cell no certain value. */
+    boolean isUnreadable() {
+        return text.equals(UNCALCULATED) || text.equals(MERGED);
+    }
+
     Cell withText(String newText) {
         return new Cell(row, column, newText, isNumeric);
     }
@@ -27,6 +35,12 @@ record Cell(int row, String column, String text, boolean isNumeric) {
                     column + " uncalculated",
                     column + " is a formula that was not calculated. Open the workbook in a spreadsheet, recalculate"
                             + " and save it, or make the exporting program write values.");
+        }
+        if (text.equals(MERGED)) {
+            return new RowException(
+                    row,
+                    column + " merged",
+                    column + " is merged with the cell on its left. Unmerge them, and give each its value.");
         }
         return new RowException(row, column + " " + problem, column + " " + quoteText(text) + " " + problem + detail);
     }

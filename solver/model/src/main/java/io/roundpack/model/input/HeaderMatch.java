@@ -27,8 +27,10 @@ record HeaderMatch(RowSource source, Row header, List<List<String>> missingColum
      */
     static Optional<HeaderMatch> findHeader(RowSource source, List<List<String>> requiredColumns) {
         List<HeaderMatch> candidates = new ArrayList<>();
+        List<Row> rows = new ArrayList<>();
         try {
             source.visitRows(row -> {
+                rows.add(row);
                 HeaderMatch match = matchRow(source, row, requiredColumns);
                 HeaderMatch above = Iterables.getLast(candidates, null);
                 if (above != null && above.header.number() == row.number() - 1) {
@@ -52,7 +54,10 @@ record HeaderMatch(RowSource source, Row header, List<List<String>> missingColum
                 throw e;
             }
         }
-        return candidates.stream().min(BEST_FIRST);
+        return candidates.stream()
+                .min(BEST_FIRST)
+                .map(match -> new HeaderMatch(
+                        source, StackedHeader.completeRules(match, rows, requiredColumns), match.missingColumns));
     }
 
     private static HeaderMatch matchRow(RowSource source, Row row, List<List<String>> requiredColumns) {

@@ -5,6 +5,8 @@ import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
@@ -105,6 +107,7 @@ final class HostCapacities {
                 table, options.withHost(largestHost), new VmColumns(vmFile, getCompletedOptions()), errors);
         pendingChecks.forEach(check -> check.accept(unused));
         unused.checkVmLimits();
+        HostSettings.checkColumns(table, states, options.withHost(largestHost), errors);
         unused.checkUnplannedResources(!options.host().isEmpty());
     }
 
@@ -141,7 +144,7 @@ final class HostCapacities {
         }
     }
 
-    /** Without --host, a column of numbers that both tables have is a resource if its name says so, and else refused. */
+    /** Without --host, a column of numbers that both tables have is a resource if its name says so, and else refused. Root file systems that are smaller than the guests are none. */
     private void addSharedColumns(VmColumns vmColumns) {
         for (List<Cell> cells : table.listUnusedColumns(
                 header -> !UnusedCapacities.IDENTIFIER.matcher(header).matches()
@@ -150,8 +153,15 @@ final class HostCapacities {
             String name = Header.parseHeader(cells.get(0).column()).name();
             if (!ColumnHeaders.isSpecialColumn(name)
                     && !UnusedCapacities.isUsage(table, name)
+                    && !UnusedCapacities.NON_ADDITIVE_ATTRIBUTE
+                            .matcher(normalizeName(name))
+                            .matches()
                     && UnusedCapacities.holdsQuantities(cells)
-                    && vmColumns.hasColumn(name)) {
+                    && vmColumns.hasColumn(name)
+                    && !(UnusedCapacities.isRootFileSystem(table, name)
+                            && table.hasColumn("disk")
+                            && sumNumbers(vmColumns.readTexts(name))
+                                    > sumNumbers(Lists.transform(cells, Cell::text)))) {
                 if (UnusedCapacities.RESOURCE_NAME.matcher(normalizeName(name)).matches()) {
                     addResource(name);
                 } else {
@@ -163,6 +173,14 @@ final class HostCapacities {
                 }
             }
         }
+    }
+
+    /** Returns NaN, which is neither above nor below any sum, if a text has a unit. */
+    private static double sumNumbers(List<String> texts) {
+        return texts.stream()
+                .filter(text -> !text.isEmpty())
+                .mapToDouble(text -> requireNonNullElse(Doubles.tryParse(text), Double.NaN))
+                .sum();
     }
 
     private void addResource(String name) {
@@ -282,11 +300,13 @@ final class HostCapacities {
     /** Returns the headers that options give a resource. */
     private List<String> listOwnHeaders(String name) {
         String mappedHeader = mappedHeaders.findValue(name);
+        String vmHeader = new OptionValues("--column", options.columns()).findValue(name);
+        if (mappedHeader == null && ("max" + name).equals(vmHeader) && UnusedCapacities.isUsage(table, name)) {
+            return List.of("max" + name);
+        }
         return mappedHeader != null
                 ? List.of(mappedHeader)
-                : Stream.of(name, new OptionValues("--column", options.columns()).findValue(name))
-                        .filter(Objects::nonNull)
-                        .toList();
+                : Stream.of(name, vmHeader).filter(Objects::nonNull).toList();
     }
 
     /** Returns whether an option spells out {@code header}, or any unit in it is of the kind of the resource. */

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.model.input.HostStems.getKey;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -9,7 +10,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -37,10 +37,6 @@ final class HostColumns {
         hostNames.forEach(name -> hostKeys.add(getKey(name)));
         this.options = options;
         this.errors = errors;
-    }
-
-    private static String getKey(String hostName) {
-        return HostNameChecks.removeDomain(hostName.toLowerCase(Locale.ROOT));
     }
 
     /** Checks the unused columns of {@code rows}, given the current host of each row. */
@@ -100,10 +96,16 @@ final class HostColumns {
                 && !IntStream.range(0, cells.size())
                         .filter(index -> roles.isRunning(cells.get(index).row()))
                         .allMatch(index -> hosts.get(index)
-                                .map(host -> getKey(host)
-                                        .equals(getKey(cells.get(index).text())))
+                                .map(host -> isSameHost(host, cells.get(index).text()))
                                 .orElseGet(() -> !isHost.test(cells.get(index).text())));
         return holdsHosts ? hostCells.stream().findFirst() : Optional.empty();
+    }
+
+    /** One of the names may lack its domain. */
+    private static boolean isSameHost(String first, String second) {
+        return first.equalsIgnoreCase(second)
+                || first.equalsIgnoreCase(getKey(second))
+                || getKey(first).equalsIgnoreCase(second);
     }
 
     private List<Cell> listFilledCells(List<Cell> cells) {

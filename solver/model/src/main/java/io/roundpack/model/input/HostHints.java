@@ -32,6 +32,9 @@ final class HostHints {
     /** Here 0 and 1 are flags, although the header may mention VMs. */
     private static final Pattern ADMISSION_HEADER =
             Pattern.compile("(is)?(usable|valid)|(accept|allow|nonew|deny|block).*");
+
+    private static final Pattern REASON_HEADER = Pattern.compile(".*disabled?reason");
+
     /** The states of a host that a failover agent has lost. */
     private static final Pattern FAILOVER_STATE =
             Pattern.compile("fenced?|.*(isolated|partitioned|agentunreachable|hostfailed)");
@@ -39,9 +42,9 @@ final class HostHints {
     private static final Pattern RESERVATION = Pattern.compile("control-plane|master|(?<!Prefer)NoSchedule|NoExecute");
     /** The hardware, services and roles in which usable hosts differ. */
     private static final Pattern FEATURE_HEADER = Pattern.compile(
-            "(has|ht|ats).*|(?!vmotion).*(hyperthread|smt|gpu|ssd|nvme|sriov|numa|tpm|secureboot|uefi|support|capable|lockdown|ssh|shell|ntp"
+            "(has|ht|ats).*|(?!vmotion).*(hyperthread|smt|gpu|ssd|nvme|numa|tpm|secureboot|uefi|support|capable|lockdown|ssh|shell|ntp"
                     + "|dhcp|ipv6|firewall|monitor|backup|licen[cs]|certificate|complian|config|alarm|warranty|tiering|vsan"
-                    + "|patch|update|firmware|bios|supply|temperature|colou?r|evc|gbe|lease"
+                    + "|session|crypto|encrypt|iov|patch|update|firmware|bios|supply|temperature|colou?r|evc|gbe|lease"
                     + "|master|primary|coordinator|leader|spm|hostedengine).*");
     /** Here 0 and 1 are numbers. */
     private static final Pattern NUMBER_HEADER = Pattern.compile(
@@ -83,8 +86,9 @@ final class HostHints {
     private static boolean restrictsHost(String headerKey, String text) {
         String word = normalizeName(text);
         State state = HostStates.findState(text);
-        return (MAINTENANCE_HINT.matcher(headerKey).find() && (Flags.isTrue(text) || text.equals(Cell.UNCALCULATED)))
+        return (MAINTENANCE_HINT.matcher(headerKey).find() && (Flags.isTrue(text) || LabelChecker.isFailure(text)))
                 || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).find())
+                || (REASON_HEADER.matcher(headerKey).matches() && !text.isEmpty() && !LabelChecker.isPlaceholder(text))
                 || word.matches("disconnected|notresponding|standby|poweredoff|reserved|broken|defective|faulty")
                 || (ADMISSION_HEADER.matcher(headerKey).matches() && LabelChecker.isFailure(text))
                 || (StateColumns.STATE_WORD.matcher(headerKey).find()

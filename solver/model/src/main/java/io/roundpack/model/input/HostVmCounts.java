@@ -1,19 +1,13 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -37,17 +31,15 @@ final class HostVmCounts {
     /** Keeps the sum over all rows within an int. */
     private static final int MAX_COUNT = 10_000;
 
-    /** Complete exports of RVTools can count one VM more on a host than they list. */
-    private static final int MAX_UNLISTED_COUNT = 1;
-
     /**
      * The number of VMs that a host reports.
      *
      * @param text the cell if the number is positive, and else empty
+     * @param isKnown whether the host has a number, which may be 0
      * @param excludesStopped whether it is known to count only the running VMs
      */
-    record Count(String text, boolean excludesStopped) {
-        static final Count NONE = new Count("", false);
+    record Count(String text, boolean isKnown, boolean excludesStopped) {
+        static final Count NONE = new Count("", false, false);
     }
 
     private HostVmCounts() {}
@@ -62,7 +54,9 @@ final class HostVmCounts {
                 Cell cell = cells.get(index);
                 if (COUNT.matcher(cell.text()).matches()) {
                     if (cell.text().matches(".*[1-9].*")) {
-                        counts.set(index, new Count(cell.text(), excludesStopped));
+                        counts.set(index, new Count(cell.text(), true, excludesStopped));
+                    } else if (!counts.get(index).isKnown()) {
+                        counts.set(index, new Count("", true, excludesStopped));
                     }
                 } else if (states.get(index) != Host.State.UNAVAILABLE
                         && states.get(index) != Host.State.OFF
@@ -76,70 +70,21 @@ final class HostVmCounts {
         return counts;
     }
 
-    /** The running_vms of an OpenStack hypervisor include its stopped instances. */
+    /** The # VMs of RVTools are the running ones in every version. The running_vms of OpenStack include stopped instances. */
     private static boolean excludesStoppedVms(Table table, String header) {
         return header.equals("# VMs")
-                ? table.hasColumn("# VMs total")
+                ? table.hasColumn("# VMs total") || table.hasColumn("VMs per Core")
                 : RUNNING.matcher(normalizeName(header)).find() && !table.hasColumn("Hypervisor Hostname");
     }
 
-    /**
-     * Refuses the hosts that report several VMs more than the rows that name them, because their load is unknown. A host that no row
-     * names is closed instead.
-     *
-     * @param table all rows of the VM table
-     * @param hostNames the current host of each of those rows
-     */
-    static void checkCounts(
-            List<HostsFile.Entry> inventory,
-            Table table,
-            List<Optional<String>> hostNames,
-            RowRoles roles,
-            ColumnHeaders headers,
-            ReadOptions options,
-            InputErrors errors) {
-        if (inventory.stream().noneMatch(HostsFile.Entry::runsVms)) {
-            return;
-        }
-        List<String> hostKeys = hostNames.stream()
-                .map(name -> name.orElse("").toLowerCase(Locale.ROOT))
-                .toList();
-        Set<Integer> repeatedRows =
-                RepeatedRows.findRows(table.selectRows(row -> true), headers, hostKeys, roles, options);
-        String countHeader = headers.getHeader(ColumnHeaders.COUNT);
-        int countColumn = table.hasColumn(countHeader) && !RuleColumns.isIgnored(countHeader, options)
-                ? table.getColumnIndex(countHeader)
-                : -1;
-        Multiset<String> allVms = HashMultiset.create();
-        Multiset<String> runningVms = HashMultiset.create();
-        Streams.forEachPair(table.getRows().stream(), hostKeys.stream(), (row, key) -> {
-            if (!repeatedRows.contains(row.number())) {
-                int copyCount = countColumn < 0 ? 1 : Math.max(1, parseCount(row.getField(countColumn)));
-                allVms.add(key, copyCount);
-                runningVms.add(key, roles.isRunning(row.number()) ? copyCount : 0);
-            }
-        });
-        for (HostsFile.Entry entry : inventory) {
-            String key = entry.host().name().toLowerCase(Locale.ROOT);
-            Count count = entry.vmCount();
-            int listedCount = (count.excludesStopped() ? runningVms : allVms).count(key);
-            if (entry.host().state() != Host.State.UNAVAILABLE
-                    && allVms.contains(key)
-                    && listedCount + MAX_UNLISTED_COUNT < parseCount(count.text())) {
-                errors.addColumnError(entry.origin() + ": host "
-                        + quoteText(entry.host().name())
-                        + " reports more VMs than the VM table has for it (" + count.text() + ", but the table has "
-                        + listedCount + (count.excludesStopped() ? " running" : "")
-                        + "), so its load is unknown. Export all"
-                        + " VMs, and select among them with --exclude. Only if the others are per-host agents or no"
-                        + " longer run, pass " + IgnoredHostColumns.OPTION + " with the header of the count.");
-            }
-        }
+    /** Returns the integer part of a number. A mark before three digits separates thousands. */
+    static String removeMarks(String text) {
+        return text.replaceAll("[.,' ](?=\\d{3}(?!\\d))", "").replaceFirst("[.,].*", "");
     }
 
-    /** Returns 0 for other text than a count. A mark before three digits separates thousands. */
-    private static int parseCount(String text) {
-        String digits = text.replaceAll("[.,' ](?=\\d{3}(?!\\d))", "").replaceFirst("[.,].*", "");
+    /** Returns 0 for other text than a count. */
+    static int parseCount(String text) {
+        String digits = removeMarks(text);
         return digits.matches("\\d{1,4}") ? Integer.parseInt(digits) : digits.matches("\\d+") ? MAX_COUNT : 0;
     }
 

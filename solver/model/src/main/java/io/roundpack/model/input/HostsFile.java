@@ -41,7 +41,8 @@ record HostsFile(
         List<String> unusedColumns,
         List<String> allNames,
         List<HostRecord> records,
-        HostAttributes attributes) {
+        HostAttributes attributes,
+        ReportedLoads loads) {
     static final String COLUMN_OPTION = "--hosts-column";
     static final List<String> SPECIAL_COLUMNS = List.of(
             ColumnHeaders.NAME,
@@ -66,6 +67,11 @@ record HostsFile(
     private static final Pattern ALL_HOSTS = Pattern.compile("(?i)all (hosts|nodes|servers|hypervisors)");
     private static final Pattern NO_VALUE = Pattern.compile("(?i)\\p{Pd}*|none");
     private static final BigDecimal MIN_UNIT_RATIO = BigDecimal.valueOf(1000);
+    private static final BigDecimal MAX_UNIT_RATIO = BigDecimal.valueOf(1024);
+
+    /** A host may really have 1,000 times a VM's demand of these, so their units matter only if the next prefix would make them bind. */
+    private static final Pattern PREFIXED_RESOURCE =
+            Pattern.compile("(local|ephemeral)?(disk|storage)|net(work)?|bandwidth");
 
     /** Other sheets of an export, such as that of the snapshots, also have columns Name, Host and State. */
     private static final Pattern HOSTS_SHEET = Pattern.compile("(?i)(tab)?vhost|(esxi? ?)?hosts?|nodes|hypervisors");
@@ -108,7 +114,8 @@ record HostsFile(
             throw new BadInputException(
                     "--hosts-ignore-column, --hosts-sheet, --hosts-column and --hosts-unit require --hosts.");
         }
-        return new HostsFile(List.of(), options, List.of(), List.of(), List.of(), new HostAttributes());
+        return new HostsFile(
+                List.of(), options, List.of(), List.of(), List.of(), new HostAttributes(), new ReportedLoads());
     }
 
     private static HostsFile parseFile(InputFile file, InputOptions vmOptions, InputFile vmFile) {
@@ -190,7 +197,13 @@ record HostsFile(
                     attributes.getSites(names.get(index).orElseThrow(), reading)));
         }
         return new HostsFile(
-                entries, capacities.getCompletedOptions(), table.listUnusedHeaders(), allNames, records, attributes);
+                entries,
+                capacities.getCompletedOptions(),
+                table.listUnusedHeaders(),
+                allNames,
+                records,
+                attributes,
+                new ReportedLoads(table, records));
     }
 
     /**
@@ -216,23 +229,30 @@ record HostsFile(
         List<Resource> resources = workloads.get(0).getResources();
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             Resource resource = resources.get(dimension);
+            boolean isCompute = ResourceFamily.findByName(resource.name())
+                    .filter(family -> family != ResourceFamily.STORAGE)
+                    .isPresent();
             if (!resource.unit().isEmpty()
                     || typedHost.findValue(resource.name()) != null
-                    || ResourceFamily.findByName(resource.name())
-                            .filter(family -> family != ResourceFamily.STORAGE)
-                            .isEmpty()) {
+                    || !(isCompute
+                            || PREFIXED_RESOURCE
+                                    .matcher(normalizeName(resource.name()))
+                                    .matches())) {
                 continue;
             }
             BigDecimal capacity = resource.hostCapacity();
             long maxDemand = 0;
+            BigDecimal maxTotal = BigDecimal.ZERO;
             for (Workload workload : workloads) {
                 capacity = capacity.min(workload.getResources().get(dimension).hostCapacity());
+                maxTotal = maxTotal.max(resource.toQuantity(Workload.sumDemands(workload.getVms(), dimension)));
                 for (Vm vm : workload.getVms()) {
                     maxDemand = Math.max(maxDemand, vm.demands().get(dimension));
                 }
             }
             BigDecimal demand = resource.toQuantity(BigInteger.valueOf(maxDemand));
             if (maxDemand > 0
+                    && (isCompute || capacity.compareTo(maxTotal.multiply(MAX_UNIT_RATIO)) < 0)
                     && capacity.compareTo(MIN_UNIT_RATIO) >= 0
                     && capacity.compareTo(demand.multiply(MIN_UNIT_RATIO)) >= 0) {
                 throw new BadInputException("the smallest host has " + Resource.formatNumber(capacity) + " of "

@@ -32,6 +32,7 @@ final class ImplicitRules {
     private final List<Optional<String>> hosts;
     private final ReadOptions options;
     private final InputErrors errors;
+    private final HostStems hostStems;
     private final BitSet pinnedRows = new BitSet();
     private final ListMultimap<Integer, String> affinityGroups = ArrayListMultimap.create();
     private final ListMultimap<Integer, String> antiAffinityGroups = ArrayListMultimap.create();
@@ -54,6 +55,7 @@ final class ImplicitRules {
         this.table = table;
         this.names = names;
         this.hosts = hosts;
+        hostStems = new HostStems(hosts);
         this.options = options;
         RuleColumns.listCheckedColumns(table, PROTECTION_HEADER, options).forEach(this::readProtection);
         RuleColumns.listCheckedColumns(table, TAGS_HEADER, options).forEach(this::readTags);
@@ -117,6 +119,9 @@ final class ImplicitRules {
         for (int index = 0; index < cells.size(); index++) {
             Cell cell = cells.get(index);
             for (RuleTags.Tag tag : tagsByText.computeIfAbsent(cell.text(), RuleTags::parseTags)) {
+                if (tag.kind() == RuleTags.Kind.POSSIBLE_PIN && !hostStems.mayNameHost(tag.argument())) {
+                    continue;
+                }
                 if (vmNames.isEmpty()) {
                     names.forEach(name -> vmNames.add(name.text()));
                     table.markUsed(cell.column());
@@ -132,6 +137,8 @@ final class ImplicitRules {
             }
         }
         antiAffinityTags.checkLists(cells);
+        affinityTags.checkFalseFlags(options);
+        antiAffinityTags.checkFalseFlags(options);
     }
 
     /** Returns whether the tag has a single reading. A tag that names a VM may be a group, or refer to that VM. */
@@ -140,6 +147,10 @@ final class ImplicitRules {
             case PIN -> {
                 pinnedRows.set(index);
                 return tag.argument().isEmpty() || hosts.get(index).equals(Optional.of(tag.argument()));
+            }
+            case POSSIBLE_PIN -> {
+                pinnedRows.set(index);
+                return hosts.get(index).map(HostStems::getKey).equals(Optional.of(HostStems.getKey(tag.argument())));
             }
             case AFFINITY -> affinityGroups.put(index, affinityTags.findGroup(cell, tag));
             case ANTI_AFFINITY -> antiAffinityGroups.put(index, antiAffinityTags.findGroup(cell, tag));

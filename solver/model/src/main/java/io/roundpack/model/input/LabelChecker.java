@@ -25,7 +25,10 @@ final class LabelChecker {
 
     private static final Pattern UNKNOWN = Pattern.compile("(?i)\\?+|[(\\[]?(unknown|tbd|pending)[)\\]]?");
     private static final Pattern INVISIBLE_CHARACTERS = Pattern.compile("[\\p{Cf}\\uFE00-\\uFE0F]");
-    private static final Pattern INTEGER_WITH_FRACTION = Pattern.compile("^(\\d+)\\.0$");
+
+    /** A spreadsheet drops the leading zeros of the cells that it takes for numbers. */
+    private static final Pattern FORMATTED_INTEGER = Pattern.compile("^0*(\\d++)(\\.0)?$");
+
     private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'").or(CharMatcher.inRange('\u2018', '\u201F'));
     private static final CharMatcher DASHES =
             CharMatcher.inRange('\u2010', '\u2015').or(CharMatcher.is('\u2212'));
@@ -90,7 +93,9 @@ final class LabelChecker {
         String key = CharMatcher.whitespace()
                 .trimAndCollapseFrom(DASHES.replaceFrom(Normalizer.normalize(visible, Normalizer.Form.NFKC), '-'), ' ')
                 .toLowerCase(Locale.ROOT);
-        return INTEGER_WITH_FRACTION.matcher(QUOTES.trimFrom(key)).replaceFirst("$1");
+        return FORMATTED_INTEGER
+                .matcher(CharMatcher.is('.').trimTrailingFrom(QUOTES.trimFrom(key)))
+                .replaceFirst("$1");
     }
 
     /** Returns whether {@code text} is known to stand for no value. */
@@ -128,9 +133,9 @@ final class LabelChecker {
         }
         if (!Normalizer.normalize(firstUse.text(), Normalizer.Form.NFC)
                 .equals(Normalizer.normalize(label, Normalizer.Form.NFC))) {
-            throw cell.createError(
-                    "is ambiguous: row " + firstUse.row() + " spells it " + quoteText(firstUse.text())
-                            + ". Use one spelling, or names that differ in more than case, spacing, quotes and invisible characters.");
+            throw cell.createError("is ambiguous: row " + firstUse.row() + " spells it " + quoteText(firstUse.text())
+                    + ". Use one spelling, or names that differ in more than case, spacing, quotes,"
+                    + " leading zeros, a final period and invisible characters.");
         }
         return firstUse.text();
     }

@@ -1,16 +1,19 @@
 package io.roundpack.model.input;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.dhatim.fastexcel.reader.CellRangeAddress;
 
 /**
  * The cells of a sheet that span several rows. A workbook stores such a value only in its first row, so a group name
- * beside three VMs would apply to one.
+ * beside three VMs would apply to one. In the further columns of a merged cell, the meaning of its value is unknown.
  */
 final class MergedCells {
     /** By column index, the first row of the merged cell that covers a row. */
@@ -19,7 +22,12 @@ final class MergedCells {
     /** By column index, the first cell of the latest merged cell. */
     private final Map<Integer, Cell> firstCells = new HashMap<>();
 
+    private final List<CellRangeAddress> wideRanges;
+
     MergedCells(List<CellRangeAddress> ranges) {
+        wideRanges = ranges.stream()
+                .filter(range -> range.getLastColumn() > range.getFirstColumn())
+                .toList();
         for (CellRangeAddress range : ranges) {
             int firstRow = range.getFirstRow() + 1;
             if (range.getLastRow() > range.getFirstRow()) {
@@ -28,6 +36,27 @@ final class MergedCells {
                         .put(Range.closed(firstRow, range.getLastRow() + 1), firstRow);
             }
         }
+    }
+
+    /** Returns {@code rows} with {@link Cell#MERGED} wherever a value below {@code header} extends into another named column. */
+    List<Row> markCoveredCells(List<Row> rows, Row header) {
+        NavigableMap<Integer, Row> rowsByNumber = new TreeMap<>(Maps.uniqueIndex(rows, Row::number));
+        for (CellRangeAddress range : wideRanges) {
+            int endColumn = Math.min(range.getLastColumn() + 1, header.fields().size());
+            rowsByNumber.subMap(range.getFirstRow() + 1, range.getLastRow() + 2).replaceAll((number, row) -> {
+                Row marked = row;
+                boolean hasValue = number > header.number()
+                        && !row.getField(range.getFirstColumn()).isEmpty();
+                for (int column = range.getFirstColumn() + 1; hasValue && column < endColumn; column++) {
+                    if (!header.getField(column).isEmpty()) {
+                        marked = marked.withField(column, Cell.MERGED);
+                        marked.numericFields().clear(column);
+                    }
+                }
+                return marked;
+            });
+        }
+        return List.copyOf(rowsByNumber.values());
     }
 
     /** Returns {@code row} with the value of each merged cell that covers it. Call it in row order. */

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.ReadOptions;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Refuses an unused column whose header or values suggest a rule, a state or a count that would change the result. */
 final class RuleColumns {
@@ -48,7 +50,7 @@ final class RuleColumns {
                 "A column named pinned keeps a VM on its current host"),
         GROUP(
                 "(?!cpu|numa|core).*affinit.*|(cluster|drs|placement)?rules?(name|type)?s?|colocat.*|conflicts?(with|groups?)?"
-                        + "|(server|placement|ha|spread|replica|failover)groups?(name|id)?|availabilityset(name)?"
+                        + "|(server|placement|ha|spread|replica|failover)groups?(name|id)?|availabilityset(name)?|.*schedulerhints?"
                         + "|(keep)?(apart|separate|together)(from|with)?",
                 "may be a placement rule",
                 "--column 'anti_affinity_group=HEADER' separates the VMs with one value, --column"
@@ -93,7 +95,7 @@ final class RuleColumns {
         boolean lacksStateColumn = !StateColumns.hasStateColumn(table);
         for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options))) {
             checkHeader(cells, clusters, options)
-                    .or(() -> checkDefaultPolicy(cells, options))
+                    .or(() -> checkProhibitingPolicy(cells, hosts, options))
                     .or(() -> checkHostStates(cells, hosts, closedHosts))
                     .or(() -> StateColumns.findDoubtfulCell(cells, hosts, lacksStateColumn, options)
                             .map(cell -> describeColumn(
@@ -104,7 +106,7 @@ final class RuleColumns {
                     .or(() -> HostDividers.findDivision(
                                     cells, hosts, clusters, () -> HostDividers.listDeployments(table, names), options)
                             .map(RuleColumns::describeDivision))
-                    .or(() -> checkText(cells, options))
+                    .or(() -> checkText(cells, hosts, options))
                     .ifPresent(errors::addColumnError);
         }
     }
@@ -130,7 +132,7 @@ final class RuleColumns {
                     .or(() -> checkHostStates(cells, hosts, closedHosts))
                     .or(() -> HostDividers.findBoundary(cells, hosts, clusters, options)
                             .map(RuleColumns::describeDivision))
-                    .or(() -> checkText(ruleCells, options))
+                    .or(() -> checkText(ruleCells, hosts, options))
                     .ifPresent(errors::addColumnError);
         }
     }
@@ -235,7 +237,7 @@ final class RuleColumns {
                 continue;
             }
             if ((kind.get() == Kind.CLUSTER || kind.get() == Kind.POLICY)
-                    ? cell.text().equals(Cell.UNCALCULATED)
+                    ? cell.isUnreadable()
                     : LabelChecker.isFailure(cell.text())
                             || (kind.get() == Kind.PIN && LabelChecker.isUnknown(cell.text()))) {
                 return Optional.ofNullable(LabelChecker.createUnknownError(cell).getMessage());
@@ -248,23 +250,22 @@ final class RuleColumns {
         return Optional.empty();
     }
 
-    /** An empty cell is the default policy, from which a prohibition differs. */
-    private static Optional<String> checkDefaultPolicy(List<Cell> cells, ReadOptions options) {
+    /** A prohibition counts also if all rows have it. A VM without a host does not move. */
+    private static Optional<String> checkProhibitingPolicy(
+            List<Cell> cells, List<Optional<String>> hosts, ReadOptions options) {
         if (!findKind(cells.get(0).column()).equals(Optional.of(Kind.POLICY))) {
             return Optional.empty();
         }
-        return cells.stream()
-                .filter(cell -> cell.text().isEmpty())
+        return IntStream.range(0, cells.size())
+                .filter(index -> hosts.get(index).isPresent())
+                .mapToObj(cells::get)
+                .filter(cell -> RuleTags.isProhibition(cell.text()) && !LabelChecker.isEmpty(cell.text(), options))
                 .findFirst()
-                .flatMap(emptyCell -> cells.stream()
-                        .filter(cell ->
-                                RuleTags.isProhibition(cell.text()) && !LabelChecker.isEmpty(cell.text(), options))
-                        .findFirst()
-                        .map(cell -> describeColumn(Kind.POLICY.problem, Kind.POLICY.remedy, cell, emptyCell)));
+                .map(cell -> describeColumn("may restrict a VM's moves", Kind.POLICY.remedy, cell, cell));
     }
 
     /** Describes the first note or setting that mentions a rule. */
-    private static Optional<String> checkText(List<Cell> cells, ReadOptions options) {
+    private static Optional<String> checkText(List<Cell> cells, List<Optional<String>> hosts, ReadOptions options) {
         String key = normalizeText(cells.get(0).column());
         boolean holdsNotes = NOTES_HEADER.matcher(key).matches();
         // The settings of RVTools are known, and tags have been parsed.
@@ -272,6 +273,7 @@ final class RuleColumns {
                 && (options.rvtools() || ImplicitRules.TAGS_HEADER.matcher(key).matches())) {
             return Optional.empty();
         }
+        HostStems hostStems = new HostStems(hosts);
         Set<String> texts = new HashSet<>();
         for (int index = 0; index < cells.size() && (holdsNotes || texts.size() <= MAX_SETTING_COUNT); index++) {
             Cell cell = cells.get(index);
@@ -283,7 +285,7 @@ final class RuleColumns {
                         cell));
             }
             if ((holdsNotes || texts.add(cell.text()))
-                    && RuleTags.mentionsRule(cell.text())
+                    && (RuleTags.mentionsRule(cell.text()) || RuleTags.requiresHost(cell.text(), hostStems))
                     && !LabelChecker.isEmpty(cell.text(), options)) {
                 return Optional.of(describeColumn(
                         Kind.GROUP.problem,
@@ -323,7 +325,7 @@ final class RuleColumns {
     }
 
     private static String describeColumn(String problem, String remedy, Cell cell, Cell firstCell) {
-        String header = CharMatcher.javaIsoControl().replaceFrom(cell.column(), ' ');
+        String header = BadInputException.CONTROL_CHARACTERS.replaceFrom(cell.column(), ' ');
         String value = quoteText(cell.text());
         return "row " + cell.row() + ": the column " + quoteText(header) + " is not used, but " + value + " "
                 + problem.replace("ROW", Integer.toString(firstCell.row())) + ". "

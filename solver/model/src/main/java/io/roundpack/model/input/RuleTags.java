@@ -26,6 +26,8 @@ final class RuleTags {
     enum Kind {
         /** The argument is the required host, or empty for the current one. */
         PIN,
+        /** A pin if the argument is a host, as in pin_esx2. */
+        POSSIBLE_PIN,
         AFFINITY,
         ANTI_AFFINITY,
 
@@ -56,6 +58,7 @@ final class RuleTags {
             "(?i)(?:(?<anti>.*anti[-_]?affinity(?:[-_]?group)?|plb_exclude)|plb_affinity|plb_include|affinity[-_]?group)[-_=/](?<name>.+)");
 
     private static final Pattern PIN = Pattern.compile("(?i)plb_pin_(.+)|plb_ignore.*");
+    private static final Pattern POSSIBLE_PIN = Pattern.compile("(?i)pin(?:[-_](?:to|on))?[-_./](.+)");
     private static final Pattern PIN_KEY = Pattern.compile("(is)?pinned(to)?(host|node)?");
     /** A key with a prefix may also pin something else than the VM. */
     private static final Pattern OTHER_PIN_KEY =
@@ -69,8 +72,9 @@ final class RuleTags {
 
     private static final Pattern PROHIBITION = Pattern.compile(
             "(?i)never|off|disabled|forbidden|denied|blocked|impossible|incompatible|unsupported|not.?(allowed|possible|supported|permitted)");
-    private static final Pattern POLICY =
-            Pattern.compile("(?i)soft|hard|required|preferred|strict|enabled?|on|host|zone|group");
+    private static final Pattern SWITCH =
+            Pattern.compile("(?i)soft|hard|required|preferred|strict|enabled?|disabled?|on|off");
+    private static final Pattern POLICY = Pattern.compile(SWITCH + "|host|zone|group");
     private static final Pattern RULE_PHRASE = Pattern.compile(
             "(?i)(?<!(cpu|numa|core|session).?)affinity|\\b(do.?not|don.?t|must.not|never|can.?not|can.t).?(allow.|be.)?(move|migrat|evict|disrupt|vmotion)"
                     + "|\\b(not|non).(move?able|migratable)|\\bno.(vmotion|live.migration)|\\bpinned.(to|on).(?!cpu|core|numa|version)"
@@ -78,19 +82,42 @@ final class RuleTags {
 
     /** A sentence that ties a VM to a host, or relates its host to that of another VM. */
     private static final Pattern HOST_PHRASE = Pattern.compile(
-            "(?i)\\b(stays?|remains?|keep|kept|must|only|always|bound|tied|locked|fixed|licen[sc]ed?|dongle)\\b[^.;]{0,30}"
+            "(?i)\\b(stays?|remains?|keep|kept|must|only(?! (allowed|reachable|accessible) from)|always|bound|tied|locked|fixed|licen[sc]ed?|dongle)\\b[^.;]{0,30}"
                     + "\\b(this|that|its|same|current|own|separate|different) (physical |esxi? )?(host|node|hypervisor)s?\\b"
-                    + "|\\b(same|separate|different) (host|node|hypervisor)s? (as|from|than)\\b|\\bthis (host|node) only");
+                    + "|\\b(same|separate|different) (host|node|hypervisor)s? (as|from|than)\\b|\\bthis (host|node) only"
+                    + "|\\b(keep|kept|stays?|remains?) (\\w+ )?((apart|separated?) from|together with)\\b");
+
+    /** As in "must stay on esx2". The group is the word that may be a host. */
+    private static final Pattern NAMED_HOST_PHRASE = Pattern.compile(
+            "(?i)\\b(?:stays?|remains?|keep|kept|must|only|always|never|bound|tied|locked|licen[sc]ed?|dongle)\\b[^.;]{0,20}?\\b(?:on|to) (?:host |node )?([\\w.-]++)");
 
     /** Each rule contains one of these, which are far cheaper to find than a pattern. */
-    private static final List<String> KEYWORDS =
-            List.of("affinity", "mov", "migrat", "evict", "disrupt", "vmotion", "pinned", "pin=", "pin:", "plb_");
+    private static final List<String> KEYWORDS = List.of(
+            "affinity",
+            "mov",
+            "migrat",
+            "evict",
+            "disrupt",
+            "vmotion",
+            "pinned",
+            "pin=",
+            "pin:",
+            "pin_",
+            "pin-",
+            "pin.",
+            "pin/",
+            "plb_");
 
     private RuleTags() {}
 
     static boolean mentionsRule(String text) {
         return (hasKeyword(text) && RULE_PHRASE.matcher(text).find())
                 || (text.contains(" ") && HOST_PHRASE.matcher(text).find());
+    }
+
+    /** Returns whether {@code text} ties a VM to a host that it names. */
+    static boolean requiresHost(String text, HostStems hosts) {
+        return NAMED_HOST_PHRASE.matcher(text).results().anyMatch(match -> hosts.mayNameHost(match.group(1)));
     }
 
     static boolean isProhibition(String text) {
@@ -131,17 +158,18 @@ final class RuleTags {
         String key = RuleColumns.normalizeText(parts.get(0));
         String value = parts.size() == 1 ? "true" : parts.get(1);
         boolean isFalse = Flags.isFalse(value);
+        boolean isDisabled = isFalse || value.matches("(?i)off|disabled");
         // In anti_affinity_web=true, the key names the group.
         Matcher keyGroup = GROUP.matcher(parts.get(0));
-        boolean hasFlag = (isFalse || Flags.isTrue(value))
+        boolean hasFlag = (isDisabled || Flags.isTrue(value) || value.matches("(?i)on|enabled"))
                 && value.length() > 1
-                && keyGroup.matches()
-                && isGroupName(keyGroup.group("name"));
-        if (hasFlag && isFalse) {
+                && keyGroup.matches();
+        if (hasFlag && isDisabled) {
             return;
         }
         Matcher group = GROUP.matcher(hasFlag ? parts.get(0) : tag);
         Matcher pin = PIN.matcher(tag);
+        Matcher possiblePin = POSSIBLE_PIN.matcher(parts.get(0));
         if (key.matches(MOBILITY) ? isFalse : key.matches(PROTECTION) && !isFalse) {
             tags.add(new Tag(Kind.PIN, tag, ""));
         } else if (key.equals("pin")
@@ -168,11 +196,24 @@ final class RuleTags {
                 || (OTHER_PIN_KEY.matcher(key).matches() && !isFalse)) {
             tags.add(new Tag(Kind.UNCLEAR, tag, ""));
         } else if (!isFalse) {
+            if (possiblePin.matches()) {
+                tags.add(new Tag(Kind.POSSIBLE_PIN, tag, Flags.isTrue(value) ? possiblePin.group(1) : value));
+            }
             otherWords.add(tag);
         }
     }
 
+    /** In policy=soft and enabled=1, neither side names a group. */
     private static boolean isGroupName(String text) {
+        int index = text.lastIndexOf('=');
+        String value = text.substring(index + 1);
+        return isName(value)
+                && (index < 0
+                        || !(Flags.isTrue(value) || Flags.isFalse(value))
+                        || !SWITCH.matcher(text.substring(0, index)).matches());
+    }
+
+    private static boolean isName(String text) {
         return NumberParser.isInteger(text)
                 || !(LabelChecker.isPlaceholder(text) || POLICY.matcher(text).matches());
     }

@@ -52,7 +52,7 @@ final class RvTools {
 
     private static final List<Marker> MARKERS = List.of(
             new Marker("Powerstate", text -> normalizeName(text).matches("poweredoff|suspended"), Role.STOPPED),
-            new Marker("Resource pool", text -> text.endsWith("ESX Agents"), Role.AGENT));
+            new Marker("Resource pool", text -> (text + "/").contains("ESX Agents/"), Role.AGENT));
 
     /** Some exports have field names for headers: the sheet's name, and then the header or one of these keys. */
     private static final Pattern FIELD_NAME = Pattern.compile("(?:vInfo|vHost)(.+)");

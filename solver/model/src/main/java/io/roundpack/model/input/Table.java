@@ -98,7 +98,7 @@ final class Table {
     /** Refuses the formulas without a value among {@code cells}, which a rule or a role is read from. */
     void checkCalculated(List<Cell> cells) {
         for (Cell cell : cells) {
-            if (cell.text().equals(Cell.UNCALCULATED)) {
+            if (cell.isUnreadable()) {
                 errors.addError(cell.createError("has no value."));
             }
         }

@@ -31,7 +31,7 @@ record TablePreparer(Table table, ColumnHeaders headers, InputOptions options, I
                 .collect(toSet()));
         doubts.stream().filter(doubt -> !roles.isExcluded(doubt.row)).forEach(errors::addError);
         new RoleColumns(table, roles, inventory, reading).markRows(listHosts(row -> true));
-        HostVmCounts.checkCounts(inventory, table, listHosts(row -> true), roles, headers, reading, errors);
+        UnlistedVms.checkCounts(inventory, table, listHosts(row -> true), roles, headers, reading, errors);
         // The names of a hosts file's clusters may differ, so they take precedence.
         if (!reading.rvtools()
                 && !table.hasColumn(headers.getHeader(ColumnHeaders.CLUSTER))

@@ -122,6 +122,7 @@ final class TableWorkloadParser {
         unplannedRows.checkHostSizes(table, sizes);
         sizes.checkRows(nameCells, nameHeader);
         MergedGroups.checkColumns(allRows, headers, reading, errors);
+        GroupReferences.checkColumns(allRows, headers, reading, errors);
         UnnamedColumns.checkColumns(
                 table,
                 Stream.of(
@@ -267,8 +268,7 @@ final class TableWorkloadParser {
     private void checkNames(List<Cell> names) {
         for (Cell name : names) {
             try {
-                if (LabelReader.checkLength(name).text().isEmpty()
-                        || name.text().equals(Cell.UNCALCULATED)) {
+                if (LabelReader.checkLength(name).text().isEmpty() || name.isUnreadable()) {
                     throw name.createError("is missing.");
                 }
             } catch (RowException e) {

@@ -3,9 +3,11 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.Splitter;
+import io.roundpack.model.ReadOptions;
 import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +33,11 @@ final class TagGroups {
     private final Map<String, Group> groupsByKey = new HashMap<>();
     private final Map<String, Use> firstUses = new HashMap<>();
     private final Map<String, String> spellingsByFlaglessKey = new HashMap<>();
+
+    /** The tags that end in =0 or =n, and the keys that also have a value which is no flag. */
+    private final Map<String, Cell> cellsByFalseTag = new LinkedHashMap<>();
+
+    private final Set<String> keysWithNames = new HashSet<>();
     private final InputErrors errors;
 
     /** {@code names} are the groups of this kind that other columns give. */
@@ -47,6 +54,7 @@ final class TagGroups {
     static String computeNameKey(String name) {
         return LabelChecker.computeKey(RuleTags.parseTags(name).stream()
                 .filter(tag -> tag.text().equals(name) && !tag.argument().isEmpty())
+                .filter(tag -> tag.kind() == RuleTags.Kind.AFFINITY || tag.kind() == RuleTags.Kind.ANTI_AFFINITY)
                 .map(RuleTags.Tag::argument)
                 .findFirst()
                 .orElse(name));
@@ -56,6 +64,12 @@ final class TagGroups {
     String findGroup(Cell cell, RuleTags.Tag tag) {
         checkSuffix(cell, tag);
         checkShortFlag(cell, tag);
+        String value = tag.text().substring(tag.text().lastIndexOf('=') + 1);
+        if (Flags.isFalse(value)) {
+            cellsByFalseTag.putIfAbsent(tag.text(), cell);
+        } else if (!Flags.isTrue(value)) {
+            keysWithNames.add(getTagKey(tag.text()));
+        }
         Group group = groupsByKey.computeIfAbsent(
                 LabelChecker.computeKey(columnGroups.contains(tag.text()) ? tag.text() : tag.argument()),
                 key -> new Group(tag.argument(), tag.text()));
@@ -67,6 +81,23 @@ final class TagGroups {
                     " (" + quoteText(group.spelling) + "). Use one spelling, or names that differ in more than case."));
         }
         return group.name;
+    }
+
+    private static String getTagKey(String text) {
+        return LabelChecker.computeKey(text.substring(0, text.lastIndexOf('=') + 1));
+    }
+
+    /** Refuses a tag such as anti_affinity_web=0, unless another value of its key shows that the values are names. */
+    void checkFalseFlags(ReadOptions options) {
+        cellsByFalseTag.forEach((text, cell) -> {
+            if (!keysWithNames.contains(getTagKey(text))
+                    && !options.literalValues().contains(text)) {
+                errors.addError(cell.createError(
+                        "has a tag whose value may be a flag, or the name of a group",
+                        ". Pass --empty-value=" + quoteText(text) + " if it means no group, or --literal-value="
+                                + quoteText(text) + " if it is one."));
+            }
+        });
     }
 
     /** Refuses the cells in which the name of a group follows an anti-affinity tag, so that its value may be a list. */

@@ -2,13 +2,17 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.CapacityPolicy.Capacity;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -36,6 +40,9 @@ final class UnusedCapacities {
             "(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
                     + "|cost|price|watt|power|weight|priority|rank|clock|temperature|vlan|port|nics|hbas|socket|numa|vms|vmcount"
                     + "|address|ratio|load|percent|pct|firmware|bios|patch|enclosure|aisle|ticket|phone|height|alarm|warranty|days|inventory)s?");
+
+    /** The attributes that VMs have too, and whose sum has no meaning. Matches normalized names. */
+    static final Pattern NON_ADDITIVE_ATTRIBUTE = Pattern.compile("uptime|age|year|version|build|vlan|rack");
 
     private static final Pattern SHORT_ATTRIBUTE =
             Pattern.compile("age|ip|u|(no|nr)\\.?|number|#|tier|zone|site|os|esxi?|kernel|bay|unit|temp");
@@ -69,11 +76,16 @@ final class UnusedCapacities {
     private static final Pattern DESCRIBED_QUANTITY =
             Pattern.compile("(?:\\d+ ?[x*\u00D7] ?)?(\\d[\\d.,]*+ ?\\p{L}*)(?:[,;]? .*)?");
 
+    /** A number of cores or a size, and the word after it. After a factor, as in "2 x 16 cores", it is only a part. */
+    private static final Pattern EMBEDDED_QUANTITY = Pattern.compile(
+            "(?i)(?<![\\w.,]|\\d ?[x*\u00D7] ?)(\\d[\\d.,]{0,20}+) ?(?:(cores|vcpus)|[gt]i?b)\\b(?: (?:of )?\\p{L}++)?");
+
     /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
     private static final double MAX_SIZE_RATIO = 16;
 
     private final List<List<Cell>> columns;
-    private final boolean listsProxmoxNodes;
+    private final List<List<Cell>> textColumns;
+    private final Table table;
     private final InputOptions options;
     private final VmColumns vmColumns;
     private final InputErrors errors;
@@ -84,15 +96,21 @@ final class UnusedCapacities {
         this.options = options;
         this.vmColumns = vmColumns;
         this.errors = errors;
-        listsProxmoxNodes = Stream.of("node", "maxcpu", "maxmem").allMatch(table::hasColumn);
-        columns = table
+        this.table = table;
+        Map<Boolean, List<List<Cell>>> columnsByKind = table
                 .listUnusedColumns(header -> !RuleColumns.isIgnored(header, options.reading())
                         && !IDENTIFIER.matcher(header).matches()
                         && !USAGE.matcher(normalizeName(header)).matches()
                         && !isUsage(table, header))
                 .stream()
-                .filter(UnusedCapacities::holdsQuantities)
-                .toList();
+                .collect(partitioningBy(UnusedCapacities::holdsQuantities));
+        columns = requireNonNull(columnsByKind.get(true));
+        textColumns = requireNonNull(columnsByKind.get(false));
+    }
+
+    /** In a list of Proxmox nodes, maxdisk is the size of the root file system, which need not hold the guests. */
+    static boolean isRootFileSystem(Table table, String header) {
+        return header.equals("maxdisk") && Stream.of("node", "maxcpu", "maxmem").allMatch(table::hasColumn);
     }
 
     /** Proxmox has the capacities in maxcpu and maxmem, and the current usage in cpu and mem. */
@@ -123,7 +141,7 @@ final class UnusedCapacities {
                         .anyMatch(word -> ATTRIBUTE.matcher(normalizeName(word)).lookingAt());
     }
 
-    private static Optional<Capacity> parseQuantity(String text) {
+    static Optional<Capacity> parseQuantity(String text) {
         Matcher description = DESCRIBED_QUANTITY.matcher(text);
         return parseWholeText(text)
                 .or(() -> description.matches() ? parseWholeText(description.group(1)) : Optional.empty());
@@ -156,6 +174,39 @@ final class UnusedCapacities {
                 refuseColumn(header, name);
             }
         }
+        family.ifPresent(value -> checkDescriptions(name, value, limit));
+    }
+
+    /** Checks the quantities within text, as in "R640 with 8 cores and 64 GB". */
+    private void checkDescriptions(String name, ResourceFamily family, Capacity limit) {
+        for (List<Cell> cells : Iterables.concat(columns, textColumns)) {
+            String header = cells.get(0).column();
+            if (options.reading().rvtools() || isAttribute(header) || !mayDescribe(header, family)) {
+                continue;
+            }
+            List<Cell> quantities = cells.stream()
+                    .flatMap(cell -> EMBEDDED_QUANTITY
+                            .matcher(cell.text())
+                            .results()
+                            .filter(match -> (match.group(2) != null) == (family == ResourceFamily.CPU)
+                                    && (family == ResourceFamily.STORAGE
+                                            ? ResourceFamily.findByMention(match.group())
+                                                    .equals(Optional.of(family))
+                                            : mayDescribe(match.group(), family)))
+                            .map(match -> cell.withText(match.group(1))))
+                    .toList();
+            if (isBelow(quantities, limit, family)) {
+                refuseColumn(header, name);
+            }
+        }
+    }
+
+    /** Returns whether {@code text} mentions no other resource than that of {@code family}. */
+    private static boolean mayDescribe(String text, ResourceFamily family) {
+        return ResourceFamily.findByMention(text).orElse(family) == family
+                && OTHER_RESOURCES.stream()
+                        .noneMatch(
+                                pattern -> pattern.matcher(normalizeName(text)).matches());
     }
 
     /** Checks the columns that mention the family of a resource whose own column is in doubt. */
@@ -195,8 +246,7 @@ final class UnusedCapacities {
                 .toList();
         for (List<Cell> cells : columns) {
             String header = cells.get(0).column();
-            if (listsProxmoxNodes && header.equals("maxdisk")) {
-                // This is the size of a node's root file system, not of the storage for its guests.
+            if (isRootFileSystem(table, header)) {
                 continue;
             }
             String name = Header.parseHeader(header).name();

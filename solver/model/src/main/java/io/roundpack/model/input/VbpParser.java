@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
@@ -27,10 +28,11 @@ import java.util.stream.IntStream;
 final class VbpParser {
     private static final Pattern WRAPPER = Pattern.compile("\\s*(#INSTANCE_BEGIN#)?\\s*(\\$?INSTANCE\\s*\\{)?");
     private static final Pattern TOKEN = Pattern.compile("[^\\s}]+|}");
-    private static final Pattern SETTING = Pattern.compile("(?<![A-Z])([A-Z]++)\\s*+\\{\\s*+([^{}]*+)}");
-    /** A number after the last item, or a line that starts with several integers, or with one that no word follows. */
-    private static final Pattern TRAILING_NUMBERS =
-            Pattern.compile("\\A\\s*+\\d.*|(?m)^\\h*+\\d++(\\h++\\d++(?![-/:.]\\d)|\\h*+([#;%(}]|//|$)).*+");
+    private static final Pattern SETTING =
+            Pattern.compile("(?<![A-Z])([A-Z]++|(?i:binary|vtype))\\s*+\\{\\s*+([^{}]*+)}");
+    /** A number after the last item, or a line that starts with several integers, or with a list of numbers that no word follows. */
+    private static final Pattern TRAILING_NUMBERS = Pattern.compile(
+            "\\A\\s*+\\d.*|(?m)^\\h*+\\d++(\\h++\\d++(?![-/:.]\\d)|([.\\d]*+\\h*+[,|][\\h\\d.,|]*+)?\\h*+([#;%(}]|//|$)).*+");
 
     /** These settings select VPSolver's algorithm, and do not change the optimum. */
     private static final Set<String> IGNORED_SETTINGS = Set.of("METHOD", "RELAX", "CTYPE");
@@ -144,7 +146,7 @@ final class VbpParser {
         boolean isBinary = false;
         for (Matcher setting = SETTING.matcher(text).region(offset, text.length()); setting.find(); ) {
             advanceTo(setting.start());
-            String name = setting.group(1);
+            String name = Ascii.toUpperCase(setting.group(1));
             String value = setting.group(2).strip();
             if (name.equals("BINARY") && (value.equals("0") || value.equals("1"))) {
                 isBinary = value.equals("1");

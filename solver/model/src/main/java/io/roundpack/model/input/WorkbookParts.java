@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -59,7 +60,27 @@ final class WorkbookParts {
         archive = ZipFile.builder().setByteArray(content).get();
     }
 
+    /** The library holds several copies of a text, so one that exceeds the limit could fill the heap before it is measured. */
+    private void checkTextLengths(ZipArchiveEntry entry) throws IOException {
+        String subject = "a text in " + quoteText(entry.getName());
+        byte[] buffer = new byte[1 << 16];
+        long length = 0;
+        try (InputStream stream = archive.getInputStream(entry)) {
+            for (int count = stream.read(buffer); count >= 0; count = stream.read(buffer)) {
+                for (int index = 0; index < count; index++) {
+                    length = buffer[index] == '<' ? 0 : length + 1;
+                }
+                SizeLimits.checkFileSize(subject, length);
+            }
+        }
+    }
+
     List<Sheet> listSheets() throws IOException {
+        for (ZipArchiveEntry entry : Collections.list(archive.getEntries())) {
+            if (entry.getSize() > SizeLimits.MAX_FILE_BYTES && entry.getName().endsWith(".xml")) {
+                checkTextLengths(entry);
+            }
+        }
         ReadingOptions options = new ReadingOptions(
                 /* withCellFormat= */ archive.getEntry("xl/styles.xml") != null, /* cellInErrorIfParseError= */ true);
         return new ReadableWorkbook(new ByteArrayInputStream(content), options)

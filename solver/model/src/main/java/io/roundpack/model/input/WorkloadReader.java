@@ -51,6 +51,7 @@ public final class WorkloadReader {
             }
             List<Workload> workloads = TableWorkloadParser.parseWorkloads(file, hosts, options);
             hosts.checkPlainCapacities(workloads);
+            workloads.forEach(hosts.loads()::checkWorkload);
             return workloads;
         });
     }

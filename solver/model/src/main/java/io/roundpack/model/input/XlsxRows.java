@@ -85,7 +85,12 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
         MergedCells mergedCells = new MergedCells(settings.mergedRanges());
         List<Row> rows = new ArrayList<>();
         source.visitRows(row -> rows.add(mergedCells.fillRow(row)));
-        return HeaderMatch.findHeader(new SheetRows(rows), requiredColumns).orElseThrow();
+        HeaderMatch match =
+                HeaderMatch.findHeader(new SheetRows(rows), requiredColumns).orElseThrow();
+        return new HeaderMatch(
+                new SheetRows(mergedCells.markCoveredCells(rows, match.header())),
+                match.header(),
+                match.missingColumns());
     }
 
     private static String joinNames(List<Sheet> sheets) {

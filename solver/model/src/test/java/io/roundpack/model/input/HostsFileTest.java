@@ -81,7 +81,7 @@ class HostsFileTest {
             NAME;STATUS;ROLES/h1;Ready;<none>/h2;Ready,SchedulingDisabled;<none> => MAINTENANCE
             Name,Drain,Eligibility,Status/h1,false,eligible,ready/h2,false,ineligible,ready => MAINTENANCE
             Host,# VMs/h1,1/h2,3 => UNAVAILABLE
-            Host,# VMs/h1,2/h2,0 => ON
+            Host,# VMs/h1,1/h2,0 => ON
             Host,in Quarantine Mode/h1,False/h2,True => MAINTENANCE
             """)
     void everyStateColumnCountsAndTheMostRestrictiveHolds(String hosts, Host.State expected) throws IOException {
@@ -176,13 +176,13 @@ class HostsFileTest {
 
     @Test
     void sharedColumnIsAResourceOnlyIfItsNameSaysSo() throws IOException {
-        String vms = "name,cpu,maxcpu,mem,maxmem,uptime,current_host/a,0.1,2,3,4,5,h1";
+        String vms = "name,cpu,maxcpu,mem,maxmem,watts,current_host/a,0.1,2,3,4,5,h1";
 
         assertThat(describeSize(readFleet(vms, "node,cpu,maxcpu,mem,maxmem/h1,0.2,8,9,64", null)
                         .get(0)))
                 .isEqualTo("maxcpu 8, maxmem 64");
-        assertThatThrownBy(() -> readFleet(vms, "node,maxcpu,uptime/h1,8,900", null))
-                .hasMessageContainingAll("--hosts-column \"uptime=uptime\"", "--ignore-column \"uptime\"");
+        assertThatThrownBy(() -> readFleet(vms, "node,maxcpu,watts/h1,8,900", null))
+                .hasMessageContainingAll("--hosts-column \"watts=watts\"", "--ignore-column \"watts\"");
     }
 
     @Test

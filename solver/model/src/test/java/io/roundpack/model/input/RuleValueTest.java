@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import io.roundpack.model.WorkloadFixture;
@@ -225,5 +226,109 @@ class RuleValueTest {
     void vbpItemAfterACommentIsRefused(String text) {
         assertThatThrownBy(() -> WorkloadFixture.readText(".vbp", "2\n10 10\n1\n6 6 1\n" + text, InputOptions.NONE))
                 .hasMessageContaining("follows the declared item types");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            tags => anti_affinity_web=1 => anti_affinity_web=0 => may be a flag
+            tags => anti_affinity_web=n => anti_affinity_web=N => may be a flag
+            tags => affinity_group=0 => affinity_group=0 => may be a flag
+            tags => anti_affinity_enabled=true => anti_affinity_enabled=true => may be a placement rule
+            tags => anti_affinity_required=1 => anti_affinity_required=1 => may be a placement rule
+            tags => anti_affinity_policy=soft => anti_affinity_policy=soft => may be a placement rule
+            tags => anti_affinity_web=none => anti_affinity_web=none => may be a placement rule
+            tags => web => pin_h1 => may be a placement rule
+            tags => web => pin-to-h7 => may be a placement rule
+            tags => anti_affinity_01 => anti_affinity_1 => is ambiguous
+            anti_affinity_group => 01 => 1 => is ambiguous
+            anti_affinity_group => web => web. => is ambiguous
+            cluster => prod => prod. => is ambiguous
+            anti_affinity_group => '' => a => is the name of another VM
+            affinity_group => b => a => is the name of another VM
+            scheduler_hints => {} => group=7f3a => may be a placement rule
+            notes => '' => must stay on h2 => may be a placement rule
+            notes => '' => keep apart from a => may be a placement rule
+            DrsAutomationLevel => Disabled => Disabled => may restrict a VM's moves
+            """)
+    void valueWithTwoReadingsIsRefused(String header, String first, String second, String expectedMessage) {
+        assertThatThrownBy(() -> readColumn(header, first, second)).hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            tags => anti_affinity_enabled=false
+            tags => anti_affinity_web=off
+            tags => pin_service;shopping
+            notes => restored from h1
+            notes => must run on Linux
+            notes => SSH is only allowed from this host
+            DrsAutomationLevel => AsSpecifiedByCluster
+            """)
+    void valueWithoutARuleRestrictsNothing(String header, String value) {
+        assertThat(readColumn(header, value, value)).isEqualTo(readColumn(header, "", ""));
+    }
+
+    @Test
+    void zeroIsAGroupBesideOtherNumbers() {
+        assertThat(readColumn("tags", "anti_affinity_set=0", "anti_affinity_set=2"))
+                .flatExtracting(Vm::antiAffinityGroups)
+                .containsExactly("anti_affinity_set=0", "anti_affinity_set=2");
+    }
+
+    @Test
+    void tagWithTheCurrentHostIsAPin() {
+        assertThat(readColumn("tags", "web", "web;pin_h2"))
+                .extracting(Vm::pinned)
+                .containsExactly(false, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ",,,Do / ,,,not / name,cpu,current_host,move",
+                ",,,Do not / ,Size,, / name,cpu,current_host,move",
+                ",,,pinned / ,Size,, / name,cpu,current_host,",
+                "name,cpu,current_host,Do / ,#,,not / ,#,,move"
+            })
+    void headerOfThreeRowsKeepsItsRule(String header) {
+        assertThat(readVms(header + " / a,1,h1, / b,2,h2,yes"))
+                .extracting(Vm::pinned)
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void titleOfTwoRowsIsNoRule() {
+        assertThat(readVms("Report,Affinity review, / Date,May, / name,owner,cpu / a,ops,1"))
+                .hasSize(1);
+    }
+
+    @Test
+    void hostOfAnotherDomainIsAnotherHost() {
+        String rows = "name,cpu,current_host,host / a,1,esx1.east,";
+
+        assertThatThrownBy(() -> readVms(rows + "esx1.west")).hasMessageContaining("names a host");
+        assertThat(readVms(rows + "ESX1")).hasSize(1);
+    }
+
+    @Test
+    void poolBelowTheAgentPoolHoldsAgents() {
+        assertThat(readVms(
+                        "VM,CPUs,Host,Resource pool / a,1,h1,/dc/Resources / b,2,h1,/dc/Resources/ESX Agents/NSX",
+                        createOptions("cpu=8")
+                                .withReading(new ReadOptions.Builder()
+                                        .setRvtools(true)
+                                        .build())))
+                .extracting(Vm::name)
+                .containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0x1B, 0x202E, 0x2067, 0x2028})
+    void controlCharacterDoesNotReachAMessage(int codePoint) {
+        String control = Character.toString(codePoint);
+
+        assertThatThrownBy(() -> readColumn("affinity" + control + "rule", "x" + control + "y", ""))
+                .hasMessageContaining("x?y")
+                .hasMessageNotContaining(control);
     }
 }

@@ -84,11 +84,25 @@ class VbpFormatTest {
             1/10/1/3 1 4 1 => row 4: "4 1" follows the declared item types (1)
             1/10/1/3 1/more:/4 1 => row 6: "4 1" follows the declared item types (1)
             1/10/1/3 1/VTYPE{C}; => row 5: the setting "VTYPE{C}" is not supported
+            1/10/1/3 1/vtype{C}; => row 5: the setting "vtype{C}" is not supported
+            2/10 10/1/3 3 1/# more/7,7,2 => row 6: "7,7,2" follows the declared item types (1)
+            2/10 10/1/3 3 1/# more/7.5, 7, 2 # last => row 6: "7.5, 7, 2 # last" follows the declared item types (1)
             1/10/0 => the file has no VMs
             """)
     void badFilesAreRefusedByFileRowAndValue(String rows, String expectedMessage) {
         assertThatThrownBy(() -> readText(".vbp", rows.replace('/', '\n'), InputOptions.NONE))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(".vbp: " + expectedMessage);
+    }
+
+    @Test
+    void settingIsReadInAnyCaseAndOtherTextIsANote() {
+        assertThat(readText(
+                                ".vbp",
+                                "1 100 1 1 2\nbinary{1};\n\\cite{brandao}\n09.01.2027\n1,000 runs",
+                                InputOptions.NONE)
+                        .getVms())
+                .isEqualTo(readText(".vbp", "1 100 1 1 2\nBINARY{1};", InputOptions.NONE)
+                        .getVms());
     }
 }

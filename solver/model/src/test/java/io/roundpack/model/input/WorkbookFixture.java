@@ -15,7 +15,7 @@ import org.dhatim.fastexcel.Worksheet;
 final class WorkbookFixture {
     private WorkbookFixture() {}
 
-    /** Writes each semicolon-delimited text as a sheet, with numbers and booleans in their own cell types. A cell ^ is merged with the one above, and NUMBER~FORMAT has a number format. */
+    /** Writes each semicolon-delimited text as a sheet, with numbers and booleans in their own cell types. A cell ^ is merged with the one above, a cell &lt; with the one on its left, and NUMBER~FORMAT has a number format. */
     static Path writeWorkbook(Path directory, Map<String, String> sheets) throws IOException {
         Path file = directory.resolve("export.xlsx");
         try (OutputStream stream = Files.newOutputStream(file);
@@ -38,6 +38,8 @@ final class WorkbookFixture {
                             sheet.value(row, column, Boolean.valueOf(fields[column]));
                         } else if (fields[column].equals("^")) {
                             sheet.range(row - 1, column, row, column).merge();
+                        } else if (fields[column].equals("<")) {
+                            sheet.range(row, column - 1, row, column).merge();
                         } else if (fields[column].startsWith("=")) {
                             sheet.formula(row, column, fields[column].substring(1));
                         } else if (!fields[column].isEmpty()) {

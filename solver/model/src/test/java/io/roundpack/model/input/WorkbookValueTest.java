@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Vm;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -120,5 +124,42 @@ class WorkbookValueTest {
         Path file = writeSheet("name;disk;anti_affinity_group / a;1;backup;db / b;2;db");
 
         assertThatThrownBy(() -> readVms(file, OPTIONS)).hasMessageContaining("--ignore-column 'column 4'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"anti_affinity_group", "current_host", "pinned", "Do not move", "tags", "state", "Zone"})
+    void cellThatIsMergedIntoAColumnOfRulesIsRefused(String header) throws IOException {
+        Path file = writeSheet("name;disk;role;" + header + " / a;1;web;<");
+
+        assertThatThrownBy(() -> readVms(file, OPTIONS))
+                .hasMessageContainingAll("row 2", "is merged with the cell on its left");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name;disk;role;contact / a;1;web;< / b;4;db;ops",
+                "name;<;disk / a;<;1 / b;<;4",
+                "VMs;< / name;disk / a;1 / b;4",
+                "name;current_host;disk / a;h1;1 / b;h1;4 / Total;<;5"
+            })
+    void mergedNotesTitlesAndTotalsAreAccepted(String rows) throws IOException {
+        assertThat(readVms(writeSheet(rows), OPTIONS)).hasSize(2);
+    }
+
+    @Test
+    void hugeSharedStringIsRefusedBeforeItIsLoaded() throws IOException {
+        Path file = writeSheet("name;disk / a;1");
+        try (FileSystem archive = FileSystems.newFileSystem(file);
+                Writer writer = Files.newBufferedWriter(archive.getPath("xl/sharedStrings.xml"))) {
+            writer.write("<sst><si><t>");
+            for (int index = 0; index <= SizeLimits.MAX_FILE_MEBIBYTES; index++) {
+                writer.write("x".repeat(1 << 20));
+            }
+            writer.write("</t></si></sst>");
+        }
+
+        assertThatThrownBy(() -> readVms(file, OPTIONS))
+                .hasMessageContainingAll("xl/sharedStrings.xml", "exceeds the limit");
     }
 }

@@ -15,13 +15,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Complete exports can count one VM more on a host than they list, so one VM that is really missing passes too. */
+/** One unlisted VM on every host of a cluster is taken for a system VM, which a complete export of Nutanix omits. */
 class UnlistedVmTest {
     @Test
     @ExpectedFailure("the file is accepted")
-    void hostWithOneUnlistedVmIsRefused(@TempDir Path directory) throws IOException {
-        Path vms = Files.writeString(directory.resolve("vms.csv"), "name,cpu,current_host\na,1,h1");
-        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,Running VMs\nh1,2");
+    void clusterThatLacksOneVmOfEveryHostIsRefused(@TempDir Path directory) throws IOException {
+        Path vms = Files.writeString(directory.resolve("vms.csv"), "name,cpu,current_host\na,1,h1\nb,2,h2\nc,1,h3");
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,VM Count\nh1,2\nh2,2\nh3,2");
         InputOptions options = InputOptions.forHost(Map.of("cpu", "8"))
                 .withReading(
                         new ReadOptions.Builder().setHostsFile(hosts.toString()).build());

@@ -1,0 +1,175 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.Streams;
+import io.roundpack.model.Host;
+import io.roundpack.model.ReadOptions;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses the hosts that report more VMs than the VM table has for them, because their load is unknown. A host that no row names is
+ * closed instead.
+ *
+ * <p>If every host of a cluster reports exactly one more, that is a system VM, such as the controller that Nutanix omits from its lists.
+ */
+final class UnlistedVms {
+    /** Fewer hosts may each lack one VM by coincidence. */
+    private static final int MIN_SYSTEM_VM_HOST_COUNT = 3;
+
+    private static final Pattern STATE_HEADER =
+            Pattern.compile(StateColumns.STATE_HEADER + "|.*template|srmplaceholder");
+
+    /** What the two files say about one host. */
+    private static final class HostRows {
+        private final HostsFile.Entry entry;
+        private final int reportedCount;
+        private Optional<String> cluster;
+        private int runningCount;
+
+        /** Each row that is not running, as its cells in the columns of states. */
+        private final Multiset<List<String>> stoppedStates = HashMultiset.create();
+
+        HostRows(HostsFile.Entry entry) {
+            this.entry = entry;
+            reportedCount = HostVmCounts.parseCount(entry.vmCount().text());
+            cluster = entry.location().formatKey();
+        }
+
+        boolean isComparable() {
+            return entry.vmCount().isKnown()
+                    && entry.host().state() != Host.State.UNAVAILABLE
+                    && (reportedCount == 0 || runningCount + stoppedStates.size() > 0);
+        }
+
+        int countRows(Set<List<String>> uncountedStates) {
+            return entry.vmCount().excludesStopped()
+                    ? runningCount
+                    : runningCount
+                            + Multisets.filter(stoppedStates, state -> !uncountedStates.contains(state))
+                                    .size();
+        }
+    }
+
+    private UnlistedVms() {}
+
+    /**
+     * Compares the count of each host of {@code inventory} with its rows.
+     *
+     * @param table all rows of the VM table
+     * @param hostNames the current host of each of those rows
+     */
+    static void checkCounts(
+            List<HostsFile.Entry> inventory,
+            Table table,
+            List<Optional<String>> hostNames,
+            RowRoles roles,
+            ColumnHeaders headers,
+            ReadOptions options,
+            InputErrors errors) {
+        if (inventory.stream().noneMatch(HostsFile.Entry::runsVms)) {
+            return;
+        }
+        Map<String, HostRows> hostsByKey = new LinkedHashMap<>();
+        inventory.forEach(entry -> hostsByKey.put(entry.host().name().toLowerCase(Locale.ROOT), new HostRows(entry)));
+        List<String> hostKeys = hostNames.stream()
+                .map(name -> name.orElse("").toLowerCase(Locale.ROOT))
+                .toList();
+        Set<Integer> repeatedRows =
+                RepeatedRows.findRows(table.selectRows(row -> true), headers, hostKeys, roles, options);
+        Optional<Integer> countColumn = findColumn(table, headers.getHeader(ColumnHeaders.COUNT), options);
+        Optional<Integer> clusterColumn = findColumn(table, headers.getHeader(ColumnHeaders.CLUSTER), options);
+        List<Integer> stateColumns = IntStream.range(
+                        0, table.getOriginalHeader().fields().size())
+                .filter(index -> STATE_HEADER
+                        .matcher(RuleColumns.normalizeText(table.getHeaderText(index)))
+                        .matches())
+                .boxed()
+                .toList();
+        Streams.forEachPair(table.getRows().stream(), hostKeys.stream(), (row, key) -> {
+            HostRows host = hostsByKey.get(key);
+            if (host == null || repeatedRows.contains(row.number())) {
+                return;
+            }
+            host.cluster =
+                    host.cluster.or(() -> clusterColumn.map(row::getField).filter(name -> !name.isEmpty()));
+            int copyCount = Math.max(
+                    1,
+                    countColumn.map(row::getField).map(HostVmCounts::parseCount).orElse(1));
+            if (roles.isRunning(row.number())) {
+                host.runningCount += copyCount;
+            } else {
+                host.stoppedStates.add(stateColumns.stream().map(row::getField).toList(), copyCount);
+            }
+        });
+        checkHosts(hostsByKey.values().stream().filter(HostRows::isComparable).toList(), errors);
+    }
+
+    private static Optional<Integer> findColumn(Table table, String header, ReadOptions options) {
+        return table.hasColumn(header) && !RuleColumns.isIgnored(header, options)
+                ? Optional.of(table.getColumnIndex(header))
+                : Optional.empty();
+    }
+
+    private static void checkHosts(List<HostRows> hosts, InputErrors errors) {
+        Set<List<String>> fileStates = findUncountedStates(hosts, /* systemVmCount= */ 0);
+        for (Collection<HostRows> cluster :
+                Multimaps.index(hosts, host -> host.cluster).asMap().values()) {
+            int systemVmCount = hasSystemVms(cluster) ? 1 : 0;
+            Set<List<String>> uncountedStates =
+                    systemVmCount == 0 ? fileStates : findUncountedStates(cluster, systemVmCount);
+            for (HostRows host : cluster) {
+                int rowCount = host.countRows(uncountedStates);
+                if (host.reportedCount > rowCount + systemVmCount) {
+                    errors.addColumnError(describeDifference(host, rowCount));
+                }
+            }
+        }
+    }
+
+    private static boolean hasSystemVms(Collection<HostRows> cluster) {
+        Set<List<String>> uncountedStates = findUncountedStates(cluster, /* systemVmCount= */ 1);
+        List<HostRows> activeHosts = cluster.stream()
+                .filter(host -> host.entry.host().state() == Host.State.ON)
+                .toList();
+        return activeHosts.size() >= MIN_SYSTEM_VM_HOST_COUNT
+                && activeHosts.stream().allMatch(host -> host.reportedCount == host.countRows(uncountedStates) + 1);
+    }
+
+    /** Returns the states of the stopped rows that one host's count is too low to include. No other host counts such rows then. */
+    private static Set<List<String>> findUncountedStates(Collection<HostRows> hosts, int systemVmCount) {
+        return hosts.stream()
+                .flatMap(host -> {
+                    int stoppedCount = host.reportedCount - systemVmCount - host.runningCount;
+                    return host.stoppedStates.elementSet().stream()
+                            .filter(state -> stoppedCount >= 0 && stoppedCount < host.stoppedStates.count(state));
+                })
+                .collect(toSet());
+    }
+
+    private static String describeDifference(HostRows host, int rowCount) {
+        int uncountedRowCount = host.runningCount + host.stoppedStates.size() - rowCount;
+        return host.entry.origin() + ": host " + quoteText(host.entry.host().name())
+                + " reports more VMs than the VM table has for it ("
+                + host.entry.vmCount().text() + ", but the table has " + rowCount
+                + (uncountedRowCount == 0
+                        ? ""
+                        : ", beside " + uncountedRowCount + " in a state that the hosts do not count")
+                + "), so its load is unknown. Export all VMs, and select among them with --exclude. Only if the others are"
+                + " per-host agents or no longer run, pass " + IgnoredHostColumns.OPTION
+                + " with the header of the count.";
+    }
+}

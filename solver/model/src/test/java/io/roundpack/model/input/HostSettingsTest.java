@@ -1,0 +1,101 @@
+package io.roundpack.model.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The columns beside a host's capacities are refused if they may lower one, and else accepted. */
+class HostSettingsTest {
+    private static final String VMS = "name,cpu,memory / a,1,2 / b,2,8";
+
+    private HostsFixture fixture;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new HostsFixture(directory);
+    }
+
+    private Workload readHosts(String hosts) throws IOException {
+        InputOptions options = fixture.createOptions(hosts, "cpu=32,memory=256", reading -> reading);
+        return fixture.readFleet(VMS, options.withOvercommit(Map.of("cpu", "4")))
+                .get(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,Size / h1,8 cores 64 GB => Size
+            name,Size / h1,32 cores 64 GB => Size
+            name,Notes / h1,new / h2,spare / h3,has only 64GB RAM => Notes
+            name,Hardware / h1,R640 with 8 cores => Hardware
+            name,cpu_allocation_ratio / h1,4.0 / h2,2.0 => cpu_allocation_ratio
+            name,ram_allocation_ratio / h1,0.9 => ram_allocation_ratio
+            name,memory,Reserved memory / h1,256,16 / h2,256,16 => Reserved memory
+            name,memory,reserved_host_memory_mb / h1,256,4096 / h2,256,8192 => reserved_host_memory_mb
+            name,Disabled Reason / h1,None / h2,bad DIMM => Disabled Reason
+            """)
+    void columnThatMayLowerACapacityIsRefused(String hosts, String expectedHeader) {
+        assertThatThrownBy(() -> readHosts(hosts))
+                .hasMessageContaining("--hosts-ignore-column \"" + expectedHeader + "\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,Hardware / h1,R640 with 32 cores and 256 GB",
+                "name,Hardware / h1,R640 with 2 x 16 cores and 2 CPUs",
+                "name,Notes / h1,boots from a 64 GB SSD",
+                "name,CPU Model / h1,AMD EPYC 7302 16-Core Processor",
+                "name,cpu,memory,Notes / h1,32,256,had only 64 GB until May",
+                "name,cpu_allocation_ratio,ram_allocation_ratio / h1,16.0,1.0",
+                "name,memory,Reserved memory / h1,256,12 / h2,256,40",
+                "name,EnableEnhancedSessionMode / h1,True / h2,False",
+                "name,CryptoState / h1,safe / h2,incapable"
+            })
+    void descriptiveColumnIsAccepted(String hosts) throws IOException {
+        assertThat(HostsFixture.describeSize(readHosts(hosts))).isEqualTo("cpu 128, memory 256");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"disk,900,1000000", "network,8,10000"})
+    void plainCapacityThatWouldBindInALargerUnitIsRefused(String resource, int demand, int capacity)
+            throws IOException {
+        String vms = "name,cpu,%s / a,1,%d / b,2,%d".formatted(resource, demand, demand);
+        String hosts = "name,cpu,%s / h1,8,%d".formatted(resource, capacity);
+
+        assertThatThrownBy(() -> fixture.readWorkload(vms, hosts, null))
+                .hasMessageContaining("may have different units");
+        assertThat(fixture.readWorkload(vms, hosts + "0", null).getResources()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20,3", "200,2"})
+    void rootFileSystemOfProxmoxIsPlannedOnlyIfItCanHoldTheGuests(int diskSize, int expectedResourceCount)
+            throws IOException {
+        assertThat(fixture.readWorkload(
+                                "name,maxcpu,maxmem,maxdisk,uptime / a,2,8," + diskSize + ",5000",
+                                "node,maxcpu,maxmem,disk,maxdisk,uptime / h1,64,256,9,100,90000",
+                                null)
+                        .getResources())
+                .hasSize(expectedResourceCount);
+    }
+
+    @Test
+    void usageOfAProxmoxNodeIsNoCapacity() throws IOException {
+        InputOptions options = fixture.createOptions("node,cpu,maxcpu / h1,0.1,16", "cpu=32", reading -> reading);
+
+        assertThat(fixture.readFleet("name,cpu,maxcpu / a,0.02,4", options.withColumns(Map.of("cpu", "maxcpu"))))
+                .extracting(HostsFixture::describeSize)
+                .containsExactly("cpu 16");
+    }
+}
