@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
 final class Clusters {
     static final List<List<String>> QUALIFIER_HEADERS =
             List.of(List.of("Datacenter"), List.of("VI SDK Server", "vCenter"));
+
+    private static final Pattern STANDALONE =
+            Pattern.compile("(?i)\\W?(stand.?alone(.hosts?)?|no.cluster|(un|not.|non.)clustered)\\W?");
 
     /** A row's cluster, and its text for each of {@link #QUALIFIER_HEADERS}, which is empty if it is unknown. */
     record Location(Optional<String> cluster, List<String> qualifiers) {
@@ -125,7 +129,7 @@ final class Clusters {
         }
     }
 
-    /** Reads the location of each row. RVTools shows no cluster for a standalone host, which becomes one of its own. */
+    /** Reads the location of each row. A standalone host, for which RVTools shows no cluster, becomes one of its own. */
     static List<Location> readLocations(
             Table table,
             Optional<List<Cell>> clusterCells,
@@ -148,8 +152,10 @@ final class Clusters {
             for (Optional<List<Cell>> cells : qualifierColumns) {
                 qualifiers.add(cells.isPresent() ? cells.get().get(index).text() : "");
             }
-            locations.add(
-                    new Location(cluster.isEmpty() && options.rvtools() ? hosts.get(index) : cluster, qualifiers));
+            boolean isStandalone = cluster.map(name -> STANDALONE.matcher(name).matches()
+                            && !options.literalValues().contains(name))
+                    .orElse(options.rvtools());
+            locations.add(new Location(isStandalone ? hosts.get(index).or(() -> cluster) : cluster, qualifiers));
         }
         return locations;
     }

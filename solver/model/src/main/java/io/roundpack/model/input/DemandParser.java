@@ -16,7 +16,7 @@ final class DemandParser {
     private static final BigDecimal MIN_MILLIBYTES = new BigDecimal("1e9");
 
     /** Memory is allocated in multiples of this many MiB, so "4,096" in such a column is not 4.096. */
-    private static final int MEBIBYTE_STEP = 128;
+    static final int MEBIBYTE_STEP = 128;
 
     private static final int MAX_LONG_DIGITS = 18;
 

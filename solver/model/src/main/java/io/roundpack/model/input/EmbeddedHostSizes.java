@@ -29,6 +29,9 @@ record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, Inpu
 
     private static final Pattern HEADER_UNIT = Pattern.compile("(?i)([kmgtp]i?b|[kmg]hz)\\W*$");
 
+    /** In vSphere, these show what a VM consumes, so a value far below the capacity is no size. */
+    private static final Pattern USAGE_HEADER = Pattern.compile("host(mem|cpu)([mg](b|hz))?");
+
     /** A host that is more times larger than this, in another unit, may as well be smaller in the same one. */
     private static final double MAX_SIZE_RATIO = 16;
 
@@ -81,7 +84,7 @@ record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, Inpu
         Map<Optional<String>, String> textByHost = new HashMap<>();
         for (int index = 0; index < cells.size(); index++) {
             String text = normalizeSize(cells.get(index), numbers);
-            if (!text.isEmpty()
+            if (QuantityText.isQuantity(cells.get(index).text())
                     && !textByHost
                             .computeIfAbsent(hosts.get(index), host -> text)
                             .equals(text)) {
@@ -126,12 +129,18 @@ record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, Inpu
             Unit unit = findUnit(cell);
             Unit capacityUnit = requireNonNullElse(Unit.findUnit(resource.unit()), Unit.NONE);
             if (!unit.isNone() && unit.kind() == capacityUnit.kind()) {
+                double minSize = USAGE_HEADER
+                                .matcher(RuleColumns.normalizeText(cell.column()))
+                                .matches()
+                        ? capacity.doubleValue() / MAX_SIZE_RATIO
+                        : 0;
                 // The size must be smaller both for a kilobyte of 1000 bytes and for one of 1024.
                 return size > 0
                         && Stream.of(1000, 1024)
                                 .map(kilobyte -> unit.computeFactorTo(capacityUnit, kilobyte)
                                         .orElseThrow())
-                                .allMatch(factor -> size * factor.doubleValue() < capacity.doubleValue() * (1 - 1e-9));
+                                .allMatch(factor -> size * factor.doubleValue() >= minSize
+                                        && size * factor.doubleValue() < capacity.doubleValue() * (1 - 1e-9));
             }
             return size > 0
                     && capacity.signum() > 0

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Parses the columns that hold host, cluster or group names. */
@@ -65,16 +66,16 @@ record LabelReader(ReadOptions options, InputErrors errors) {
         return groups;
     }
 
-    /** A name that one row has restricts nothing, so it is probably a list if a word of it is another row's group. */
+    /** A name is probably a list if all its words are other groups. If only one row has it, it restricts nothing, so one such word suffices. */
     private void checkOtherSeparators(List<Cell> cells, List<List<String>> groups) {
         Multiset<String> counts = HashMultiset.create(Iterables.concat(groups));
         for (int index = 0; index < cells.size(); index++) {
             for (String group : groups.get(index)) {
-                if (counts.count(group) == 1
-                        && !options.literalValues().contains(group)
-                        && WORD_SPLITTER
-                                .splitToStream(group)
-                                .anyMatch(word -> !word.equals(group) && counts.contains(word))) {
+                Predicate<String> isOtherGroup = word -> !word.equals(group) && counts.contains(word);
+                List<String> words = WORD_SPLITTER.splitToList(group);
+                if (!options.literalValues().contains(group)
+                        && words.stream().anyMatch(isOtherGroup)
+                        && (counts.count(group) == 1 || words.stream().allMatch(isOtherGroup))) {
                     errors.addError(cells.get(index)
                             .createError(
                                     "may list several groups.",

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the column of each resource that --host names. */
 final class ResourceReader {
+    private static final Pattern AMBIGUOUS_FRACTION = Pattern.compile("[1-9]\\d{0,2}\\.(?!000)\\d{3}");
     private static final Pattern CORE_FRACTION = Pattern.compile("\\d ?[mun](,|$)");
     private static final Pattern LOWER_CASE_RATE = Pattern.compile("[\\W_][kmgt]bps\\W?$");
     private static final Pattern POWER_CLI_SIZE = Pattern.compile("(?:Memory|ProvisionedSpace|UsedSpace)([MG])B");
@@ -54,7 +55,10 @@ final class ResourceReader {
             }
         }
         ContainerLists lists = ContainerLists.classifyFile(textCells, table.getDelimiter(), options);
-        NumberParser numbers = new NumberParser(selectDecimalMark(textCells, table.getDelimiter(), lists));
+        DecimalMark mark = selectDecimalMark(textCells, table.getDelimiter(), lists);
+        boolean assumesPoint =
+                mark == DecimalMark.POINT && selectDecimalMark(textCells, RowSource.NO_DELIMITER, lists) == null;
+        NumberParser numbers = new NumberParser(mark);
         List<ResourceColumn> columns = new ArrayList<>();
         for (String name : resourceNames) {
             String header = headers.getHeader(name);
@@ -67,7 +71,12 @@ final class ResourceReader {
                                     .unit()),
                     errors);
             columns.add(readColumn(
-                    name, table.getHeaderText(headers.getHeader(name)), cells.get(columns.size()), numbers, lists));
+                    name,
+                    table.getHeaderText(headers.getHeader(name)),
+                    cells.get(columns.size()),
+                    numbers,
+                    lists,
+                    assumesPoint));
         }
         policy.checkResources(columns.stream().map(ResourceColumn::resource).toList());
         return columns;
@@ -83,8 +92,41 @@ final class ResourceReader {
                 : NumberParser.inferDecimalMark(cells, delimiter);
     }
 
+    /** Refuses a column of megabytes if most of its fractions are usual sizes with the point as a thousands separator. */
+    private void checkThousands(List<Cell> cells, Unit columnUnit) {
+        List<Cell> usualSizes = new ArrayList<>();
+        int fractionCount = 0;
+        for (Cell cell : cells) {
+            if (cell.isNumeric() || !cell.text().contains(".")) {
+                continue;
+            }
+            QuantityText text = QuantityText.splitQuantity(cell.text());
+            Unit unit =
+                    requireNonNullElse(Unit.findUnit(text.unit()), Unit.NONE).orElse(columnUnit);
+            if (unit.isMegabyte() && AMBIGUOUS_FRACTION.matcher(text.number()).matches()) {
+                fractionCount++;
+                if (Integer.parseInt(text.number().replace(".", "")) % DemandParser.MEBIBYTE_STEP == 0) {
+                    usualSizes.add(cell);
+                }
+            }
+        }
+        if (2 * usualSizes.size() > fractionCount) {
+            errors.addError(
+                    usualSizes
+                            .get(0)
+                            .createError(
+                                    "is ambiguous. Pass --decimal-mark comma if its point separates thousands, or else --decimal-mark point."));
+        }
+    }
+
+    /** {@code assumesPoint} is true if only the delimiter suggests the decimal mark. */
     private ResourceColumn readColumn(
-            String name, String headerText, List<Cell> cells, NumberParser numbers, ContainerLists lists) {
+            String name,
+            String headerText,
+            List<Cell> cells,
+            NumberParser numbers,
+            ContainerLists lists,
+            boolean assumesPoint) {
         CapacityPolicy.Capacity capacity = CapacityPolicy.parseCapacity(host, name);
         Unit hostUnit = capacity.unit();
         Unit declaredUnit = Unit.findUnit(Strings.nullToEmpty(units.findValue(name)));
@@ -120,6 +162,9 @@ final class ResourceReader {
             errors.addColumnError("the column " + quoteText(headerText) + " is " + LabelChecker.KUBERNETES_NONE
                     + ", which means no request, in every row. Check the export's field path, or remove " + name
                     + " from --host.");
+        }
+        if (assumesPoint) {
+            checkThousands(cells, columnUnit);
         }
         Resource resource = policy.createResource(name, hostUnit, capacity.amount());
         return ResourceColumn.parseColumn(

@@ -39,6 +39,16 @@ final class RoleColumns {
     private static final Pattern OTHER_CONTROLLER =
             Pattern.compile("(?s)((Replica|Stateful|Daemon)Set|Deployment)(/.*)?");
 
+    /** Proxmox starts a VM whose cell in this column is started. */
+    private static final Pattern HA_STATE_HEADER = Pattern.compile("hastate");
+
+    /** The states of a VM that is off only for a moment. */
+    private static final Pattern STARTING =
+            Pattern.compile("(hard)?reboot(ing|inprogress)?|(re)?build|powering(up|on)|(re)?starting|resuming");
+
+    /** The failures that being powered off does not explain. */
+    private static final Pattern DEFECT = Pattern.compile("(?i)failed|error|non.?operational|decommissioned|retired");
+
     /** The job types of Nomad. Its system jobs run on every node. */
     private static final Pattern SYSTEM_JOB = Pattern.compile("(?i)system|sysbatch");
 
@@ -51,14 +61,12 @@ final class RoleColumns {
     /** For each row that only a column shows as not running, the first such cell. */
     private final Map<Integer, Cell> stopCells = new HashMap<>();
 
-    /** The lower-case names of the hosts that --hosts lists as on. */
-    private final Set<String> activeHostKeys = new HashSet<>();
+    /** The states in --hosts, by the host's lower-case name. */
+    private final Map<String, Host.State> listedStates = new HashMap<>();
 
     RoleColumns(Table table, RowRoles roles, List<HostsFile.Entry> inventory, ReadOptions options) {
-        inventory.stream()
-                .map(HostsFile.Entry::host)
-                .filter(host -> host.state() == Host.State.ON)
-                .forEach(host -> activeHostKeys.add(host.name().toLowerCase(Locale.ROOT)));
+        inventory.forEach(entry -> listedStates.put(
+                entry.host().name().toLowerCase(Locale.ROOT), entry.host().state()));
         this.table = table;
         this.roles = roles;
         this.options = options;
@@ -84,6 +92,7 @@ final class RoleColumns {
                 .forEach(cells -> checkContradictions(cells, (stopCell, cell) -> Flags.isTrue(cell.text())));
         listStateColumns(StateColumns.STATE_HEADER)
                 .forEach(cells -> checkContradictions(cells, RoleColumns::contradictsState));
+        listColumns(HA_STATE_HEADER).forEach(cells -> checkContradictions(cells, RoleColumns::contradictsState));
     }
 
     private List<List<Cell>> listColumns(Pattern header) {
@@ -173,21 +182,28 @@ final class RoleColumns {
         }
     }
 
-    /** Returns the cells that describe a host: those of its running rows or, if --hosts lists it as on and they have none, of its other rows. */
+    /** Returns the cells that describe a host: those of its running rows or, if they have none and the host could receive VMs, of its other rows. */
     private List<Cell> selectHostCells(List<Cell> cells, List<Optional<String>> hosts) {
         List<String> hostKeys = hosts.stream()
                 .map(host -> host.orElse("").toLowerCase(Locale.ROOT))
                 .toList();
         IntPredicate isRunning = index -> roles.isRunning(cells.get(index).row());
-        Set<String> undescribedKeys = new HashSet<>(activeHostKeys);
+        Set<String> undescribedKeys = new HashSet<>(listedStates.keySet());
         IntStream.range(0, cells.size())
                 .filter(isRunning.and(index -> !isEmpty(cells.get(index).text())))
                 .forEach(index -> undescribedKeys.remove(hostKeys.get(index)));
         return IntStream.range(0, cells.size())
                 .filter(index -> !hostKeys.get(index).isEmpty())
-                .filter(isRunning.or(index -> undescribedKeys.contains(hostKeys.get(index))))
+                .filter(isRunning.or(index -> undescribedKeys.contains(hostKeys.get(index))
+                        && isRelevant(cells.get(index), hostKeys.get(index))))
                 .mapToObj(cells::get)
                 .toList();
+    }
+
+    private boolean isRelevant(Cell cell, String hostKey) {
+        Host.State state = listedStates.get(hostKey);
+        return state == Host.State.ON
+                || (state == Host.State.OFF && DEFECT.matcher(cell.text()).matches());
     }
 
     private boolean isDoubtfulHostState(String text) {
@@ -275,6 +291,7 @@ final class RoleColumns {
     private static boolean contradictsState(Cell stopCell, Cell cell) {
         VmState state = VmState.parseState(cell.text());
         return state == VmState.RUNNING
+                || STARTING.matcher(RuleColumns.normalizeText(cell.text())).matches()
                 || (state == VmState.ACTIVE
                         && (isPowerState(cell)
                                 || !(isPowerState(stopCell)

@@ -33,9 +33,6 @@ final class RuleColumns {
             "(.*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host|agent)(pool|group))|(parent)?(pool|cell))"
                     + "s?(name|id|uuid)?|dc|computeresource");
 
-    /** A column with more values than this holds identifiers, dates or quantities, unless it holds notes. */
-    private static final int MAX_SETTING_COUNT = 30;
-
     /** The kinds of column. {@code HEADER} and {@code VALUE} in a remedy stand for the offending cell's. */
     private enum Kind {
         PIN(
@@ -221,7 +218,13 @@ final class RuleColumns {
     /** Describes the first value that would change the result, if the header suggests a rule. */
     private static Optional<String> checkHeader(
             List<Cell> cells, List<Optional<String>> clusters, ReadOptions options) {
-        return checkValues(findKind(cells.get(0).column()), kind -> kind.remedy, cells, clusters, options);
+        boolean isFiltered = OptionValues.containsName(
+                RowFilter.parseFilters(options).stream().map(RowFilter::header).toList(),
+                cells.get(0).column());
+        Function<Kind, String> getRemedy = kind -> kind == Kind.CLUSTER && isFiltered
+                ? "The filter removes hosts only if --hosts has this column too. --column 'cluster=HEADER' confines each VM"
+                : kind.remedy;
+        return checkValues(findKind(cells.get(0).column()), getRemedy, cells, clusters, options);
     }
 
     private static Optional<String> checkValues(
@@ -275,8 +278,7 @@ final class RuleColumns {
         }
         HostStems hostStems = new HostStems(hosts);
         Set<String> texts = new HashSet<>();
-        for (int index = 0; index < cells.size() && (holdsNotes || texts.size() <= MAX_SETTING_COUNT); index++) {
-            Cell cell = cells.get(index);
+        for (Cell cell : cells) {
             if (cell.text().startsWith("DaemonSet")) {
                 return Optional.of(describeColumn(
                         "may mark a pod that runs on every host",
@@ -284,7 +286,7 @@ final class RuleColumns {
                         cell,
                         cell));
             }
-            if ((holdsNotes || texts.add(cell.text()))
+            if (texts.add(cell.text())
                     && (RuleTags.mentionsRule(cell.text()) || RuleTags.requiresHost(cell.text(), hostStems))
                     && !LabelChecker.isEmpty(cell.text(), options)) {
                 return Optional.of(describeColumn(

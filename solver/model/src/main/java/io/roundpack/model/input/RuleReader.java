@@ -103,10 +103,14 @@ final class RuleReader {
     }
 
     private List<List<String>> readGroups(String column) {
-        return headers.readOptionalColumn(table, column)
-                .map(cells -> new LabelReader(options, errors)
-                        .parseGroups(cells, column.equals(ColumnHeaders.ANTI_AFFINITY_GROUP)))
-                .orElse(Collections.nCopies(names.size(), List.of()));
+        Optional<List<Cell>> cells = headers.readOptionalColumn(table, column);
+        if (cells.isEmpty()) {
+            return Collections.nCopies(names.size(), List.of());
+        }
+        List<List<String>> groups = new LabelReader(options, errors)
+                .parseGroups(cells.get(), column.equals(ColumnHeaders.ANTI_AFFINITY_GROUP));
+        new PartnerGroups(names, options, errors).checkColumn(headers.getHeader(column), cells.get(), groups);
+        return groups;
     }
 
     void checkAffinityWithinClusters(List<Optional<String>> rowClusters) {

@@ -58,7 +58,9 @@ final class TableWorkloadParser {
     private List<Workload> parseFile(InputFile file, HostsFile hosts, InputOptions typedOptions) {
         headers.checkOptions();
         ResourceReader resourceReader = new ResourceReader(options, headers, errors);
-        Table table = new Table(findHeader(file), errors);
+        HeaderMatch match = findHeader(file);
+        Table table = new Table(match, errors);
+        new RowsAboveHeader(table, headers).checkRows(match.source());
         String nameHeader = headers.getHeader(ColumnHeaders.NAME);
         boolean hasNames = table.hasColumn(nameHeader);
         RowRoles roles = new TablePreparer(table, headers, options, errors).prepareTable(hosts.entries());

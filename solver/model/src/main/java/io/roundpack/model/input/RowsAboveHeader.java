@@ -1,0 +1,77 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.BadInputException;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Refuses a VM above the header, as in a table that was sorted with its header. Titles, totals and settings may be there. */
+final class RowsAboveHeader {
+    private static final Predicate<String> IS_CAPTION =
+            Pattern.compile("\\s|:$").asPredicate();
+
+    private final List<Integer> resourceColumns;
+
+    /** This and {@link #hostColumn} are negative if the table has no such column. */
+    private final int nameColumn;
+
+    private final int hostColumn;
+    private final Table table;
+
+    RowsAboveHeader(Table table, ColumnHeaders headers) {
+        this.table = table;
+        resourceColumns = headers.listResources().stream()
+                .map(headers::getHeader)
+                .map(table::getColumnIndex)
+                .toList();
+        nameColumn = findColumn(headers.getHeader(ColumnHeaders.NAME));
+        hostColumn = findColumn(headers.getHeader(ColumnHeaders.CURRENT_HOST));
+    }
+
+    private int findColumn(String header) {
+        return table.getOriginalHeader().findColumns(header).stream()
+                .findFirst()
+                .orElse(-1);
+    }
+
+    void checkRows(RowSource source) {
+        int headerRow = table.getOriginalHeader().number();
+        if (headerRow == 1) {
+            return;
+        }
+        source.visitRows(row -> {
+            if (row.number() < headerRow && isVm(row)) {
+                throw BadInputException.forRow(
+                        row.number(),
+                        quoteText(row.getField(Math.max(nameColumn, 0)))
+                                + " may be a VM, but is above the header in row " + headerRow
+                                + ". Move the header above all VMs, or delete this row if it is no VM.");
+            }
+            return row.number() < headerRow;
+        });
+    }
+
+    private boolean isVm(Row row) {
+        long demandCount = resourceColumns.stream()
+                .map(row::getField)
+                .filter(QuantityText::isQuantity)
+                .count();
+        if (demandCount == 0 || SummarySign.findSign(row, nameColumn, resourceColumns) != null) {
+            return false;
+        }
+        boolean hasHost = hostColumn >= 0 && resemblesColumn(row, hostColumn);
+        return (hasHost && (nameColumn < 0 || !row.getField(nameColumn).isEmpty()))
+                || (demandCount == resourceColumns.size() && (nameColumn < 0 || resemblesColumn(row, nameColumn)));
+    }
+
+    /** Returns whether a cell is filled, and is a caption or a number only if one below the header is too. */
+    private boolean resemblesColumn(Row row, int column) {
+        String text = row.getField(column);
+        return !text.isEmpty()
+                && List.<Predicate<String>>of(IS_CAPTION, NumberParser::isInteger).stream()
+                        .allMatch(property -> !property.test(text)
+                                || table.getRows().stream().anyMatch(other -> property.test(other.getField(column))));
+    }
+}

@@ -1,0 +1,126 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.InputOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sheets whose literal reading gives an unsafe plan, and the similar ones that are correct. */
+class SheetMistakesTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            memory=256GiB | name,Memory (MiB)/a,131.072/b,196.608/c,512                   | --decimal-mark
+            memory=256GiB | name,memory/a,4.096 MiB/b,6.000 MiB/c,1 GiB                   | --decimal-mark
+            cpu=8         | name,cpu,anti_affinity_group/db1,1,db2/db2,1,db1              | names a VM
+            cpu=8         | name,cpu,anti_affinity_group/a,1,b;c/b,1,a;c/c,1,a;b          | names a VM
+            cpu=8         | name,cpu,affinity_group/app,1,DB/db,1,                        | names a VM
+            cpu=8         | name,cpu,anti_affinity_group/a,1,x y/b,1,x y/c,1,x/d,1,y      | several groups
+            cpu=8         | name,cpu,Status,Power State/a,1,ACTIVE,Running/b,1,HARD_REBOOT,Shutdown | contradicts
+            cpu=8         | name,cpu,status,hastate/a,1,running,started/b,1,stopped,started | contradicts
+            memory=256    | name,memory,current_host,Host Memory/a,40,h1,64/b,4,h1,#REF!  | may be a host's
+            cpu=8         | db,4,h2/name,cpu,current_host/web,2,h1                        | above the header
+            cpu=8         | Mail server,4,h2/name,cpu,current_host/web,2,h1               | above the header
+            cpu=8         | db,4/name,cpu/web,2                                           | above the header
+            """)
+    void sheetIsRefused(String host, String rows, String expectedMessage) {
+        assertThatThrownBy(() -> new SiteFixture(directory, createOptions(host)).readRows(rows))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            memory=256GiB | name,Memory (MiB)/a,131.072/b,1048.576
+            memory=256GiB | name,Memory (MiB)/a,131.072/b,97.251/c,12.345
+            memory=256GiB | name,Memory (MiB)/a,512.000/b,256.000
+            memory=256GiB | name,Memory (GiB)/a,131.072/b,4.096
+            cpu=8         | name,cpu,anti_affinity_group/db,1,db/db2,1,db
+            cpu=8         | name,cpu,anti_affinity_group/web,1,/web1,1,web/web2,1,web
+            cpu=8         | name,cpu,anti_affinity_group/1,1,2/2,1,1/3,1,1
+            cpu=8         | name,cpu,anti_affinity_group/a,1,web front/b,1,web front/c,1,web/d,1,web
+            cpu=8         | name,cpu,Status,Power State/a,1,ACTIVE,Running/b,1,ERROR,Shutdown
+            memory=512GB  | name,memory,current_host,Host Mem/a,4 GB,h1,3.9 GB/b,8 GB,h2,7.2 GB
+            cpu=8         | Inventory/Total,6,/Host capacity,8,/name,cpu,current_host/web,2,h1/db,4,h1
+            cpu=8         | VMs:,2,2/name,cpu,current_host/web,2,h1/db,4,h1
+            cpu=8         | Exported,2026-01-05,admin/name,cpu,current_host/web,2,h1/db,4,h1
+            cpu=8,disk=9  | Version,3/name,cpu,disk/web,2,1/db,4,1
+            """)
+    void similarSheetIsAccepted(String host, String rows) {
+        assertThat(new SiteFixture(directory, createOptions(host))
+                        .readRows(rows)
+                        .getVms())
+                .isNotEmpty();
+    }
+
+    @Test
+    void commonPartnerIsRefusedUnderAHeaderOfPartners() {
+        InputOptions options = createOptions("cpu=8").withColumns(Map.of("anti_affinity_group", "Keep apart from"));
+
+        assertThatThrownBy(() ->
+                        new SiteFixture(directory, options).readRows("name,cpu,Keep apart from/db,1,/a,1,db/b,1,db"))
+                .hasMessageContaining("names a VM");
+    }
+
+    @Test
+    void hostThatIsOffMayBeDownButNotFailed() {
+        SiteFixture site = new SiteFixture(directory).withHosts("name,state/h1,on/h2,off");
+        String rows = "name,cpu,current_host,state,Host Health/a,1,h1,running,ok/b,1,h2,stopped,";
+
+        assertThatThrownBy(() -> site.readRows(rows + "failed")).hasMessageContaining("may mark a host that is down");
+        assertThat(site.readRows(rows + "down").getVms()).hasSize(1);
+    }
+
+    private List<String> listClusters(String rows, InputOptions options) throws IOException {
+        return WorkloadReader.readWorkloads(
+                        Files.writeString(directory.resolve("vms.csv"), rows.replace('/', '\n')), options)
+                .stream()
+                .map(workload -> String.valueOf(workload.getSource().cluster()))
+                .toList();
+    }
+
+    @Test
+    void clusterNamedStandaloneJoinsNoHosts() throws IOException {
+        String rows = "name,cpu,current_host,cluster/a,1,h1,Standalone/b,1,h2,Standalone";
+
+        assertThat(listClusters(rows, createOptions("cpu=8"))).containsExactly("h1", "h2");
+        assertThat(listClusters(
+                        rows, createOptions("cpu=8", reading -> reading.setLiteralValues(List.of("Standalone")))))
+                .containsExactly("Standalone");
+    }
+
+    @Test
+    void ruleIsFoundAfterManyOtherTexts() {
+        String rows = IntStream.range(0, 50)
+                .mapToObj(index -> "/vm%1$d,1,ticket %1$d".formatted(index))
+                .collect(joining());
+
+        assertThatThrownBy(() -> new SiteFixture(directory)
+                        .readRows("name,cpu,Custom Attributes" + rows + "/x,1,do not migrate"))
+                .hasMessageContainingAll("row 52", "may be a placement rule");
+    }
+
+    @Test
+    void filterThatLeavesBothSitesPlannedIsNotAdvisedAgain() {
+        SiteFixture site = new SiteFixture(directory)
+                .withHosts("name/h1/h2")
+                .withReading(reading -> reading.setInclude(List.of("Site=Osaka")));
+
+        assertThatThrownBy(() -> site.readRows("name,cpu,current_host,Site/a,1,h1,Tokyo/b,1,h2,Osaka"))
+                .hasMessageContaining("only if --hosts has this column")
+                .hasMessageNotContaining("--include");
+    }
+}
