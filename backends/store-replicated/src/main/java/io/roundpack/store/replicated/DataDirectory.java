@@ -30,6 +30,7 @@ final class DataDirectory implements Closeable {
     private static final int MIN_FREE_BYTES_FOR_ELECTION = 2 << 20;
 
     private static final int RESERVE_FILE_BYTES = 2 * MIN_FREE_BYTES_FOR_ELECTION;
+    private static final String APPLIED_FILE = "applied";
     private static final String RESERVE_FILE = "reserve";
     private static final String CLUSTER_ID_FILE = "cluster-id";
 
@@ -124,11 +125,22 @@ final class DataDirectory implements Closeable {
 
     /** Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. */
     void writeAppliedEntry(TermIndex entry) throws IOException {
-        new EntryFile(root.resolve("applied")).writeEntry(entry, /* sync= */ true);
+        new EntryFile(root.resolve(APPLIED_FILE)).writeEntry(entry, /* sync= */ true);
     }
 
     Optional<TermIndex> readAppliedEntry() throws IOException {
-        return new EntryFile(root.resolve("applied")).readEntry();
+        try {
+            return new EntryFile(root.resolve(APPLIED_FILE)).readEntry();
+        } catch (IOException e) {
+            throw addAppliedFileRemedy(e);
+        }
+    }
+
+    /** The result has no cause, since the failure of a start reports only its root cause. */
+    IOException addAppliedFileRemedy(IOException error) {
+        return new IOException(("%s. To start with the entries that the log still has, as in the backup of a running"
+                        + " master, delete %s. Any later commits are then lost")
+                .formatted(error.getMessage(), root.resolve(APPLIED_FILE)));
     }
 
     /** Returns the empty string if the directory has no id. One that has neither a log nor packs belongs to no cluster. */

@@ -102,8 +102,14 @@ final class LogStorage {
 
     /** Removes a torn last write before Ratis loads the log. Changes no file of a log that it rejects. */
     void prepareLog(long snapshotIndex) throws IOException {
-        checkEntries(snapshotIndex, appliedEntry.getIndex());
         LogSegmentFile segment = Iterables.getLast(LogSegmentFile.listSegments(logDirectory), null);
+        try {
+            checkEntries(snapshotIndex, appliedEntry.getIndex());
+        } catch (IOException e) {
+            throw segment != null && showsDamage(e) && segment.readContent().tail() != Tail.DAMAGED
+                    ? directory.addAppliedFileRemedy(e)
+                    : e;
+        }
         if (segment != null && segment.isOpen()) {
             Content content = segment.readContent();
             if (content.tail() == Tail.DAMAGED) {

@@ -85,6 +85,23 @@ class LogFaultTest extends ReplicaFixture {
     }
 
     @Test
+    void singleMasterNamesTheRemedyForALogThatWasCopiedBeforeACommit() throws IOException {
+        startWithoutSnapshots(1);
+        Path appliedFile = cluster.getDirectory(0).resolve("applied");
+        byte[] earlierLog = Files.readAllBytes(findOpenSegment(0));
+        var unused = openLeaderStore().acquireEpoch();
+        cluster.stopAll();
+        Files.write(findOpenSegment(0), earlierLog);
+
+        assertThatThrownBy(() -> cluster.startAll(StartMode.JOIN)).hasMessageContaining("delete " + appliedFile);
+
+        cluster.stopAll();
+        Files.delete(appliedFile);
+        cluster.startAll(StartMode.JOIN);
+        assertNoCommitIsLost();
+    }
+
+    @Test
     void damageBeforeIntactEntriesIsNoTornWrite() throws IOException {
         startWithoutSnapshots(3);
         cluster.stopAll();
