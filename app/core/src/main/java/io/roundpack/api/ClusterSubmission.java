@@ -4,8 +4,10 @@ import io.grpc.Deadline;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
+import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +66,13 @@ final class ClusterSubmission {
                 if (resumption != null) {
                     limits.addResumeIds(resumption.getResumeId());
                 }
-                client.submitRun(runFile.getDefinition(), searchDeadline, limits.build());
+                RunDefinition definition = runFile.getDefinition();
+                if (definition.getSpec().getCodeVersion().equals(TaskCode.getVersion())) {
+                    client.submitRun(definition, searchDeadline, limits.build());
+                } else {
+                    client.submitUpgradedRun(
+                            definition, searchDeadline, limits.build(), TaskCode.getVersion(), directory.getStore());
+                }
                 if (resumption != null) {
                     recordCluster();
                 }

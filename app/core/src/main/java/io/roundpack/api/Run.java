@@ -179,7 +179,7 @@ public final class Run implements Closeable {
             // The outcome in result.json must follow a new limit on the gap.
             return (result.isOptimal() || result.maxGap().equals(directory.getMaxGap()))
                             && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(directory.getPath()))
-                            && files.holdsIntactFiles(setup.workload())
+                            && files.holdsCurrentResult(setup.workload())
                     ? result
                     : resultWriter.writeResult(launcher.getDefinition(), result.stop());
         }

@@ -7,6 +7,7 @@ import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
+import io.roundpack.output.StoredProof;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.JavaCommand;
 import io.roundpack.service.client.ClusterClient;
@@ -54,9 +55,9 @@ final class RunFetcher {
                         directory,
                         WriteTime.measureSince(System.nanoTime()),
                         null);
+                RunDeadlines deadlines = setup.createDeadlines();
                 // The run's deadline does not apply to this command.
-                ResultWriter writer =
-                        new ResultWriter(setup, setup.createDeadlines().extendTo(RunDeadlines.LATE_SPARE_TIME));
+                ResultWriter writer = new ResultWriter(setup, deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME));
                 RunFollower follower = new RunFollower(client, runId, directory.getStore(), () -> {});
                 Stop stop = copyRounds(follower);
                 // A run has no round while it is queued, nor if it was cancelled or failed then.
@@ -69,7 +70,8 @@ final class RunFetcher {
                 return storedResult.isPresent()
                                 && status.hasStop()
                                 && files.matchesStop(storedResult.get(), stop)
-                                && files.holdsIntactFiles(workload)
+                                && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(outputDirectory))
+                                && files.holdsCurrentResult(workload)
                         ? storedResult.get()
                         : writer.writeResult(definition, stop);
             }

@@ -63,10 +63,13 @@ public final class ResultAudit {
     public static boolean auditResult(Path directory, RunReader store, AuditedRun run, AuditedOutput output)
             throws IOException {
         RunDefinition definition = OutputDirectory.readRunFile(directory).getDefinition();
+        // The ledger has the code version that committed round 0, which may follow an upgrade.
+        RunSpec spec = run.records().readMessage(output.manifest().getSpec(), RunSpec.parser());
         checkCondition(
-                definition
-                        .getSpec()
-                        .equals(run.records().readMessage(output.manifest().getSpec(), RunSpec.parser())),
+                definition.getSpec().toBuilder()
+                        .setCodeVersion(spec.getCodeVersion())
+                        .build()
+                        .equals(spec),
                 "run.pb has other options than the ledger");
         ResultRecord record = StoredResult.readRecord(directory)
                 .orElseThrow(() -> new VerificationException("%s lacks a required field", RESULT_FILE_NAME));

@@ -154,7 +154,7 @@ public final class ResultFiles {
     }
 
     /** Returns whether the files of the stored result are complete, and the verifier accepts them. */
-    public boolean holdsIntactFiles(Workload workload) throws IOException {
+    private boolean holdsIntactFiles(Workload workload) throws IOException {
         Plan plan;
         try {
             plan = AuditedOutput.auditPlanFiles(
@@ -272,7 +272,7 @@ public final class ResultFiles {
                 .map(record -> rounds.get(record.getRound()));
         Optional<ResultRecord> stored = findRecord(storedRound, workload)
                 .filter(record -> record.getStop().getReason() != StopReason.FAILED);
-        if (stored.isEmpty() || !holdsIntactFiles(workload)) {
+        if (stored.isEmpty() || !holdsCurrentResult(workload)) {
             return OptionalInt.empty();
         }
         int round = stored.get().getRound();
@@ -421,12 +421,20 @@ public final class ResultFiles {
     }
 
     private Optional<ResultRecord> findRecord(Optional<RoundReport> lastRound, Workload workload) throws IOException {
-        Optional<ResultRecord> stored = StoredResult.readRecord(directory.getPath(), lastRound)
-                .filter(record -> !ResultDecoder.hasRoundedClaims(record, workload) && !hasPlannedSizeClaims(workload));
+        Optional<ResultRecord> stored = StoredResult.readRecord(directory.getPath(), lastRound);
         // Release 0.1.0 stored its plan only in the tables.
         return stored.isPresent() && stored.get().getPlans().isEmpty() && !holdsIntactFiles(workload)
                 ? Optional.empty()
                 : stored;
+    }
+
+    /** Returns whether the stored result needs no rewrite: its files are intact, and this release makes the same claims. */
+    public boolean holdsCurrentResult(Workload workload) throws IOException {
+        return StoredResult.readRecord(directory.getPath())
+                        .filter(record -> !ResultDecoder.hasRoundedClaims(record, workload))
+                        .isPresent()
+                && !hasPlannedSizeClaims(workload)
+                && holdsIntactFiles(workload);
     }
 
     /** A release up to 0.3.0 answered --max-hosts for the smallest of unequal hosts, so its result is written again. */

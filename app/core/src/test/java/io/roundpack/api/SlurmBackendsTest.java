@@ -1,6 +1,5 @@
 package io.roundpack.api;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SlurmBackendsTest {
     @Test
-    void aJobDoesNotCreateAMovedDirectoryAgain(@TempDir Path parent) throws IOException {
+    void aJobWritesNothingToThePathOfAMovedDirectory(@TempDir Path parent) throws IOException {
         Path path = parent.resolve("run");
         Workload workload = WorkloadReader.readWorkload(
                 Files.writeString(parent.resolve("two.vbp"), "1\n10\n1\n6 2\n"), InputOptions.NONE);
@@ -36,9 +35,10 @@ class SlurmBackendsTest {
                     ByteString.EMPTY,
                     Duration.ofSeconds(1));
             Files.move(path, parent.resolve("moved"));
+            // Without the check, the job then fails before it calls Slurm.
+            Files.createFile(Files.createDirectory(path).resolve("slurm"));
 
             assertThatThrownBy(() -> backend.runJob(job)).hasMessageContaining("was moved or deleted");
         }
-        assertThat(path).doesNotExist();
     }
 }

@@ -10,12 +10,15 @@ import io.grpc.Deadline;
 import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
+import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
+import io.roundpack.output.proto.ClusterSettings;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.proto.RunMetadata;
@@ -23,6 +26,7 @@ import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.store.Commit;
 import io.roundpack.store.DirectoryRunStore;
+import io.roundpack.store.RunMirror;
 import io.roundpack.store.RunReader;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.RunServiceProxy;
@@ -41,6 +45,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What fetch and resume collect from a single master in this process, which has no worker unless a test starts one. */
 class CollectedResultTest extends ApiTestBase {
+    private static final Path RELEASED_RUNS =
+            Path.of("src/test/resources/release-0.3.0").toAbsolutePath();
+
     private TestCluster cluster;
     private MasterNode master;
 
@@ -256,6 +263,72 @@ class CollectedResultTest extends ApiTestBase {
             assertThat(result.stop()).isEqualTo(new Stop(StopReason.FAILED, "The disks are full."));
         }
         auditDirectory(output.directory());
+    }
+
+    @Test
+    void aFetchBeforeTheDeadlineChecksAnOwedBound() throws Exception {
+        RunResult first =
+                solveRun(new SolveOptions().setBackend(cluster.getBackend()).setMaxRounds(0));
+        RunFile runFile = OutputDirectory.readRunFile(output.directory());
+        try (OutputDirectory directory = OutputDirectory.openRun(output.directory(), runFile)) {
+            ResultFiles files = new ResultFiles(directory, runFile.getDefinition());
+            // The verdict of a check that was interrupted.
+            files.writeResult(
+                    files.preparePlan(first.plan().getWorkload(), Duration.ZERO),
+                    first.stop(),
+                    CheckedBound.createUnchecked(first.getLowerBound()),
+                    first.wallTime());
+        }
+
+        RunResult fetched =
+                Run.fetch(cluster.getBackend(), runFile.getDefinition().getRunId(), output.directory());
+
+        assertThat(fetched.bound().status()).isEqualTo(CheckedBound.Status.PASSED);
+    }
+
+    @Test
+    void aFinalResultOfAnEarlierReleaseIsCorrectedWithoutItsCluster() throws Exception {
+        copyDirectory(RELEASED_RUNS.resolve("unequal-hosts"));
+        try (OutputDirectory directory =
+                OutputDirectory.openRun(output.directory(), readAsClusterRun(output.directory()))) {
+            directory.recordSubmission();
+        }
+
+        RunResult result = resumeRun(new SolveOptions());
+
+        assertThat(result.getOutcome()).isEqualTo(Outcome.MAX_HOSTS_UNKNOWN);
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("max_hosts_unknown");
+        auditDirectory(output.directory());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aResumeSubmitsARunThatAnEarlierReleaseCreatedDuringAnOutage(boolean hasInitialRound) throws Exception {
+        cluster.startWorker(1);
+        Path source = RELEASED_RUNS.resolve("current-hosts");
+        try (OutputDirectory directory = OutputDirectory.createRun(output.directory(), readAsClusterRun(source))) {
+            if (hasInitialRound) {
+                RunReader store = DirectoryRunStore.openReadOnly(source.resolve("store"));
+                new RunMirror(directory.getStore()).copyCommit(store.readCommit(0), store);
+            }
+        }
+
+        RunResult result = resumeRun(new SolveOptions());
+
+        assertThat(result.stop()).isEqualTo(new Stop(StopReason.OPTIMAL));
+        auditDirectory(output.directory());
+    }
+
+    /** Returns the run file of {@code directory} with this test's cluster and a new deadline. */
+    private RunFile readAsClusterRun(Path directory) throws IOException {
+        return OutputDirectory.readRunFile(directory).toBuilder()
+                .setCluster(ClusterSettings.newBuilder()
+                        .addMasterAddresses(cluster.getBackend().formatMasters())
+                        .setCredentialsDirectory(
+                                cluster.getBackend().credentialsDirectory().toString()))
+                .setDeadlineUnixMillis(
+                        System.currentTimeMillis() + Duration.ofMinutes(10).toMillis())
+                .build();
     }
 
     /** Returns the id of a run that has stopped after round 1, and whose deadline has passed on the cluster. */
