@@ -122,6 +122,30 @@ class JvmEnvironmentTest extends CommandTestBase {
     }
 
     @Test
+    void theClassArchiveIsAsReadableAsTheInstallationAndNeverRequired() throws IOException {
+        Path source = Distribution.findInstallation();
+        Path installation = Files.createDirectory(harness.resolvePath("installation"));
+        harness.startProcess(List.of("cp", "-R"), source.resolve("bin"), source.resolve("lib"), installation)
+                .expectExit(0);
+        Files.setPosixFilePermissions(installation.resolve("lib/roundpack-cli.jar"), fromString("rw-r--r--"));
+        String javaHome = "JAVA_HOME=" + System.getProperty("java.home");
+
+        harness.startProcess(
+                        List.of("env", javaHome, "sh", "-c", "umask 077; exec \"$0\" \"$1\""),
+                        installation.resolve("bin/create-class-archive"),
+                        Files.writeString(harness.resolvePath("class-list"), "java/lang/Object\n"))
+                .expectExit(0);
+
+        for (String name : List.of("lib/classes.jsa", "lib/classes.home")) {
+            assertThat(Files.getPosixFilePermissions(installation.resolve(name)))
+                    .isEqualTo(fromString("rw-r--r--"));
+        }
+        Files.delete(installation.resolve("lib/classes.home"));
+        harness.startProcess(List.of("env", javaHome), installation.resolve("bin/roundpack"), "--version")
+                .expectExit(0);
+    }
+
+    @Test
     void anInstalledWorkerExitsWhenOutOfHeapAndHasNoMoreSlotsThanItsHeapAllows() throws IOException {
         try (TestCluster cluster = new TestCluster(harness, 1)) {
             cluster.startMasters();
