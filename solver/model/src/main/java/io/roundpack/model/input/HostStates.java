@@ -164,6 +164,9 @@ final class HostStates {
 
     private State parseFlag(Cell cell, Flag flag) {
         String word = normalizeName(cell.text());
+        if (word.matches("enabled|disabled") && normalizeName(cell.column()).endsWith("disabled")) {
+            return parseState(cell);
+        }
         if (word.matches("on|off|enabled|disabled")) {
             return word.matches("on|enabled") == flag.value ? flag.state : State.ON;
         }

@@ -153,6 +153,7 @@ record HostsFile(
         removeOtherRows(table, nameHeader, clusterHeader, options);
         List<Cell> nameCells = unescaper.apply(table.readColumn(nameHeader, ColumnHeaders.NAME));
         errors.setRowNames(nameCells);
+        AddedHosts.checkHosts(table, nameHeader, vmOptions, vmColumns, errors);
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(nameCells, names, reading, errors);
         List<Clusters.Location> locations = Clusters.readLocations(

@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.collect.Sets;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
@@ -35,10 +36,27 @@ final class IgnoredHostColumns {
         }
         // The option names a column of the file that the first night read.
         if (table.hasColumn(NextHostsCsv.ACTION_HEADER)) {
-            headers.removeIf(header -> normalizeName(header).equals(HostStates.STATE));
+            headers.removeIf(
+                    header -> normalizeName(header).equals(HostStates.STATE) || isCapacity(table, header, options));
         }
         return options.withReading(
                 reading.toBuilder().setIgnoredColumns(headers).build());
+    }
+
+    /** Returns whether {@link NextHostsCsv} has written the column {@code header} of {@code table} for a resource. */
+    private static boolean isCapacity(Table table, String header, InputOptions options) {
+        return table.hasColumn(header)
+                && table.getColumnIndex(header) < table.getColumnIndex(NextHostsCsv.ACTION_HEADER)
+                && (ResourceFamily.findByName(header).isPresent()
+                        || UnusedCapacities.RESOURCE_NAME
+                                .matcher(normalizeName(header))
+                                .matches()
+                        || (OptionValues.containsName(
+                                        List.copyOf(Sets.union(
+                                                options.host().keySet(),
+                                                options.columns().keySet())),
+                                        header)
+                                && !ColumnHeaders.isSpecialColumn(header)));
     }
 
     /** Returns whether every VM has the value of its host, so that the column describes the hosts in both files. */

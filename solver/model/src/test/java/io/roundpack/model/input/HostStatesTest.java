@@ -193,4 +193,12 @@ class HostStatesTest {
         assertThatThrownBy(() -> fixture.readWorkload(VMS, "name,# VMs / h1,1 / h2,#N/A", "cpu=8"))
                 .hasMessageContaining("row 3: # VMs \"#N/A\" must be the host's number of VMs");
     }
+
+    @Test
+    void cellThatRepeatsANegativeHeaderStatesIt() throws IOException {
+        Workload workload = fixture.readWorkload(
+                "name,cpu,current_host / a,4,h1", "name,Disabled / h1,enabled / h2,disabled", "cpu=8");
+
+        assertThat(workload.getHosts()).extracting(Host::state).containsExactly(Host.State.ON, Host.State.MAINTENANCE);
+    }
 }

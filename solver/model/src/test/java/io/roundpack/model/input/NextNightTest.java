@@ -15,10 +15,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** next-hosts.csv repeats what was read, and the same options read it back. */
@@ -58,6 +60,39 @@ class NextNightTest {
                         "h1,on,32,0,keep",
                         "new-1,on,32,0,add",
                         "h2,off,32,4,power_off");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CPU,Cores,cpu=64", "CPU,Cores,", "cpu,NumCpu,cpu=64"})
+    void optionThatIgnoredAColumnOfTheInventoryHidesNoCapacity(
+            String ignoredHeader, String capacityHeader, @Nullable String host) throws IOException {
+        InputOptions options = fixture.createOptions(
+                "name," + ignoredHeader + "," + capacityHeader + ",memory / h1,0.12,32,256",
+                host,
+                reading -> reading.setHostsIgnoredColumns(List.of(ignoredHeader)));
+        String vms = "name,cpu,memory,current_host / a,4,8,h1";
+        List<Workload> workloads = fixture.readFleet(vms, options);
+        writeNextHosts(workloads);
+
+        assertThat(HostsFixture.describeSize(fixture.readFleet(vms, options).get(0)))
+                .contains("cpu 32")
+                .isEqualTo(HostsFixture.describeSize(workloads.get(0)));
+    }
+
+    @Test
+    void addedHostExistsOnlyOnceItHasAVmOrItsOwnName() throws IOException {
+        InputOptions options = fixture.createOptions("name / h1", "cpu=8", reading -> reading);
+        String vms = "name,cpu,current_host / a,6,h1 / b,6,h1";
+        String text =
+                writePlans(List.of(new Plan(fixture.readFleet(vms, options).get(0), List.of("h1", "new-1"))));
+
+        assertThatThrownBy(() -> fixture.readFleet(vms, options)).hasMessageContaining("may not exist");
+        assertThat(fixture.readFleet(vms.replace("b,6,h1", "b,6,new-1"), options))
+                .hasSize(1);
+        for (String editedText : List.of(text.replace("new-1", "h2"), text.replace(",add", ",keep"))) {
+            fixture.writeFile("hosts.csv", editedText);
+            assertThat(fixture.readFleet(vms, options).get(0).getHosts()).hasSize(2);
+        }
     }
 
     @Test
@@ -199,11 +234,9 @@ class NextNightTest {
                 InstanceJson.formatWorkload(fixture.readFleet("name,cpu,current_host / a,6,h1 / b,6,h1", options)
                         .get(0)));
 
-        assertThat(writePlans(List.of(Plan.fromItemHosts(workload, new int[] {0, 1})))
-                        .lines()
-                        .skip(1))
-                .hasSize(2)
-                .allMatch(line -> line.contains(",West,"));
+        String text = writePlans(List.of(Plan.fromItemHosts(workload, new int[] {0, 1})));
+        assertThat(text.lines().skip(1)).hasSize(2).allMatch(line -> line.contains(",West,"));
+        fixture.writeFile("hosts.csv", text.replace("new-1", "h2"));
         assertThatThrownBy(() -> fixture.readFleet("name,cpu," + header + " / c,1,East", options))
                 .hasMessageContaining("no host of --hosts has \"East\"");
         assertThat(fixture.readFleet("name,cpu," + header + " / c,1,West", options))
