@@ -111,16 +111,23 @@ final class DataDirectory implements Closeable {
     }
 
     /**
-     * Fails if the disk is full or read-only, which must not be mistaken for a damaged log.
+     * Fails if the disk is full, is read-only or fails an fsync, which must not be mistaken for a damaged log.
      *
      * @param mayUseReserve whether the log may take the last free space, and that of the reserve file
      */
-    void checkWritable(boolean mayUseReserve) throws IOException {
+    void checkWritable(FileSyncer syncer, boolean mayUseReserve) throws IOException {
         if (mayUseReserve && getFreeBytes() < MIN_FREE_BYTES_FOR_ELECTION) {
             Files.deleteIfExists(root.resolve(RESERVE_FILE));
         }
         checkFreeSpace(mayUseReserve ? MIN_FREE_BYTES_FOR_ELECTION : MIN_FREE_BYTES_FOR_LOG);
-        Files.delete(Files.createTempFile(root, ".write-test", AtomicFiles.TEMPORARY_SUFFIX));
+        Path file = Files.createTempFile(root, ".write-test", AtomicFiles.TEMPORARY_SUFFIX);
+        try {
+            syncer.syncPath(Files.write(file, new byte[1]));
+        } catch (IOException e) {
+            throw new IOException("Cannot write to " + root + ": " + e.getMessage(), e);
+        } finally {
+            Files.delete(file);
+        }
     }
 
     /** Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. */

@@ -153,6 +153,7 @@ final class RaftSupervisor implements Closeable {
     private void startNode() throws IOException {
         // Without a leader, the others may need this log to restart, or to change the members.
         directory.checkWritable(
+                syncer,
                 /* mayUseReserve= */ !peers.isEmpty()
                         && listRepliesWithLog().stream()
                                 .noneMatch(reply -> reply.getLog().getLeader()));
@@ -166,7 +167,7 @@ final class RaftSupervisor implements Closeable {
                 throw e;
             }
             // A full disk can fail the loading of an intact log, and has no space for a second one.
-            directory.checkWritable(/* mayUseReserve= */ false);
+            directory.checkWritable(syncer, /* mayUseReserve= */ false);
             replaceLog(String.valueOf(e.getMessage()));
         }
         firstLoadFailureNanos = OptionalLong.empty();

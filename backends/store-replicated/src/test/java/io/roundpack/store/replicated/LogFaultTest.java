@@ -132,6 +132,21 @@ class LogFaultTest extends ReplicaFixture {
         assertThat(cluster.getDirectory(follower)).isDirectoryNotContaining("glob:**/raft-damaged-*");
     }
 
+    @Test
+    void failingFsyncDiscardsNoLog() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        cluster.stopMaster(follower);
+        cluster.failSyncs(follower);
+
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        waitForProblem(follower, "Input/output error");
+        assertNeverLeader(follower);
+        cluster.repairSyncs();
+        cluster.waitForRecovery();
+        assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "DELETION," + LOG_SEGMENTS,

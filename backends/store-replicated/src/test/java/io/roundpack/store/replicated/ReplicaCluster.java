@@ -64,6 +64,7 @@ final class ReplicaCluster implements AutoCloseable {
     private final Credentials credentials = Credentials.createEphemeral();
     private final Map<Link, Server> servers = new HashMap<>();
     private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> mastersWithFailingSyncs = ConcurrentHashMap.newKeySet();
     private final Set<Integer> pausedMasters = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Replica> replicas = new ConcurrentHashMap<>();
     private final Map<Integer, Long> termByLeader = new ConcurrentHashMap<>();
@@ -162,6 +163,9 @@ final class ReplicaCluster implements AutoCloseable {
                         new Uptime("boot-" + bootCount, System.nanoTime() / 1_000_000 + uptimeOffsetMillis.get())),
                 address -> isListening(new Link(index, addresses.indexOf(address))),
                 path -> {
+                    if (mastersWithFailingSyncs.contains(index)) {
+                        throw new IOException("Input/output error");
+                    }
                     AtomicFiles.syncPath(path);
                     syncedPaths.add(path);
                 },
@@ -278,6 +282,14 @@ final class ReplicaCluster implements AutoCloseable {
         replyDelays.clear();
         failingEndpoints.clear();
         droppedEntries.clear();
+    }
+
+    void failSyncs(int index) {
+        mastersWithFailingSyncs.add(index);
+    }
+
+    void repairSyncs() {
+        mastersWithFailingSyncs.clear();
     }
 
     void setClockOffset(int index, Duration offset) {
