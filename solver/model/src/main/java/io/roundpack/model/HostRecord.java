@@ -11,7 +11,7 @@ import java.util.Map;
  * @param capacities for each resource a number in its unit, an empty text, or a word for an invalid cell; empty if the
  *     hosts file does not list the host
  * @param vmCount the number of VMs that the hosts file reports; empty if it reports none
- * @param sites by header, its cells in the columns of the hosts file that name a datacenter, a zone or the like
+ * @param sites by header, its cells in the columns of the hosts file that name a datacenter, a zone or the like, or limit its pods
  */
 public record HostRecord(
         String name,

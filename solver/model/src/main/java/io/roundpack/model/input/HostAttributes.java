@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import io.roundpack.model.Host;
@@ -52,7 +53,8 @@ final class HostAttributes {
                         .forEach(key -> headerByIdentifier.put(key, cells.get(0).column()));
             }
         }
-        for (List<Cell> column : listSiteColumns(table)) {
+        for (List<Cell> column :
+                Iterables.concat(listSiteColumns(table), table.listUnusedColumns(VmLimits::isPodLimitHeader))) {
             List<Cell> cells = unescaper.apply(column);
             sitesByHeader.putAll(RuleColumns.normalizeText(cells.get(0).column()), listKeys(cells));
             for (int index = 0; index < cells.size(); index++) {
@@ -101,6 +103,20 @@ final class HostAttributes {
                         && !HostDividers.CLUSTER_HEADER
                                 .matcher(RuleColumns.normalizeText(header))
                                 .matches());
+    }
+
+    /** Refuses a current host, in lower case, that is another identifier of a listed host. Its rows would not count on that host. */
+    void checkNamedHosts(List<String> hostKeys, List<String> listedNames, InputErrors errors) {
+        Set<String> identifiers = new HashSet<>(headerByIdentifier.keySet());
+        listedNames.forEach(name -> identifiers.remove(name.toLowerCase(Locale.ROOT)));
+        hostKeys.stream()
+                .filter(identifiers::contains)
+                .findFirst()
+                .ifPresent(key -> errors.addColumnError(
+                        "the current_host " + quoteText(key) + " identifies a host of --hosts by its "
+                                + quoteText(String.valueOf(headerByIdentifier.get(key)))
+                                + ". Write the host's name in all its rows, or pass --hosts-column "
+                                + quoteText("name=" + headerByIdentifier.get(key)) + "."));
     }
 
     /** Checks a VM table without current hosts. {@code table} has the rows to place, and {@code allRows} the others too. */

@@ -106,7 +106,7 @@ final class HostCapacities {
         UnusedCapacities unused = new UnusedCapacities(
                 table, options.withHost(largestHost), new VmColumns(vmFile, getCompletedOptions()), errors);
         pendingChecks.forEach(check -> check.accept(unused));
-        unused.checkVmLimits();
+        VmLimits.checkColumns(table, reading, errors);
         HostSettings.checkColumns(table, states, options.withHost(largestHost), errors);
         unused.checkUnplannedResources(!options.host().isEmpty());
     }
@@ -207,6 +207,10 @@ final class HostCapacities {
             pendingChecks.add(unused -> unused.checkMissingColumn(name, limit));
         } else if (mappedHeaders.findValue(name) == null) {
             pendingChecks.add(unused -> unused.checkUsableColumns(name));
+            String readHeader = header;
+            if (isDemandHeader(header, name)) {
+                pendingChecks.add(unused -> unused.checkDemandHeader(name, readHeader));
+            }
         }
         CapacityColumn column = header == null
                 ? null
@@ -241,6 +245,16 @@ final class HostCapacities {
                     largest.setScale(0, RoundingMode.CEILING).toPlainString()
                             + column.getOwnUnit().symbol());
         }
+    }
+
+    /** Returns whether {@code header} is that of the VM table, and not the usual name of a resource. */
+    private boolean isDemandHeader(String header, String name) {
+        Row headerRow = new Row(0, List.of(header));
+        return listOwnHeaders(name).stream().anyMatch(headerRow::hasColumn)
+                && !normalizeName(header).startsWith("max")
+                && Stream.of(ResourceFamily.values())
+                        .map(ResourceFamily::getResourceName)
+                        .noneMatch(headerRow::hasColumn);
     }
 
     private static boolean mayBeMegahertz(String header, CapacityPolicy.Capacity limit) {

@@ -33,7 +33,7 @@ final class HostDividers {
 
     static final Pattern CLUSTER_HEADER = Pattern.compile(
             "(parent|k8s|kubernetes|vmware|vsphere|vcenter|host|node|compute|esxi?|drs|hyperv|failover)*cluster(name|id)?");
-    private static final Pattern BOUNDARY_HEADER = Pattern.compile(
+    static final Pattern BOUNDARY_HEADER = Pattern.compile(
             ".*(cluster|(?<!time)zone|region|datacent(er|re)|vcenter|aggregate|(node|host)(pool|group)|faultdomain)s?(name|id)?"
                     + "|(parent)?(pool|cell|site|location)(name|id)?");
     private static final Pattern BOUNDARY_VALUE = Pattern.compile("(?i)cluster|dmz");

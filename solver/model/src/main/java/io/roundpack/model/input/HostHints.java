@@ -33,7 +33,8 @@ final class HostHints {
     private static final Pattern ADMISSION_HEADER =
             Pattern.compile("(is)?(usable|valid)|(accept|allow|nonew|deny|block).*");
 
-    private static final Pattern REASON_HEADER = Pattern.compile(".*disabled?reason");
+    private static final Pattern REASON_HEADER =
+            Pattern.compile(".*disabled?reason|reservedfor|dedicatedto|maintenanceuntil|decommissioned(on|at|date)");
 
     /** The states of a host that a failover agent has lost. */
     private static final Pattern FAILOVER_STATE =
@@ -50,6 +51,9 @@ final class HostHints {
     private static final Pattern NUMBER_HEADER = Pattern.compile(
             ".*([#%]|count|number|num|vms|pods|instances|index|id|rack|row|slot|usage|used|load|cpu|core|mem|disk|nic|console"
                     + "|offset|workload|priority|weight|uptime)s?.*");
+
+    /** The reason after a flag, as in "no (RAM fault)". */
+    private static final Pattern REASON = Pattern.compile("(?s)(?<=^\\p{L}{2,9})(\\s*[(,;:!.]|\\s+\\p{Pd}).*|\\uFE0F");
 
     private static final Pattern HOST_WORD = Pattern.compile("host|node|hypervisor|esx");
 
@@ -76,7 +80,7 @@ final class HostHints {
                             + " --hosts-column " + quoteText("state=" + header) + ", "
                             + quoteText("maintenance=" + header)
                             + " or " + quoteText("schedulable=" + header)
-                            + ", leave such hosts out with --exclude, or pass " + IgnoredHostColumns.OPTION + " "
+                            + ", remove such hosts from the file, or pass " + IgnoredHostColumns.OPTION + " "
                             + quoteText(header)
                             + "."));
         }
@@ -102,22 +106,11 @@ final class HostHints {
     /** Returns a cell that differs from other hosts in a column of flags, or from the hosts that a column of states calls on. */
     private static Optional<Cell> findException(String headerKey, List<Cell> cells, ReadOptions options) {
         List<Cell> filledCells = cells.stream()
-                .filter(cell -> !LabelChecker.isEmpty(cell.text(), options))
+                .filter(cell -> !LabelChecker.isEmpty(cell.text(), options)
+                        && !cell.text().matches("\\p{Pd}+"))
                 .toList();
-        if (filledCells.stream().allMatch(cell -> Flags.isTrue(cell.text()) || Flags.isFalse(cell.text()))) {
-            List<Cell> trueCells = filledCells.stream()
-                    .filter(cell -> Flags.isTrue(cell.text()))
-                    .toList();
-            if (trueCells.isEmpty()
-                    || trueCells.size() == cells.size()
-                    || (QuantityText.isQuantity(trueCells.get(0).text())
-                            && NUMBER_HEADER.matcher(headerKey).matches()
-                            && !ADMISSION_HEADER.matcher(headerKey).matches())) {
-                return Optional.empty();
-            }
-            return cells.stream()
-                    .filter(cell -> Flags.isTrue(cell.text()) == (2 * trueCells.size() <= cells.size()))
-                    .findFirst();
+        if (holdsFlags(filledCells)) {
+            return findOtherFlag(headerKey, cells, filledCells);
         }
         Multiset<String> texts = HashMultiset.create(Lists.transform(filledCells, Cell::text));
         long onCount = filledCells.stream()
@@ -130,7 +123,10 @@ final class HostHints {
                 .filter(cell -> {
                     State state = HostStates.findState(cell.text());
                     if (state != null) {
-                        return state != State.ON && (onCount > 0 || namesState);
+                        return state != State.ON
+                                && (onCount > 0
+                                        || namesState
+                                        || (filledCells.size() < cells.size() && !LabelChecker.isUnknown(cell.text())));
                     }
                     // A label may happen to be a word for on, so most hosts must have one.
                     return namesState
@@ -141,6 +137,43 @@ final class HostHints {
                                             .lookingAt());
                 })
                 .min(Comparator.comparingInt(cell -> texts.count(cell.text())));
+    }
+
+    /** Reads a flag, also one with a reason, a check mark or a cross. */
+    private static Optional<Boolean> parseFlag(Cell cell) {
+        String word = REASON.matcher(cell.text()).replaceFirst("");
+        if (Flags.isTrue(word) || word.matches("[\\u2611\\u2705\\u2713\\u2714]")) {
+            return Optional.of(true);
+        }
+        return Flags.isFalse(word) || word.matches("[\\u00D7\\u2610\\u2715-\\u2718\\u274C]")
+                ? Optional.of(false)
+                : Optional.empty();
+    }
+
+    /** Beside other values, a digit or a letter is no flag. */
+    private static boolean holdsFlags(List<Cell> filledCells) {
+        List<Cell> flags =
+                filledCells.stream().filter(cell -> parseFlag(cell).isPresent()).toList();
+        return flags.size() == filledCells.size()
+                || 2
+                                * flags.stream()
+                                        .filter(cell -> !cell.text().matches("\\p{L}|[\\d.]+"))
+                                        .count()
+                        >= filledCells.size();
+    }
+
+    /** An empty cell is false beside true ones, and true beside false ones. */
+    private static Optional<Cell> findOtherFlag(String headerKey, List<Cell> cells, List<Cell> filledCells) {
+        Multiset<Optional<Boolean>> flags = HashMultiset.create(Lists.transform(cells, HostHints::parseFlag));
+        if (flags.elementSet().size() < 2
+                || (filledCells.stream().allMatch(cell -> QuantityText.isQuantity(cell.text()))
+                        && NUMBER_HEADER.matcher(headerKey).matches()
+                        && !ADMISSION_HEADER.matcher(headerKey).matches())) {
+            return Optional.empty();
+        }
+        return filledCells.stream()
+                .min(Comparator.<Cell>comparingInt(cell -> flags.count(parseFlag(cell)))
+                        .thenComparing(cell -> !parseFlag(cell).orElse(true)));
     }
 
     /** Returns a cell of the VM table that puts its row's host in maintenance, although {@code closedHosts} lacks that host. */

@@ -6,8 +6,11 @@ import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -17,11 +20,11 @@ final class HostVmCounts {
 
     private static final List<String> PREFERRED_HEADERS = List.of("# VMs", "Running VMs", HEADER, "Guest VM Count");
     private static final Pattern OTHER_HEADER = Pattern.compile(
-            "(#|num(ber)?(of)?|no\\.?of|anzahl|running|active|poweredon|total|guest){0,4}(vms|v(irtual)?machines|guests|vm(?=count))"
+            "(#|num(ber)?(of)?|no\\.?of|anzahl|running|active|poweredon|total|guest){0,4}(vms|vps|containers|allocs|v(irtual)?machines|guests|(vm|pod|container|guest|alloc)s?(?=count))"
                     + "(count|running|poweredon|total)?|(#|num(ber)?(of)?|running)(vm|instances|pods)|instancecount");
     /** Any other header that mentions VMs, unless it is about a limit, a ratio, a resource or the stopped ones. */
     private static final Pattern MENTIONING_HEADER = Pattern.compile(
-            "(?!.*(max|limit|capacity|allow|accept|new|deny|block|enable|free|remain|slots|fit|support|licen|per|ratio|avg|average|%|cpu|core|mem|ram|disk"
+            "(?!.*(max|limit|capacity|allow|accept|new|deny|block|enable|free|remain|slots|fit|support|licen|(?<!hy)per|ratio|avg|average|%|cpu|core|mem|ram|disk"
                     + "|storage|size|off|stopped|suspended|template|agent|system))"
                     + ".*(vms|virtualmachines|guests|instances|vm(count|anzahl)).*");
 
@@ -44,9 +47,10 @@ final class HostVmCounts {
 
     private HostVmCounts() {}
 
-    /** Returns the count of each host. */
+    /** Returns the count of each host. A count of the running VMs takes precedence. Otherwise the highest holds, since another may count only a part. */
     static List<Count> readCounts(Table table, List<Host.State> states, ReadOptions options, InputErrors errors) {
         List<Count> counts = new ArrayList<>(Collections.nCopies(states.size(), Count.NONE));
+        Set<Integer> runningIndexes = new HashSet<>();
         for (String header : listHeaders(table, options)) {
             List<Cell> cells = table.readColumn(header, table.getHeaderText(header));
             boolean excludesStopped = excludesStoppedVms(table, header);
@@ -54,7 +58,12 @@ final class HostVmCounts {
                 Cell cell = cells.get(index);
                 if (COUNT.matcher(cell.text()).matches()) {
                     if (cell.text().matches(".*[1-9].*")) {
-                        counts.set(index, new Count(cell.text(), true, excludesStopped));
+                        boolean replacesTotal = countsAllRunningVms(header) && runningIndexes.add(index);
+                        if (replacesTotal
+                                || parseCount(cell.text())
+                                        >= parseCount(counts.get(index).text())) {
+                            counts.set(index, new Count(cell.text(), true, excludesStopped));
+                        }
                     } else if (!counts.get(index).isKnown()) {
                         counts.set(index, new Count("", true, excludesStopped));
                     }
@@ -74,7 +83,11 @@ final class HostVmCounts {
     private static boolean excludesStoppedVms(Table table, String header) {
         return header.equals("# VMs")
                 ? table.hasColumn("# VMs total") || table.hasColumn("VMs per Core")
-                : RUNNING.matcher(normalizeName(header)).find() && !table.hasColumn("Hypervisor Hostname");
+                : RUNNING.matcher(normalizeName(header)).find()
+                        && !table.hasColumn("Hypervisor Hostname")
+                        && !(header.equals("Running VMs")
+                                && table.getHeaderText(header).equals("running_vms")
+                                && table.hasColumn("vcpus"));
     }
 
     /** Returns the integer part of a number. A mark before three digits separates thousands. */
@@ -101,7 +114,14 @@ final class HostVmCounts {
                 .stream()
                 .filter(HostVmCounts::holdsCounts)
                 .map(cells -> cells.get(0).column());
-        return Stream.concat(preferredHeader.stream(), otherHeaders).toList();
+        return Stream.concat(preferredHeader.stream(), otherHeaders)
+                .sorted(Comparator.comparing(HostVmCounts::countsAllRunningVms))
+                .toList();
+    }
+
+    private static boolean countsAllRunningVms(String header) {
+        String key = normalizeName(header);
+        return RUNNING.matcher(key).find() && OTHER_HEADER.matcher(key).matches();
     }
 
     private static boolean holdsCounts(List<Cell> cells) {

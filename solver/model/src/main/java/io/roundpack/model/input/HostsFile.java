@@ -4,6 +4,7 @@ import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostRecord;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -170,6 +172,15 @@ record HostsFile(
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
         List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
         capacities.checkUnusedColumns();
+        HostZones.checkColumns(
+                table, locations.stream().map(Clusters.Location::formatKey).toList(), states, reading, errors);
+        HostCaptions.checkRows(
+                table,
+                nameCells,
+                Suppliers.memoize(() -> Set.copyOf(
+                        vmColumns.readTexts(new ColumnHeaders(vmOptions).getHeader(ColumnHeaders.CURRENT_HOST)))),
+                reading,
+                errors);
         HostHints.checkColumns(table, states, reading, errors);
         RuleColumns.checkHostColumns(
                 table, locations.stream().map(Clusters.Location::formatKey).toList(), reading, errors);
@@ -310,6 +321,13 @@ record HostsFile(
                 header = nameHeader;
             } else if (key.equals(normalizeName(headers.getHeader(ColumnHeaders.CLUSTER))) && clusterHeader != null) {
                 header = clusterHeader;
+            } else if (HostZones.isLocationHeader(filter.header())
+                    && table.hasColumn(filter.header())
+                    && !table.readFilterColumn(filter.header()).stream()
+                            .map(Cell::text)
+                            .allMatch(filter::marksRow)) {
+                // If no host passes, its location is of another kind, such as a rack.
+                header = filter.header();
             }
             if (filter.getRole() == RowRoles.Role.EXCLUDED && header != null && table.hasColumn(header)) {
                 removeRows(table, header, filter::marksRow);

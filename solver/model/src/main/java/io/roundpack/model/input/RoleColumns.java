@@ -129,11 +129,13 @@ final class RoleColumns {
         List<Cell> markedCells = selectCells(cells, condition);
         markedCells.forEach(cell -> markCell(cell, role));
         Predicate<String> isFlag = text -> Flags.isTrue(text) || Flags.isFalse(text);
+        // A dash is false or empty, which is the same unless false marks a row.
+        Predicate<String> isUnset = text -> isEmpty(text) || (text.matches("\\p{Pd}+") && !condition.test("false"));
         boolean holdsFlags = !markedCells.isEmpty()
                 || getKey(cells.get(0)).startsWith("is")
                 || !selectCells(cells, isFlag.and(text -> !QuantityText.isQuantity(text)))
                         .isEmpty();
-        for (Cell cell : selectCells(cells, text -> holdsFlags && !isFlag.test(text) && !isEmpty(text))) {
+        for (Cell cell : selectCells(cells, text -> holdsFlags && !isFlag.test(text) && !isUnset.test(text))) {
             roles.addError(cell.createError(
                     "must be true, yes or 1, or else false, no, 0 or empty. If the column holds no flags, pass"
                             + " --ignore-column " + quoteText(cell.column()) + "."));
@@ -148,7 +150,11 @@ final class RoleColumns {
     private void markConnections(List<Cell> cells, List<Optional<String>> hosts) {
         selectCells(cells, text -> HostStates.findState(text) == Host.State.UNAVAILABLE)
                 .forEach(cell -> markCell(cell, Role.DISCONNECTED));
-        if (selectCells(cells, text -> HostStates.findState(text) == Host.State.ON)
+        if (selectCells(
+                        cells,
+                        text -> Optional.ofNullable(HostStates.findState(text))
+                                .filter(Host.State::acceptsVms)
+                                .isPresent())
                 .isEmpty()) {
             return;
         }
@@ -263,6 +269,8 @@ final class RoleColumns {
     private void markStates(List<Cell> cells, List<Optional<String>> hosts) {
         Map<String, VmState> states = new HashMap<>();
         cells.forEach(cell -> states.computeIfAbsent(cell.text(), VmState::parseState));
+        boolean requiresHosts =
+                !options.emptyValues().contains("") && hosts.stream().anyMatch(Optional::isPresent);
         boolean holdsPowerStates = isPowerState(cells.get(0));
         boolean holdsVmStates = holdsPowerStates || states.values().stream().anyMatch(VmState::isRunning);
         for (int index = 0; index < cells.size(); index++) {
@@ -277,6 +285,14 @@ final class RoleColumns {
                     holdsPowerStates || (holdsVmStates && hosts.get(index).isEmpty());
                 case RUNNING, ACTIVE, OCCUPYING, RETIRED, UNKNOWN -> false;
             };
+            if (state == VmState.RUNNING
+                    && requiresHosts
+                    && hosts.get(index).isEmpty()
+                    && roles.isRunning(cell.row())) {
+                roles.addError(cell.createError(
+                        "says that the VM runs, but it has no current_host, so its host could be powered off."
+                                + " Fill in the host, or pass --empty-value= if the VM is new."));
+            }
             if (isStopped || (state.isInactive() && roles.isExcluded(cell.row()))) {
                 markCell(cell, state == VmState.FINISHED ? Role.FINISHED : Role.STOPPED);
             }

@@ -116,6 +116,7 @@ final class TableWorkloadParser {
                 errors);
         unplannedRows.checkUnusedColumns(table, fleet, closedHosts);
         unplannedRows.checkHostColumns(table);
+        hosts.attributes().checkNamedHosts(unplannedRows.listNamedHosts(), hosts.allNames(), errors);
         if (unplannedRows.listNamedHosts().stream().allMatch(String::isEmpty)) {
             hosts.attributes().checkVmColumns(table, allRows, fleet, reading, errors);
         }

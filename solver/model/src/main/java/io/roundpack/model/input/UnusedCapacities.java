@@ -59,15 +59,23 @@ final class UnusedCapacities {
             .map(Pattern::compile)
             .toList();
 
+    private static final Pattern DEMAND =
+            Pattern.compile("us(ed|age)|consumed|provisioned|allocated|assigned|demand|request");
+    private static final Pattern PHYSICAL_CAPACITY =
+            Pattern.compile("(physical|installed|total)(cores|mem|ram)|capacity");
+
     /** The part of a capacity that VMs may use. */
     private static final Pattern USABLE =
-            Pattern.compile("allocatable|usable|effective|schedulable|forvms|allocationlimit");
+            Pattern.compile("allocatable|usable|effective|schedulable|(for|to)(vms|guests)|allocationlimit");
 
     /** These words qualify a resource in a header, although they are attributes alone. */
-    private static final Pattern RESOURCE_QUALIFIER = Pattern.compile("(?i)for.?vms|numa");
+    private static final Pattern RESOURCE_QUALIFIER = Pattern.compile("(?i)(for|to).?vms|numa");
 
-    private static final Pattern VM_LIMIT =
-            Pattern.compile("max(imum)?(num(ber)?(of)?)?(vms|vmcount|instances|guests)|(vm|instance|guest)s?limit");
+    /** A quantity in an unknown unit, such as "128 Go" or "1GbE", or a part of a whole, such as "100/128". */
+    private static final Pattern UNPARSED_QUANTITY =
+            Pattern.compile("\\d[\\d.,]*+ ?\\p{L}{0,4}( ?/ ?\\d[\\d.,]*+ ?\\p{L}{0,4})?");
+
+    private static final Pattern PORT_SPEED = Pattern.compile("(max)?(port|ethernet|interface|lan)speed.*");
 
     /** The measured traffic of a VM in an export of Nutanix Prism, which lists that of each host too. */
     private static final Pattern CONTROLLER_METRIC = Pattern.compile("controller(read|write)?io.*");
@@ -159,7 +167,9 @@ final class UnusedCapacities {
     /** Checks a resource for which the file has no column, so that a host that is smaller than {@code limit} would be overfilled. */
     void checkMissingColumn(String name, Capacity limit) {
         Optional<ResourceFamily> family = ResourceFamily.findByMention(name);
-        for (List<Cell> cells : columns) {
+        checkSpeedColumns(name);
+        for (List<Cell> cells :
+                Iterables.concat(columns, Iterables.filter(textColumns, UnusedCapacities::holdsUnparsedQuantity))) {
             String header = cells.get(0).column();
             boolean isCandidate = family.isPresent()
                     ? mayBelongTo(family.get(), cells, limit.unit())
@@ -175,6 +185,56 @@ final class UnusedCapacities {
             }
         }
         family.ifPresent(value -> checkDescriptions(name, value, limit));
+    }
+
+    /** Only a header that names a resource shows that such a text is a quantity. */
+    private static boolean holdsUnparsedQuantity(List<Cell> cells) {
+        String header = cells.get(0).column();
+        return (ResourceFamily.findByMention(header).isPresent() || mentionsSameResource(header, header))
+                && cells.stream().map(Cell::text).anyMatch(UNPARSED_QUANTITY.asMatchPredicate());
+    }
+
+    /** A speed is an attribute, except for a resource that is one. */
+    private void checkSpeedColumns(String name) {
+        table
+                .listUnusedColumns(header -> {
+                    String key = normalizeName(header);
+                    return !RuleColumns.isIgnored(header, options.reading())
+                            && !USAGE.matcher(key.replace("speed", "")).matches()
+                            && ((PORT_SPEED.matcher(key).matches() && mentionsSameResource("network", name))
+                                    || (normalizeName(name).contains("speed")
+                                            && key.contains("speed")
+                                            && ResourceFamily.findByMention(header)
+                                                    .equals(ResourceFamily.findByMention(name))));
+                })
+                .stream()
+                .filter(cells -> holdsQuantities(cells)
+                        || cells.stream().map(Cell::text).anyMatch(UNPARSED_QUANTITY.asMatchPredicate()))
+                .forEach(cells -> refuseColumn(cells.get(0).column(), name));
+    }
+
+    /** Checks a column that was read for the resource {@code name} only because the VM table has its header. It may sum the VMs' demands. */
+    void checkDemandHeader(String name, String header) {
+        ResourceFamily.findByName(name).ifPresent(family -> {
+            for (List<Cell> cells : columns) {
+                String otherHeader = cells.get(0).column();
+                if (mayBelongTo(family, cells, Unit.NONE)
+                        && (family.getHostHeaders().stream().anyMatch(new Row(0, List.of(otherHeader))::hasColumn)
+                                || PHYSICAL_CAPACITY
+                                        .matcher(normalizeName(otherHeader))
+                                        .find())) {
+                    refuseColumn(otherHeader, name);
+                }
+            }
+        });
+        if (DEMAND.matcher(normalizeName(header)).find()
+                && !DEMAND.matcher(normalizeName(name)).find()) {
+            errors.addColumnError(
+                    "the column " + quoteText(header) + " may be the total of a host's VMs. Pass --hosts-column "
+                            + quoteText(name + "=" + header) + " if it is the capacity, or else "
+                            + IgnoredHostColumns.OPTION + " "
+                            + quoteText(header) + ".");
+        }
     }
 
     /** Checks the quantities within text, as in "R640 with 8 cores and 64 GB". */
@@ -303,19 +363,6 @@ final class UnusedCapacities {
                             .isPresent();
         }
         return parseQuantity(text).isPresent() || LabelChecker.isFailure(text);
-    }
-
-    /** Refuses a limit on a host's VMs also if it is not reached, because next-hosts.csv would drop the unused column. */
-    void checkVmLimits() {
-        for (List<Cell> cells : columns) {
-            String header = cells.get(0).column();
-            if (VM_LIMIT.matcher(normalizeName(header)).matches()) {
-                errors.addColumnError(
-                        "the column " + quoteText(header) + " is not used, but may limit a host's VMs. Give"
-                                + " each VM 1 in a column slots and pass --hosts-column " + quoteText("slots=" + header)
-                                + ", or else " + IgnoredHostColumns.OPTION + " " + quoteText(header) + ".");
-            }
-        }
     }
 
     /** Returns whether neither the header nor the unit of a column rules out that it is a capacity of {@code family}. */

@@ -52,6 +52,7 @@ public final class WorkloadReader {
             List<Workload> workloads = TableWorkloadParser.parseWorkloads(file, hosts, options);
             hosts.checkPlainCapacities(workloads);
             workloads.forEach(hosts.loads()::checkWorkload);
+            workloads.forEach(VmLimits::checkPodLimits);
             return workloads;
         });
     }

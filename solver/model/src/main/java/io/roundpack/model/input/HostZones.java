@@ -1,0 +1,73 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import io.roundpack.model.Host;
+import io.roundpack.model.ReadOptions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Refuses the usable hosts of a cluster that are in different locations, or of which only some have a zone or pool. */
+final class HostZones {
+    private static final Pattern LOCATION_HEADER = Pattern.compile("site(name|id)|location(name|id)?");
+
+    /** The end of a location, from its rack on. VMs move freely between racks. */
+    private static final Pattern RACK_POSITION = Pattern.compile(
+            "(?isU)\\W*\\b((rack|row|slot|cabinet|shelf|chassis|enclosure)(\\b|\\d)|[ru]\\d|\\p{L}\\d+[-/ ]u?\\d).*");
+
+    private HostZones() {}
+
+    static boolean isLocationHeader(String header) {
+        return LOCATION_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+    }
+
+    /** Checks the unused columns of a table of hosts, given the cluster and the state of each row. */
+    static void checkColumns(
+            Table table,
+            List<Optional<String>> clusters,
+            List<Host.State> states,
+            ReadOptions options,
+            InputErrors errors) {
+        for (List<Cell> cells :
+                table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && mayDivideHosts(header))) {
+            Map<Optional<String>, Cell> firstCells = new HashMap<>();
+            for (int index = 0; index < cells.size(); index++) {
+                Cell cell = cells.get(index);
+                Cell firstCell = states.get(index).acceptsVms()
+                        ? firstCells.computeIfAbsent(clusters.get(index), key -> cell)
+                        : cell;
+                if (!computeKey(cell, options).equals(computeKey(firstCell, options))) {
+                    errors.addColumnError(
+                            "row " + cell.row() + ": the column " + quoteText(cell.column()) + " is not used, but "
+                                    + quoteText(cell.text()) + " differs from " + quoteText(firstCell.text())
+                                    + " in row " + firstCell.row()
+                                    + ", and VMs may be unable to move between them. Give each part its own name in a column cluster, or pass "
+                                    + IgnoredHostColumns.OPTION + " " + quoteText(cell.column()) + " if they can.");
+                    break;
+                }
+            }
+        }
+    }
+
+    /** A host without a fault domain is one by itself, and may take any VM. */
+    private static boolean mayDivideHosts(String header) {
+        String key = RuleColumns.normalizeText(header);
+        return (RuleColumns.isClusterHeader(header)
+                        || HostDividers.BOUNDARY_HEADER.matcher(key).matches())
+                && !key.contains("faultdomain");
+    }
+
+    /** {@link RuleColumns} compares the filled cells of the other columns. */
+    private static String computeKey(Cell cell, ReadOptions options) {
+        if (LabelChecker.isEmpty(cell.text(), options)) {
+            return "";
+        }
+        if (isLocationHeader(cell.column())) {
+            return LabelChecker.computeKey(RACK_POSITION.matcher(cell.text()).replaceFirst(""));
+        }
+        return LabelChecker.isPlaceholder(cell.text()) ? "" : cell.column();
+    }
+}

@@ -1,0 +1,112 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.HostRecord;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Resource;
+import io.roundpack.model.UnplannedVm;
+import io.roundpack.model.Workload;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Refuses the unused columns of a hosts file that limit a host's number of VMs. */
+final class VmLimits {
+    private static final String LIMIT_WORD = "max(imum)?|limit|capacity|slots|quota";
+    private static final String GUEST_WORD = "vps|(vm|virtualmachine|instance|guest|container|alloc)s?";
+    private static final Pattern VM_LIMIT_HEADER =
+            Pattern.compile("(?=.{0,60}$)(?=.*(" + LIMIT_WORD + "))(?=.*(" + GUEST_WORD + "))(" + LIMIT_WORD + "|"
+                    + GUEST_WORD + "|per|host|node|num(ber)?|no|of|count|total|running|active|concurrent|allowed)+");
+    private static final Pattern POD_LIMIT_HEADER = Pattern.compile(
+            "(status)?(max(imum)?|allocatable|capacity)?pods(pernode|max|allocatable)?|pods?(limit|capacity)");
+
+    private VmLimits() {}
+
+    /** Every list of Kubernetes nodes has this column, so it is refused only if it matters. next-hosts.csv repeats it. */
+    static boolean isPodLimitHeader(String header) {
+        return POD_LIMIT_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+    }
+
+    /** Refuses the other limits also if they are not reached, because next-hosts.csv would drop them. */
+    static void checkColumns(Table table, ReadOptions options, InputErrors errors) {
+        table
+                .listUnusedColumns(header -> !RuleColumns.isIgnored(header, options)
+                        && VM_LIMIT_HEADER
+                                .matcher(RuleColumns.normalizeText(header))
+                                .matches())
+                .stream()
+                .filter(UnusedCapacities::holdsQuantities)
+                .forEach(cells ->
+                        errors.addColumnError(describeColumn(cells.get(0).column())));
+    }
+
+    /**
+     * Checks the limits on pods.
+     *
+     * @throws BadInputException if a host has room for more VMs than its limit
+     */
+    static void checkPodLimits(Workload workload) {
+        Set<String> usableHosts = workload.getInventory().stream()
+                .filter(Host::acceptsVms)
+                .map(Host::name)
+                .collect(Collectors.toSet());
+        int agentCount = workload.getUnplannedVms().stream()
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.AGENT)
+                .map(UnplannedVm::host)
+                .collect(ImmutableMultiset.toImmutableMultiset())
+                .entrySet()
+                .stream()
+                .mapToInt(Multiset.Entry::getCount)
+                .max()
+                .orElse(0);
+        Map<List<Resource>, Integer> maxCountsBySize = new HashMap<>();
+        for (HostRecord host : workload.getSource().hostRecords()) {
+            host.sites().forEach((header, text) -> {
+                if (!isPodLimitHeader(header) || !QuantityText.isQuantity(text) || !usableHosts.contains(host.name())) {
+                    return;
+                }
+                int maxCount = agentCount
+                        + maxCountsBySize.computeIfAbsent(
+                                workload.getHostResources(host.name()), size -> boundVmCount(workload, size));
+                if (maxCount > HostVmCounts.parseCount(text)) {
+                    throw new BadInputException("host " + quoteText(host.name()) + " has room for up to " + maxCount
+                            + " VMs, and in --hosts " + describeColumn(header));
+                }
+            });
+        }
+    }
+
+    /** Returns how many VMs at most fit a host of {@code size}: in each resource, the smallest ones. */
+    private static int boundVmCount(Workload workload, List<Resource> size) {
+        int maxCount = workload.getVms().size();
+        for (int dimension = 0; dimension < size.size(); dimension++) {
+            int index = dimension;
+            long[] demands = workload.getVms().stream()
+                    .mapToLong(vm -> vm.demands().get(index))
+                    .sorted()
+                    .toArray();
+            long freeCapacity = size.get(dimension).computeLongLoadLimit();
+            int count = 0;
+            while (count < maxCount && demands[count] <= freeCapacity) {
+                freeCapacity -= demands[count++];
+            }
+            maxCount = count;
+        }
+        return maxCount;
+    }
+
+    private static String describeColumn(String header) {
+        return "the column " + quoteText(header)
+                + " is not used, but may limit a host's VMs. Give each VM 1 in a column slots and pass"
+                + " --hosts-column " + quoteText("slots=" + header) + ", or else " + IgnoredHostColumns.OPTION + " "
+                + quoteText(header) + ".";
+    }
+}

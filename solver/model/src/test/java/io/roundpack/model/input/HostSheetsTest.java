@@ -1,0 +1,206 @@
+package io.roundpack.model.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.Host;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hosts file that is kept by hand has sparse columns, captions and headers of its own. */
+class HostSheetsTest {
+    private static final String VMS = "name,cpu,memory,disk_speed,network,current_host / a,1,2,5,5,h1";
+
+    private HostsFixture fixture;
+
+    @BeforeEach
+    void createFixture(@TempDir Path directory) {
+        fixture = new HostsFixture(directory);
+    }
+
+    private Workload readHosts(String hosts) throws IOException {
+        return fixture.readWorkload(VMS, hosts, "cpu=32,memory=256,disk_speed=5000,network=5000");
+    }
+
+    private Workload readColumn(String header, String usualValue, String lastValue) throws IOException {
+        return readHosts("name,%s / h1,%s / h2,%s / h3,%s".formatted(header, usualValue, usualValue, lastValue));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            Aggregate => '' => gpu-dedicated
+            Zone => <none> => dmz
+            Site Name => Tokyo => Osaka
+            Location => DC1 Rack 3 => DC2 Rack 3
+            Usable => '' => no
+            In service => - => FALSE
+            Usable => yes => no (RAM fault)
+            Usable => yes => ask Bob
+            Usable => \u2713 => \u2717
+            Maintenance planned => '' => yes (CHG123)
+            Health => '' => down
+            Reserved for => '' => Acme
+            Decommissioned on => '' => 2026-05-01
+            Max VMs per host => 50 => 50
+            Max. VMs => 50 => 50
+            max_instances_per_host => 50 => 50
+            VM slots => 50 => 50
+            VM capacity => 50 => 50
+            Max running VPS => 50 => 50
+            Installed memory => 128 Gb => 128 Go
+            Mem => 100/128 => 90/128
+            Max disk speed => 1000 => 1000
+            Port speed (Mbps) => 1000 => 1000
+            NIC => 1GbE => 1GbE
+            """)
+    void columnThatMayRestrictAHostIsRefused(String header, String usualValue, String lastValue) {
+        assertThatThrownBy(() -> readColumn(header, usualValue, lastValue))
+                .hasMessageContainingAll(header, "--hosts-ignore-column");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            Location => Rack 3 U12 => Rack 4 U2
+            Location => Tokyo R1-U12 => Tokyo R2-U14
+            Location => Tokyo => Tokyo
+            Usable => yes => yes (since May)
+            Rack => 1 => 2
+            Notes => '' => no spare PSU
+            Memory speed => 2933 => 3200
+            MaximumVirtualMachineMigrations => 1 => 1
+            """)
+    void descriptiveColumnIsAccepted(String header, String usualValue, String lastValue) throws IOException {
+        assertThat(readColumn(header, usualValue, lastValue).getInventory()).hasSize(3);
+    }
+
+    @Test
+    void capacityThatIsAvailableToVmsIsRefusedBesideTheTotal() {
+        assertThatThrownBy(() -> readHosts("name,memory,Memory available to VMs / h1,256,180"))
+                .hasMessageContaining("may be a host's capacity");
+    }
+
+    @Test
+    void filterOnALocationSelectsHosts() throws IOException {
+        Workload workload = fixture.readWorkload(
+                "name,cpu,current_host,Location / a,1,h1,Tokyo / b,1,h2,Osaka",
+                "name,Location / h1,Tokyo / h2,Osaka / h3,Osaka",
+                "cpu=8",
+                reading -> reading.setInclude(List.of("Location=Tokyo")));
+
+        assertThat(workload.getInventory()).extracting(Host::name).containsExactly("h1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,cpu,Status / Rack A,, / h1,8,up / h2,8,up",
+                "name,cpu,Status / h1,8,up / Spares,, / h2,8,up",
+                "name,cpu,Status / h1,8,up / #h2,8,up",
+                "name / h1 / h2 / (2 rows)"
+            })
+    void captionIsNoHost(String hosts) {
+        assertThatThrownBy(() -> readHosts(hosts))
+                .hasMessageContainingAll("may be a caption or a comment", "--literal-value");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,cpu,memory / h1,8,64 / h2,8,64 / h3,,",
+                "name,cpu,memory / h1,, / zeus,8,64 / hera,8,64",
+                "name,cpu,memory / h1,8,64 / h2,8,64 / Spare host,8,64",
+                "name / h1 / zeus / hera"
+            })
+    void hostWithoutValuesOrWithASpaceIsAccepted(String hosts) throws IOException {
+        assertThat(readHosts(hosts).getInventory()).hasSize(3);
+    }
+
+    @Test
+    void podLimitIsRefusedOnlyIfAPlanCanExceedIt() throws IOException {
+        String hosts = "name,PODS / h1,3 / h2,3";
+        String vms = "name,cpu,count / site,2,4";
+
+        assertThatThrownBy(() -> fixture.readWorkload(vms, hosts, "cpu=8")).hasMessageContaining("slots=PODS");
+        assertThat(fixture.readWorkload(vms, hosts, "cpu=7")
+                        .getSource()
+                        .hostRecords()
+                        .get(0)
+                        .sites())
+                .as("the cells that next-hosts.csv repeats")
+                .containsEntry("PODS", "3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Pod count", "VPS count", "# VPS", "Running allocs", "Containers", "Hyper-V VMs"})
+    void countOfOtherGuestsClosesAHostWithoutRows(String header) throws IOException {
+        assertThat(readHosts("name," + header + " / h1,1 / h2,12")
+                        .getInventory()
+                        .get(1)
+                        .state())
+                .isEqualTo(Host.State.UNAVAILABLE);
+    }
+
+    @Test
+    void partialCountDoesNotReplaceTheTotal() {
+        assertThatThrownBy(() -> readHosts("name,VMs,Windows VMs / h1,12,1")).hasMessageContaining("reports more VMs");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name,Powered On VMs,Total VMs / h1,1,6", "host,vcpus,running_vms / h1,8,3"})
+    void completeExportIsAccepted(String hosts) throws IOException {
+        assertThat(fixture.readWorkload(
+                                "name,cpu,current_host,Status / a,1,h1,ACTIVE / b,1,h1,SHUTOFF / c,1,h1,SHUTOFF",
+                                hosts,
+                                "cpu=8")
+                        .getVms())
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            cpu => vCPUs => name,Cores,vCPUs / h1,32,100 => cpu=Cores
+            cpu => vCPUs => name,Physical Cores,vCPUs / h1,32,100 => cpu=Physical Cores
+            memory => Memory Usage => name,Memory Capacity,Memory Usage / h1,64,40 => memory=Memory Capacity
+            memory => Memory Usage => name,Memory Usage / h1,40 => may be the total of a host's VMs
+            """)
+    void totalOfTheDemandsIsNoCapacity(String resource, String header, String hosts, String expectedMessage)
+            throws IOException {
+        InputOptions options = fixture.createOptions(hosts, resource + "=64", reading -> reading)
+                .withColumns(Map.of(resource, header));
+
+        assertThatThrownBy(() -> fixture.readFleet("name," + header + " / a,4", options))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,cpu,current_host,owner,Powerstate / a,1,h1,web,poweredOn / b,1,h1,web,poweredOn / c,1,,web,poweredOn => says that the VM runs, but it has no
+            name,cpu,current_host,owner,Host State / a,1,h1,web,Standby => must be connected
+            name,cpu,current_host,owner / a,1,h1,web / b,1,10.0.0.2,net => identifies a host of --hosts
+            """)
+    void doubtfulHostOfARunningVmIsRefused(String vms, String expectedMessage) {
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        vms,
+                        "name,ip / h1,10.0.0.1 / h2,10.0.0.2",
+                        "cpu=8",
+                        reading -> reading.setExclude(List.of("owner=net"))))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void dashIsNoTemplate() throws IOException {
+        assertThat(fixture.readWorkload("name,cpu,Is template / a,1,- / b,2,yes", "name / h1", "cpu=8")
+                        .getVms())
+                .hasSize(1);
+    }
+}
