@@ -158,7 +158,7 @@ record HostsFile(
         AddedHosts.checkHosts(table, nameHeader, vmOptions, vmColumns, errors);
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(nameCells, names, reading, errors);
-        List<Clusters.Location> locations = Clusters.readLocations(
+        List<Clusters.Location> listedLocations = Clusters.readLocations(
                 table,
                 Optional.ofNullable(clusterHeader)
                         .map(header -> table.readColumn(header, ColumnHeaders.CLUSTER))
@@ -166,6 +166,7 @@ record HostsFile(
                 names,
                 reading,
                 errors);
+        List<Clusters.Location> locations = StandaloneHosts.separateHosts(table, names, listedLocations, reading);
         ReadOptions strictReading = removeVmEmptyValues(reading, vmColumns);
         List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, strictReading, errors);
         HostCapacities capacities =

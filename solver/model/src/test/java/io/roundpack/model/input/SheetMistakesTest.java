@@ -113,6 +113,22 @@ class SheetMistakesTest {
                 .hasMessageContainingAll("row 52", "may be a placement rule");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Name,Parent,IsStandalone/h1,Lab,True/h2,Lab,True/h3,Prod,False | h1 h2 Prod
+            Name,Parent/h1,host/h2,host/h3,Prod                            | h1 h2 Prod
+            Name,IsStandalone/h1,True/h2,True/h3,True                      | h1 h2 h3
+            Name,Parent,IsStandalone/h1,host,False/h2,host,False/h3,host,False | host
+            """)
+    void standaloneHostsOfPowerCliAreSeparateClusters(String hosts, String expectedClusters) throws IOException {
+        Path file = Files.writeString(directory.resolve("hosts.csv"), hosts.replace('/', '\n'));
+
+        assertThat(listClusters(
+                        "name,cpu,current_host/a,1,h1/b,2,h2/c,4,h3",
+                        createOptions("cpu=8", reading -> reading.setHostsFile(file.toString()))))
+                .containsExactlyInAnyOrder(expectedClusters.split(" ", -1));
+    }
+
     @Test
     void filterThatLeavesBothSitesPlannedIsNotAdvisedAgain() {
         SiteFixture site = new SiteFixture(directory)
