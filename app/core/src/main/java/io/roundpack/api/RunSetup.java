@@ -3,6 +3,7 @@ package io.roundpack.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Deadline;
@@ -149,7 +150,7 @@ record RunSetup(
                 }
             }
             RunFile runFile = builder.build();
-            WriteTime writeTime = WriteTime.probeDirectory(outputDirectory);
+            WriteTime writeTime = WriteTime.probeDirectory(outputDirectory, Ticker.systemTicker());
             OutputDirectory directory = OutputDirectory.openRun(outputDirectory, status.runFile(), runFile);
             SlurmBackends.removeAbandonedJobs(directory, status.runFile(), selectRemovalTimeout(runFile));
             StartMode startMode =

@@ -1,6 +1,7 @@
 package io.roundpack.api;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import io.roundpack.store.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,12 +28,15 @@ record WriteTime(long startNanos, long endNanos) {
     }
 
     /** Returns how long the creation of the existing run in {@code directory} would have taken. It changes no file. */
-    static WriteTime probeDirectory(Path directory) throws IOException {
-        Stopwatch stopwatch = Stopwatch.createStarted();
+    static WriteTime probeDirectory(Path directory, Ticker ticker) throws IOException {
+        // One stall says nothing about the later fsyncs.
+        long minNanos = Long.MAX_VALUE;
         for (int index = 0; index < PROBE_SYNC_COUNT; index++) {
+            Stopwatch stopwatch = Stopwatch.createStarted(ticker);
             AtomicFiles.syncPath(directory);
+            minNanos = Math.min(minNanos, stopwatch.elapsed().toNanos());
         }
-        return measureSince(System.nanoTime() - stopwatch.elapsed().toNanos() * SETUP_SYNC_COUNT / PROBE_SYNC_COUNT);
+        return measureSince(System.nanoTime() - minNanos * SETUP_SYNC_COUNT);
     }
 
     /** Returns the interval that covers all of {@code times}, whose runs share the disk and the cores. */

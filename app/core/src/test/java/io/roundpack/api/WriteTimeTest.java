@@ -2,6 +2,7 @@ package io.roundpack.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import jdk.jfr.Recording;
@@ -77,6 +79,20 @@ class WriteTimeTest {
             assertThat(reserve.plus(fleet.estimateOutputDelay()))
                     .isEqualTo(Comparators.max(reserve, fleet.estimateOutputTime()));
         }
+    }
+
+    @Test
+    void oneStalledFsyncIsNotTakenForASlowDisk() throws IOException {
+        Iterator<Long> hours = List.of(0L, 100L, 100L, 101L).iterator();
+        Ticker ticker = new Ticker() {
+            @Override
+            public long read() {
+                return Duration.ofHours(hours.next()).toNanos();
+            }
+        };
+
+        assertThat(WriteTime.probeDirectory(parent, ticker).estimateWrites(1).toHours())
+                .isOne();
     }
 
     @Test
