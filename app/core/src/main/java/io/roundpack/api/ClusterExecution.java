@@ -161,12 +161,10 @@ final class ClusterExecution implements Execution {
         }
     }
 
-    /** Adds round 0 to the empty store of {@code follower}, unless the build of {@code spec} would compute a different one. */
+    /** Adds round 0 to the empty store of {@code follower}. */
     static void computeInitialRound(RunFollower follower, RunSpec spec) throws IOException {
-        if (spec.getCodeVersion().equals(TaskCode.getVersion())) {
-            LOGGER.warn("The cluster has delivered no round. Computing the initial placement here.");
-            follower.copyInitialRound(DryRun.computeInitialRound(TaskCode.createTaskFunction(), spec));
-        }
+        LOGGER.warn("The cluster has delivered no round. Computing the initial placement here.");
+        follower.copyInitialRound(DryRun.computeInitialRound(TaskCode.createTaskFunction(), spec));
     }
 
     private void submitOnce() throws IOException {

@@ -7,7 +7,6 @@ import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.client.ClusterUnreachableException;
-import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -66,13 +65,7 @@ final class ClusterSubmission {
                 if (resumption != null) {
                     limits.addResumeIds(resumption.getResumeId());
                 }
-                RunDefinition definition = runFile.getDefinition();
-                if (definition.getSpec().getCodeVersion().equals(TaskCode.getVersion())) {
-                    client.submitRun(definition, searchDeadline, limits.build());
-                } else {
-                    client.submitUpgradedRun(
-                            definition, searchDeadline, limits.build(), TaskCode.getVersion(), directory.getStore());
-                }
+                client.submitRun(runFile.getDefinition(), searchDeadline, limits.build(), TaskCode.getVersion());
                 if (resumption != null) {
                     recordCluster();
                 }

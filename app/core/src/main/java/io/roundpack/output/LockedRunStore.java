@@ -32,6 +32,11 @@ record LockedRunStore(RunStore store, DirectoryLock lock) implements RunStore {
     }
 
     @Override
+    public void replaceInitialRound(long epoch, Commit commit) throws IOException {
+        lock.runWrite(() -> store.replaceInitialRound(epoch, commit));
+    }
+
+    @Override
     public int countCommits() throws IOException {
         lock.checkHeld();
         return store.countCommits();

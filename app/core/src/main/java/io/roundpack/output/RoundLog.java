@@ -9,6 +9,7 @@ import io.roundpack.records.ledger.TaskKindRecord;
 import io.roundpack.report.TreeForecast;
 import io.roundpack.search.Estimates;
 import io.roundpack.store.AtomicFiles;
+import io.roundpack.store.BlobId;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.ledger.AuditedRun;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps rounds.jsonl equal to the commit log, up to the first round that the ledger audit rejects. Results and progress
@@ -30,7 +32,9 @@ public final class RoundLog {
     private final Path file;
     private final DirectoryLock lock;
     private final CommittedRun run;
-    private final AuditedRounds audit;
+    private final RunReader store;
+    private AuditedRounds audit;
+    private @Nullable BlobId initialManifestId;
     private final List<RoundReport> reports = new ArrayList<>();
     /** The length of the lines of {@link #reports}. */
     private long byteCount;
@@ -41,6 +45,7 @@ public final class RoundLog {
     /** Changes no file if it throws because one of the first {@code reportedCount} rounds is unreadable or rejected. */
     RoundLog(Path directory, DirectoryLock lock, RunReader store, int reportedCount) throws IOException {
         this.lock = lock;
+        this.store = store;
         file = directory.resolve(FILE_NAME);
         run = new CommittedRun(store);
         audit = new AuditedRounds(store);
@@ -64,12 +69,13 @@ public final class RoundLog {
 
     /** Appends the rounds that were committed since the last call, and returns them. */
     public synchronized List<RoundReport> appendNewRounds() throws IOException {
+        int reportedCount = reports.size();
         List<RoundReport> newReports = finished ? List.of() : readNewReports();
         if (!newReports.isEmpty()) {
             lock.runWrite(() -> appendLines(formatLines(newReports).getBytes(UTF_8)));
             reports.addAll(newReports);
         }
-        return newReports;
+        return List.copyOf(reports.subList(Math.min(reportedCount, reports.size()), reports.size()));
     }
 
     /** Leaves no partial line, which the next attempt would repeat. */
@@ -114,6 +120,17 @@ public final class RoundLog {
     }
 
     private List<RoundReport> readNewReports() throws IOException {
+        if (reports.size() <= 1 && store.countCommits() > 0) {
+            BlobId manifestId = store.readCommit(0).manifestId();
+            if (initialManifestId != null && !initialManifestId.equals(manifestId)) {
+                // The cluster's round 0 has replaced the client's own.
+                audit = new AuditedRounds(store);
+                reports.clear();
+                byteCount = 0;
+                replaced = false;
+            }
+            initialManifestId = manifestId;
+        }
         int newCount = audit.countAcceptedRounds() - reports.size();
         return run.readReports(reports.size()).subList(0, newCount);
     }

@@ -1,5 +1,7 @@
 package io.roundpack.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import io.roundpack.store.CrashPoints.Point;
 import io.roundpack.store.proto.LogEntry;
@@ -107,9 +109,20 @@ public final class DirectoryRunStore implements RunStore {
     }
 
     @Override
-    public synchronized void commitRound(long epoch, Commit commit) throws IOException {
+    public void commitRound(long epoch, Commit commit) throws IOException {
+        appendCommit(epoch, commit, /* mayReplace= */ false);
+    }
+
+    @Override
+    public void replaceInitialRound(long epoch, Commit commit) throws IOException {
+        checkArgument(commit.round() == 0, "commit has round %s, expected 0.", commit.round());
+        appendCommit(epoch, commit, /* mayReplace= */ true);
+    }
+
+    private synchronized void appendCommit(long epoch, Commit commit, boolean mayReplace) throws IOException {
         checkEpoch(epoch);
-        while (CommitRules.extendsLog(commit, manifestIds)) {
+        while ((mayReplace && manifestIds.size() == 1 && !manifestIds.contains(commit.manifestId()))
+                || CommitRules.extendsLog(commit, manifestIds)) {
             LogEntry.Builder entry =
                     LogEntry.newBuilder().setIndex(entryCount).setEpoch(epoch).setCommit(commit.toRecord());
             packs.getBlobs()
@@ -180,6 +193,10 @@ public final class DirectoryRunStore implements RunStore {
     private void applyEntry(LogEntry entry) {
         currentEpoch = entry.getEpoch();
         if (entry.hasCommit()) {
+            if (entry.getCommit().getRound() == 0 && manifestIds.size() == 1) {
+                manifestIds.clear();
+                entryIndexByRound.clear();
+            }
             manifestIds.add(new BlobId(entry.getCommit().getManifestId()));
             entryIndexByRound.add(entryCount);
             entry.getPackNamesList().forEach(name -> retainedPacks.add(PackId.parseName(name)));

@@ -27,6 +27,13 @@ public final class RunMirror {
         return commits;
     }
 
+    /** Copies round 0, {@code commit}, also if the target holds only another round 0. */
+    public void replaceInitialRound(Commit commit, BlobReader source) throws IOException {
+        target.putBlobs(epoch, source.readBlobs(commit.blobIds()));
+        target.replaceInitialRound(epoch, commit);
+        previousBlobIds = Set.copyOf(commit.blobIds());
+    }
+
     /** Copies {@code commit}, with its blobs. It must be the target's next round or one that it holds. A slow {@code source} blocks no other call. */
     public void copyCommit(Commit commit, BlobReader source) throws IOException {
         List<BlobId> newBlobIds = new ArrayList<>(commit.blobIds());

@@ -37,4 +37,12 @@ public interface RunStore extends RunReader {
         putBlobs(epoch, blobs);
         commitRound(epoch, commit);
     }
+
+    /**
+     * Commits round 0, {@code commit}. A store that clients use as a mirror also accepts it in place of another round 0
+     * that no round follows.
+     */
+    default void replaceInitialRound(long epoch, Commit commit) throws IOException {
+        commitRound(epoch, commit);
+    }
 }

@@ -36,8 +36,6 @@ import io.roundpack.service.proto.WatchRunRequest;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
 import io.roundpack.store.BlobReader;
-import io.roundpack.store.Commit;
-import io.roundpack.store.RunReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,30 +118,17 @@ public final class ClusterClient implements AutoCloseable {
 
     /** @param limits also has the id of the resume that submits the run, if any */
     public void submitRun(RunDefinition definition, Deadline runDeadline, RunMetadata limits) throws IOException {
-        submitRun(SubmitRunRequest.getDefaultInstance(), definition, runDeadline, limits);
+        submitRun(definition, runDeadline, limits, definition.getSpec().getCodeVersion());
     }
 
-    /** Submits a run that another build has created to a leader of {@code codeVersion}, with round 0 if {@code mirror} has it. */
-    public void submitUpgradedRun(
-            RunDefinition definition, Deadline runDeadline, RunMetadata limits, String codeVersion, RunReader mirror)
-            throws IOException {
-        SubmitRunRequest.Upgrade.Builder upgrade =
-                SubmitRunRequest.Upgrade.newBuilder().setCodeVersion(codeVersion);
-        if (mirror.countCommits() > 0) {
-            Commit commit = mirror.readCommit(0);
-            upgrade.setInitialCommit(commit.toRecord())
-                    .addAllBlobContents(Lists.transform(mirror.readBlobs(commit.blobIds()), Blob::content));
-        }
-        submitRun(SubmitRunRequest.newBuilder().setUpgrade(upgrade).build(), definition, runDeadline, limits);
-    }
-
-    private void submitRun(
-            SubmitRunRequest prototype, RunDefinition definition, Deadline runDeadline, RunMetadata limits)
+    /** Submits a run, which another build may have created, to a leader of {@code codeVersion}. */
+    public void submitRun(RunDefinition definition, Deadline runDeadline, RunMetadata limits, String codeVersion)
             throws IOException {
         RunDefinition compressed = RunDefinitions.compressAttachment(definition);
         callWithDeadline(
                 runDeadline,
-                latestDeadline -> stub -> stub.submitRun(prototype.toBuilder()
+                latestDeadline -> stub -> stub.submitRun(SubmitRunRequest.newBuilder()
+                        .setClientCodeVersion(codeVersion)
                         .setDefinition(compressed)
                         .setRemainingMillis(runDeadline.timeRemaining(MILLISECONDS))
                         .setLatestDeadline(latestDeadline)

@@ -7,6 +7,7 @@ import io.roundpack.service.proto.RunStatus;
 import io.roundpack.service.proto.RunUpdate;
 import io.roundpack.store.Blob;
 import io.roundpack.store.BlobId;
+import io.roundpack.store.BlobReader;
 import io.roundpack.store.Commit;
 import io.roundpack.store.RunMirror;
 import io.roundpack.store.RunReader;
@@ -35,6 +36,8 @@ public final class RunFollower {
     private @Nullable Future<RunUpdate> watch;
     private @Nullable RunStatus lastStatus;
     private volatile boolean hasBacklog;
+    /** Whether the cluster continues from another round 0 than the target's, which a client of another build computed. */
+    private boolean hasOtherInitialRound;
 
     /** Becomes the only writer of {@code target}. {@code commitListener} runs after each copied commit. */
     public RunFollower(ClusterClient client, String runId, RunStore target, Runnable commitListener)
@@ -72,7 +75,9 @@ public final class RunFollower {
         while (true) {
             if (watch == null) {
                 watch = client.startWatch(
-                        runId, target.countCommits(), lastStatus == null ? RETURN_INTERVAL : WATCH_TIMEOUT);
+                        runId,
+                        hasOtherInitialRound ? 0 : target.countCommits(),
+                        lastStatus == null ? RETURN_INTERVAL : WATCH_TIMEOUT);
             }
             Future<RunUpdate> response = watch;
             if (connection.awaitCompletion(response, RETURN_INTERVAL)) {
@@ -122,15 +127,25 @@ public final class RunFollower {
         update.getBlobContentsList().stream().map(Blob::of).forEach(blob -> blobs.put(blob.id(), blob));
         for (CommitRecord record : update.getCommitsList()) {
             Commit commit = Commit.fromRecord(record);
-            if (commit.round() > 1
+            if (commit.round() > 0
                     && !target.readCommit(commit.round() - 1).manifestId().equals(commit.parentManifestId())) {
-                throw createDivergenceException(runId);
+                if (commit.round() > 1) {
+                    throw createDivergenceException(runId);
+                }
+                hasOtherInitialRound = true;
+                return;
             }
             List<BlobId> missingIds = commit.blobIds().stream()
                     .filter(id -> !blobs.containsKey(id))
                     .toList();
             client.createBlobReader(runId).readBlobs(missingIds).forEach(blob -> blobs.put(blob.id(), blob));
-            mirror.copyCommit(commit, id -> requireNonNull(blobs.get(id)).content());
+            BlobReader source = id -> requireNonNull(blobs.get(id)).content();
+            if (hasOtherInitialRound) {
+                mirror.replaceInitialRound(commit, source);
+                hasOtherInitialRound = false;
+            } else {
+                mirror.copyCommit(commit, source);
+            }
             missingIds.forEach(blobs::remove);
             notifyListener();
         }

@@ -16,8 +16,6 @@ import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.SubmitRunRequest;
 import io.roundpack.store.Blob;
-import io.roundpack.store.Commit;
-import io.roundpack.store.RunStore;
 import io.roundpack.store.WriteRejectedException;
 import io.roundpack.store.replicated.LeadershipListener;
 import io.roundpack.store.replicated.RunCatalog;
@@ -123,9 +121,9 @@ final class RunSupervisor implements LeadershipListener, Closeable {
 
     void submitRun(SubmitRunRequest request, Deadline deadline) throws IOException {
         RunDefinition definition = request.getDefinition();
-        String clientVersion = request.hasUpgrade()
-                ? request.getUpgrade().getCodeVersion()
-                : definition.getSpec().getCodeVersion();
+        String clientVersion = request.getClientCodeVersion().isEmpty()
+                ? definition.getSpec().getCodeVersion()
+                : request.getClientCodeVersion();
         // A resume repeats the submission of a run that an earlier version may have accepted.
         if (!clientVersion.equals(context.function().getCodeVersion())
                 && catalog.findRun(definition.getRunId()).isEmpty()) {
@@ -155,28 +153,12 @@ final class RunSupervisor implements LeadershipListener, Closeable {
                     createMetadata(request).toByteString(),
                     List.of(Blob.of(definition.toByteString())),
                     getRemainingTime(deadline));
-            if (request.getUpgrade().hasInitialCommit() && run.isOpen() && run.commitCount() == 0) {
-                run = commitInitialRound(run, request.getUpgrade());
-            }
             getDrivers().addRun(run, /* suspected= */ false);
         } catch (WriteRejectedException e) {
             if (e.getReason() != WriteRejectedException.Reason.CONFLICT || !isStored(definition)) {
                 throw e;
             }
         }
-    }
-
-    /** Returns {@code run} afterwards, without a driver. It has one before if the request is a repetition. */
-    private RunInfo commitInitialRound(RunInfo run, SubmitRunRequest.Upgrade upgrade) throws IOException {
-        RunInfo current = stopDriver(run);
-        if (current.isOpen() && current.commitCount() == 0) {
-            RunStore store = catalog.openStore(run.runId());
-            store.commitRound(
-                    store.acquireEpoch(),
-                    Commit.fromRecord(upgrade.getInitialCommit()),
-                    upgrade.getBlobContentsList().stream().map(Blob::of).toList());
-        }
-        return getRun(run.runId());
     }
 
     /** Equal definitions differ in bytes if another release or zlib compressed one of them. */

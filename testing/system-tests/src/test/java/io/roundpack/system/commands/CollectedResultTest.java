@@ -14,12 +14,15 @@ import io.roundpack.check.CheckedBound;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
+import io.roundpack.model.Workload;
+import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.ClusterSettings;
 import io.roundpack.output.proto.RunFile;
+import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunStatus;
@@ -317,6 +320,45 @@ class CollectedResultTest extends ApiTestBase {
 
         assertThat(result.stop()).isEqualTo(new Stop(StopReason.OPTIMAL));
         auditDirectory(output.directory());
+    }
+
+    @Test
+    void aFetchReplacesTheRoundZeroOfAClientOfAnEarlierRelease() throws Exception {
+        cluster.startWorker(1);
+        Path source = RELEASED_RUNS.resolve("current-hosts");
+        RunFile runFile = readAsClusterRun(source);
+        String runId = runFile.getDefinition().getRunId();
+        RunReader store = DirectoryRunStore.openReadOnly(source.resolve("store"));
+        try (OutputDirectory directory = OutputDirectory.createRun(output.directory(), runFile)) {
+            new RunMirror(directory.getStore()).copyCommit(store.readCommit(0), store);
+            var unused = directory.getRoundLog().finishLog();
+            ResultFiles files = new ResultFiles(directory, runFile.getDefinition());
+            Workload workload = InstanceJson.parseWorkload(
+                    runFile.getDefinition().getAttachment().toByteArray());
+            files.writeResult(
+                    files.preparePlan(workload, Duration.ZERO),
+                    new Stop(StopReason.CLUSTER_UNREACHABLE),
+                    CheckedBound.createUnchecked(
+                            directory.getRoundLog().getReports().get(0).lowerBound()),
+                    Duration.ZERO);
+        }
+        cluster.getClient()
+                .submitRun(
+                        runFile.getDefinition(),
+                        Deadline.after(10, TimeUnit.MINUTES),
+                        RunMetadata.newBuilder().setMaxRound(Integer.MAX_VALUE).build(),
+                        TaskCode.getVersion());
+        waitUntil(
+                "the end of the run",
+                () -> cluster.getClient().getRunStatus(runId).hasStop());
+
+        RunResult result = Run.fetch(cluster.getBackend(), runId, output.directory());
+
+        assertThat(result.stop()).isEqualTo(new Stop(StopReason.OPTIMAL));
+        assertThat(DirectoryRunStore.openReadOnly(output.directory().resolve("store"))
+                        .readCommit(0))
+                .isNotEqualTo(store.readCommit(0));
+        harness.runCommand("verify", output.directory());
     }
 
     /** Returns the run file of {@code directory} with this test's cluster and a new deadline. */

@@ -1,0 +1,17 @@
+# A directory with a client's round 0 never got its result after an upgrade
+
+**Found by** a model that tested the upgrade.
+
+**How it showed.** A run of 0.3.0 was queued, and `fetch` computed round 0 itself. The upgraded leader then solved it. `fetch` and `resume` of that directory failed for good,
+with "Round 1 has parent manifest". A client of another build also gave no result for a run that ended without a round.
+
+**Cause.** Round 0 names the code version that computed it, so two builds give different hashes, and a store could only grow.
+
+**Fix.** If the cluster's round 1 has another parent, the client appends the cluster's round 0 to its log, which replaces its own in one atomic step. So a client of
+any build may compute round 0.
+
+**Failed attempt.** Sending the client's round 0 with the submission covered only runs that the cluster did not have yet, and took two writes.
+
+**Test.** `CollectedResultTest.aFetchReplacesTheRoundZeroOfAClientOfAnEarlierRelease`.
+
+**Cost.** Earlier releases cannot read a directory whose round 0 was replaced.
