@@ -44,6 +44,7 @@ class RunDeadlinesTest {
         Deadline deadline = Deadline.after(-60, SECONDS);
         RunDeadlines deadlines = new RunDeadlines(deadline, deadline, deadline, Duration.ofDays(1));
 
+        assertThat(RunDeadlines.LATE_SPARE_TIME).isEqualTo(ofSeconds(20));
         assertThat(deadlines.extendTo(Duration.ofHours(3)).getFallbackTime())
                 .isBetween(Duration.ofMinutes(50), Duration.ofHours(1));
     }
