@@ -21,6 +21,9 @@ final class ColumnHeaders {
     static final String COUNT = "count";
     static final String NAMESPACE = "namespace";
 
+    /** Stands for a column that no file has, and in which every VM needs 1. */
+    static final String UNIT_DEMAND_HEADER = "(1 for each row)";
+
     private static final List<String> RESERVED_COLUMNS =
             List.of(NAME, AFFINITY_GROUP, ANTI_AFFINITY_GROUP, CURRENT_HOST);
 
@@ -67,6 +70,7 @@ final class ColumnHeaders {
         return columns.stream()
                 .filter(column -> column.equals(NAME) || host.findValue(column) != null || isMapped(column))
                 .map(this::getHeader)
+                .filter(header -> !header.equals(UNIT_DEMAND_HEADER))
                 .toList();
     }
 

@@ -14,6 +14,9 @@ import java.util.regex.Pattern;
 final class HostZones {
     private static final Pattern LOCATION_HEADER = Pattern.compile("site(name|id)|location(name|id)?");
 
+    /** Every host has a site, so a few empty cells are only omissions. */
+    private static final Pattern SITE_HEADER = Pattern.compile("site|location|region|datacent|vcenter");
+
     /** The end of a location, from its rack on. VMs move freely between racks. */
     private static final Pattern RACK_POSITION = Pattern.compile(
             "(?isU)\\W*\\b((rack|row|slot|cabinet|shelf|chassis|enclosure)(\\b|\\d)|[ru]\\d|\\p{L}\\d+[-/ ]u?\\d).*");
@@ -33,10 +36,21 @@ final class HostZones {
             InputErrors errors) {
         for (List<Cell> cells :
                 table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && mayDivideHosts(header))) {
+            boolean skipsEmptyCells = SITE_HEADER
+                            .matcher(RuleColumns.normalizeText(cells.get(0).column()))
+                            .find()
+                    && 2
+                                    * cells.stream()
+                                            .filter(cell ->
+                                                    computeKey(cell, options).isEmpty())
+                                            .count()
+                            < cells.size();
             Map<Optional<String>, Cell> firstCells = new HashMap<>();
             for (int index = 0; index < cells.size(); index++) {
                 Cell cell = cells.get(index);
                 Cell firstCell = states.get(index).acceptsVms()
+                                && !(skipsEmptyCells
+                                        && computeKey(cell, options).isEmpty())
                         ? firstCells.computeIfAbsent(clusters.get(index), key -> cell)
                         : cell;
                 if (!computeKey(cell, options).equals(computeKey(firstCell, options))) {

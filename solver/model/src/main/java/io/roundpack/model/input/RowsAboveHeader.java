@@ -24,6 +24,7 @@ final class RowsAboveHeader {
         this.table = table;
         resourceColumns = headers.listResources().stream()
                 .map(headers::getHeader)
+                .filter(table::hasColumn)
                 .map(table::getColumnIndex)
                 .toList();
         nameColumn = findColumn(headers.getHeader(ColumnHeaders.NAME));

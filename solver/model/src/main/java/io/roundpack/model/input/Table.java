@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -173,11 +174,11 @@ final class Table {
         header = header.withField(header.fields().indexOf(headerText), name);
     }
 
-    /** Appends a column that has {@code prefix} and the row's number. */
-    void addRowNumbers(String name, String prefix) {
+    /** Appends a column whose text {@code formatter} gives for each row's number. */
+    void addColumn(String name, IntFunction<String> formatter) {
         int index = header.fields().size();
         header = header.withField(index, name);
-        rows.replaceAll(row -> row.withField(index, prefix + row.number()));
+        rows.replaceAll(row -> row.withField(index, formatter.apply(row.number())));
     }
 
     /** Returns the cells under the header {@code name}, which messages will call {@code label}. */

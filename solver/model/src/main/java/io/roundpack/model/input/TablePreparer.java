@@ -18,10 +18,16 @@ record TablePreparer(Table table, ColumnHeaders headers, InputOptions options, I
         List<RowException> doubts = SummaryRows.removeSummaries(
                 table,
                 hasNames ? nameHeader : null,
-                options.host().keySet().stream().map(headers::getHeader).toList(),
+                options.host().keySet().stream()
+                        .map(headers::getHeader)
+                        .filter(table::hasColumn)
+                        .toList(),
                 options);
         if (!hasNames) {
-            table.addRowNumbers(nameHeader, "row-");
+            table.addColumn(nameHeader, row -> "row-" + row);
+        }
+        if (options.columns().containsValue(ColumnHeaders.UNIT_DEMAND_HEADER)) {
+            table.addColumn(ColumnHeaders.UNIT_DEMAND_HEADER, row -> "1");
         }
         RowRoles roles = new RowRoles(table, headers, reading);
         // An excluded summary must not remain as a VM on the host that it names.

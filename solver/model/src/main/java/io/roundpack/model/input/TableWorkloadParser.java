@@ -125,7 +125,6 @@ final class TableWorkloadParser {
         unplannedRows.checkHostSizes(table, sizes);
         sizes.checkRows(nameCells, nameHeader);
         MergedGroups.checkColumns(allRows, headers, reading, errors);
-        GroupReferences.checkColumns(allRows, headers, reading, errors);
         UnnamedColumns.checkColumns(
                 table,
                 Stream.of(

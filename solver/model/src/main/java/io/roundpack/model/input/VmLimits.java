@@ -2,24 +2,31 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostRecord;
+import io.roundpack.model.InputOptions;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Workload;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Refuses the unused columns of a hosts file that limit a host's number of VMs. */
+/** Plans or refuses the unused columns of a hosts file that limit a host's number of VMs. */
 final class VmLimits {
+    private static final String POD_RESOURCE = "pods";
     private static final String LIMIT_WORD = "max(imum)?|limit|capacity|slots|quota";
     private static final String GUEST_WORD = "vps|(vm|virtualmachine|instance|guest|container|alloc)s?";
     private static final Pattern VM_LIMIT_HEADER =
@@ -30,7 +37,7 @@ final class VmLimits {
 
     private VmLimits() {}
 
-    /** Every list of Kubernetes nodes has this column, so it is refused only if it matters. next-hosts.csv repeats it. */
+    /** Every list of Kubernetes nodes has this column, so it is planned only if it matters. next-hosts.csv repeats it. */
     static boolean isPodLimitHeader(String header) {
         return POD_LIMIT_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
     }
@@ -49,11 +56,30 @@ final class VmLimits {
     }
 
     /**
-     * Checks the limits on pods.
+     * Returns {@code options} with the resource pods, of which each VM needs 1, if a plan could otherwise exceed a host's limit.
      *
-     * @throws BadInputException if a host has room for more VMs than its limit
+     * @throws BadInputException if the numbers may as well be those of the current pods
      */
-    static void checkPodLimits(Workload workload) {
+    static Optional<InputOptions> addPodResource(InputOptions options, List<Workload> workloads) {
+        return workloads.stream()
+                .flatMap(workload -> listReachableLimits(workload).stream())
+                .sorted()
+                .findFirst()
+                .map(header -> {
+                    Map<String, String> columns = new LinkedHashMap<>(options.columns());
+                    columns.put(POD_RESOURCE, ColumnHeaders.UNIT_DEMAND_HEADER);
+                    Map<String, String> hostsColumns =
+                            new LinkedHashMap<>(options.reading().hostsColumns());
+                    hostsColumns.put(POD_RESOURCE, header);
+                    return options.withColumns(columns)
+                            .withReading(options.reading().toBuilder()
+                                    .setHostsColumns(hostsColumns)
+                                    .build());
+                });
+    }
+
+    /** Returns the headers of the limits on pods that are below the number of VMs which fit a host. */
+    private static Set<String> listReachableLimits(Workload workload) {
         Set<String> usableHosts = workload.getInventory().stream()
                 .filter(Host::acceptsVms)
                 .map(Host::name)
@@ -68,20 +94,34 @@ final class VmLimits {
                 .max()
                 .orElse(0);
         Map<List<Resource>, Integer> maxCountsBySize = new HashMap<>();
+        Set<String> headers = new TreeSet<>();
+        ListMultimap<String, Integer> limitsByHeader = ArrayListMultimap.create();
         for (HostRecord host : workload.getSource().hostRecords()) {
             host.sites().forEach((header, text) -> {
-                if (!isPodLimitHeader(header) || !QuantityText.isQuantity(text) || !usableHosts.contains(host.name())) {
-                    return;
-                }
-                int maxCount = agentCount
-                        + maxCountsBySize.computeIfAbsent(
-                                workload.getHostResources(host.name()), size -> boundVmCount(workload, size));
-                if (maxCount > HostVmCounts.parseCount(text)) {
-                    throw new BadInputException("host " + quoteText(host.name()) + " has room for up to " + maxCount
-                            + " VMs, and in --hosts " + describeColumn(header));
+                if (isPodLimitHeader(header) && QuantityText.isQuantity(text) && usableHosts.contains(host.name())) {
+                    int limit = HostVmCounts.parseCount(text);
+                    limitsByHeader.put(header, limit);
+                    if (limit
+                            < agentCount
+                                    + maxCountsBySize.computeIfAbsent(
+                                            workload.getHostResources(host.name()),
+                                            size -> boundVmCount(workload, size))) {
+                        headers.add(header);
+                    }
                 }
             });
         }
+        for (String header : headers) {
+            List<Integer> limits = limitsByHeader.get(header);
+            // Current numbers differ between hosts, or sum to the number of rows.
+            boolean mayBeCurrent = Set.copyOf(limits).size() > 1
+                    || (limits.get(0) - agentCount) * limits.size()
+                            == workload.getVms().size();
+            if (header.equalsIgnoreCase(POD_RESOURCE) && mayBeCurrent) {
+                throw new BadInputException("in --hosts, " + describeColumn(header));
+            }
+        }
+        return headers;
     }
 
     /** Returns how many VMs at most fit a host of {@code size}: in each resource, the smallest ones. */

@@ -44,7 +44,13 @@ public final class WorkloadReader {
                     + SizeLimits.MAX_VM_COUNT + ".");
         }
         InputFile file = InputFile.readFile(path, options.reading().encoding());
-        HostsFile hosts = HostsFile.readFile(options, file);
+        List<Workload> workloads = parseFleet(path, file, HostsFile.readFile(options, file), options);
+        return InputFile.prefixErrors(path, () -> VmLimits.addPodResource(options, workloads))
+                .map(extendedOptions -> parseFleet(path, file, HostsFile.readFile(extendedOptions, file), options))
+                .orElse(workloads);
+    }
+
+    private static List<Workload> parseFleet(Path path, InputFile file, HostsFile hosts, InputOptions options) {
         return InputFile.prefixErrors(path, () -> {
             if (file.isVbp()) {
                 return List.of(VbpParser.parseWorkload(file.decodeText(), file.computeSha256(), options));
@@ -52,7 +58,6 @@ public final class WorkloadReader {
             List<Workload> workloads = TableWorkloadParser.parseWorkloads(file, hosts, options);
             hosts.checkPlainCapacities(workloads);
             workloads.forEach(hosts.loads()::checkWorkload);
-            workloads.forEach(VmLimits::checkPodLimits);
             return workloads;
         });
     }

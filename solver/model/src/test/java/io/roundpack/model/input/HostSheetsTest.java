@@ -40,6 +40,8 @@ class HostSheetsTest {
     @CsvSource(delimiterString = "=>", textBlock = """
             Aggregate => '' => gpu-dedicated
             Zone => <none> => dmz
+            Site => '' => Osaka
+            Aggregate => gpu => ''
             Site Name => Tokyo => Osaka
             Location => DC1 Rack 3 => DC2 Rack 3
             Usable => '' => no
@@ -73,6 +75,7 @@ class HostSheetsTest {
             Location => Rack 3 U12 => Rack 4 U2
             Location => Tokyo R1-U12 => Tokyo R2-U14
             Location => Tokyo => Tokyo
+            Datacenter => DC1 => ''
             Usable => yes => yes (since May)
             Rack => 1 => 2
             Notes => '' => no spare PSU
@@ -126,11 +129,17 @@ class HostSheetsTest {
     }
 
     @Test
-    void podLimitIsRefusedOnlyIfAPlanCanExceedIt() throws IOException {
+    void podLimitIsPlannedOnlyIfAPlanCanExceedIt() throws IOException {
         String hosts = "name,PODS / h1,3 / h2,3";
         String vms = "name,cpu,count / site,2,4";
 
-        assertThatThrownBy(() -> fixture.readWorkload(vms, hosts, "cpu=8")).hasMessageContaining("slots=PODS");
+        Workload workload = fixture.readWorkload(vms, hosts, "cpu=8");
+
+        assertThat(HostsFixture.describeSize(workload)).isEqualTo("cpu 8, pods 3");
+        assertThat(workload.getVms().get(0).demands()).containsExactly(2L, 1L);
+        assertThatThrownBy(() -> fixture.readWorkload(vms, "name,PODS / h1,3 / h2,1", "cpu=8"))
+                .as("these may be the current numbers")
+                .hasMessageContaining("slots=PODS");
         assertThat(fixture.readWorkload(vms, hosts, "cpu=7")
                         .getSource()
                         .hostRecords()

@@ -243,8 +243,8 @@ class RuleValueTest {
             anti_affinity_group => 01 => 1 => is ambiguous
             anti_affinity_group => web => web. => is ambiguous
             cluster => prod => prod. => is ambiguous
-            anti_affinity_group => '' => a => is the name of another VM
-            affinity_group => b => a => is the name of another VM
+            anti_affinity_group => '' => a => names a VM that is not in this group
+            affinity_group => b => a => names a VM that is not in this group
             scheduler_hints => {} => group=7f3a => may be a placement rule
             notes => '' => must stay on h2 => may be a placement rule
             notes => '' => keep apart from a => may be a placement rule
