@@ -197,12 +197,16 @@ public final class Run implements Closeable {
                 // Fences the abandoned thread, so that no round is committed after the result.
                 directory.getStore().acquireEpoch();
             }
-            return resultWriter.writeResult(
+            RunResult result = resultWriter.writeResult(
                     launcher.getDefinition(),
                     stop,
                     execution.findBackend().filter(backend -> hasReturned),
                     () -> executionShutdown = shutdown.get(),
                     monitor::isStopRequested);
+            if (deadlines.search().isExpired()) {
+                SettingsChanges.discardUnsentDeadlines(directory);
+            }
+            return result;
         } finally {
             executionShutdown = shutdown.get();
         }

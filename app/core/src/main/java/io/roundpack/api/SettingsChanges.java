@@ -4,10 +4,12 @@ import io.roundpack.engine.RoundReport;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.StopReason;
 import io.roundpack.output.DirectoryStatus;
+import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.output.proto.SettingsChange;
 import io.roundpack.service.proto.RunMetadata;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 
@@ -82,6 +84,15 @@ final class SettingsChanges {
         runFile.getUnsentChangesBuilderList().stream()
                 .filter(change -> change.getDeadlineUnixMillis() <= nowUnixMillis)
                 .forEach(SettingsChange.Builder::clearDeadlineUnixMillis);
+    }
+
+    /** For a command whose search has reached its end. The next one may start within the reserve before the deadline. */
+    static void discardUnsentDeadlines(OutputDirectory directory) throws IOException {
+        RunFile.Builder runFile = directory.getRunFile().toBuilder();
+        if (changesDeadline(runFile.getUnsentChangesList())) {
+            removeExpiredDeadlines(runFile, Long.MAX_VALUE);
+            directory.writeRunFile(runFile.build());
+        }
     }
 
     static boolean changesDeadline(List<SettingsChange> changes) {

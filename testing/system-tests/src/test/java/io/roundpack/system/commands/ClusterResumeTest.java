@@ -17,6 +17,7 @@ import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.Stop;
+import io.roundpack.output.proto.SettingsChange;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunMetadata;
@@ -368,6 +369,25 @@ class ClusterResumeTest extends InProcessMasterTestBase {
         assertThat(client.getRunStatus(runId).getMaxRound()).isEqualTo(7);
         assertThat(OutputDirectory.readRunFile(output.directory()).getDeadlineUnixMillis())
                 .isGreaterThan(System.currentTimeMillis() + HOUR_MILLIS / 2);
+    }
+
+    @Test
+    void aResumeThatHasWaitedUntilItsDeadlineDoesNotLeaveItToTheNextOne() throws Exception {
+        String runId = submitRun(new SolveOptions());
+        proxy.setRequestHook("GetLeaderStatus", () -> {
+            throw new IOException("The request was lost.");
+        });
+
+        try (Run run = Run.open(output.directory(), new SolveOptions().setDeadline(Duration.ofSeconds(3)))) {
+            assertThat(run.solve(round -> {}).stop().reason()).isEqualTo(StopReason.CLUSTER_UNREACHABLE);
+        }
+
+        // The next one may start before that deadline, because this one has ended by a reserve earlier.
+        assertThat(OutputDirectory.readRunFile(output.directory()).getUnsentChangesList())
+                .noneMatch(SettingsChange::hasDeadlineUnixMillis);
+        proxy.setRequestHook("GetLeaderStatus", () -> {});
+        resumeAndDetach(new SolveOptions());
+        assertThat(client.getRunStatus(runId).getRemainingMillis()).isGreaterThan(HOUR_MILLIS / 2);
     }
 
     @Test
