@@ -55,7 +55,7 @@ final class ClusterExecution implements Execution {
     private volatile Deadline responseDeadline = Deadline.after(0, TimeUnit.SECONDS);
     private volatile boolean submitted;
     private volatile BooleanSupplier isCopyingBacklog = () -> false;
-    /** Whether another command has moved the run's deadline beyond that of this command's result. */
+    /** Whether another command has set the run's deadline beyond that of this command's result. */
     private volatile boolean extended;
 
     enum StartMode {
@@ -129,8 +129,9 @@ final class ClusterExecution implements Execution {
                 }
                 if (!status.getResumeIdsList().equals(resumeIds)) {
                     resumeIds = status.getResumeIdsList();
-                    extended = !resumeIds.isEmpty()
-                            && !submission.isOwnResume(resumeIds.get(resumeIds.size() - 1))
+                    boolean hasOwnDeadline = mode != StartMode.RESUME
+                            && (resumeIds.isEmpty() || submission.isOwnResume(resumeIds.get(resumeIds.size() - 1)));
+                    extended = !hasOwnDeadline
                             && status.getRemainingMillis()
                                     > Math.max(0, deadlines.result().timeRemaining(MILLISECONDS));
                 }
