@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.ExpectedFailure;
@@ -95,5 +96,19 @@ class KnownInputIssueTest {
         assertThat(workload.getUnplannedVms().get(0).demands().get(0))
                 .as("the memory of the stopped VM")
                 .isZero();
+    }
+
+    /** The same file is clean if a host is called Spares. */
+    @Test
+    @ExpectedFailure("the file is accepted")
+    void captionOfOneWordAmongBareNamesIsRefused() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name\nZeus\nSpares\nHera");
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "8"))
+                .withReading(
+                        new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu/web,4", options)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
     }
 }
