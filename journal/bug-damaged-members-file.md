@@ -16,9 +16,11 @@ Ratis keeps the members in that file, without a checksum. It takes all three if 
 At a start and in each scrub, the file must name a majority of the masters. Snapshots now hold the last configuration under their checksum, and the file must hold that one or a later one.
 Otherwise the log counts as damaged, and is restored like any other. A snapshot of an earlier release allows only the first check. A single master deletes the file at its start, since its members never change.
 
+The first version also scrubbed the file while a snapshot was being installed. In a soak on a loaded machine it replaced the logs of two followers that were catching up. The scrub now waits for the transfer.
+
 ## Tests
 
-`LogFaultTest.logWithADamagedListOfMembersIsReplaced`, `singleMasterNeedsNoListOfMembers` and `runningFollowerRestoresItsLog`.
+`LogFaultTest.logWithADamagedListOfMembersIsReplaced`, `listOfMembersIsNotJudgedDuringASlowSnapshotTransfer`, `singleMasterNeedsNoListOfMembers` and `runningFollowerRestoresItsLog`.
 
 ## Cost
 

@@ -40,10 +40,12 @@ final class LogScrubber {
     private final LogStorage storage;
     private final CatalogStateMachine stateMachine;
     private final RaftLog log;
+    private final Object snapshotTransferLock;
 
     private volatile Optional<Damage> damage = Optional.empty();
 
-    LogScrubber(LogStorage storage, CatalogStateMachine stateMachine, RaftLog log) {
+    LogScrubber(LogStorage storage, CatalogStateMachine stateMachine, RaftLog log, Object snapshotTransferLock) {
+        this.snapshotTransferLock = snapshotTransferLock;
         this.storage = storage;
         this.stateMachine = stateMachine;
         this.log = log;
@@ -60,7 +62,10 @@ final class LogScrubber {
         long committedIndex = Math.min(log.getLastCommittedIndex(), log.getFlushIndex());
         try {
             checkVoteFile();
-            stateMachine.checkMembersFile();
+            // Ratis writes the members only after it has installed the leader's snapshot.
+            synchronized (snapshotTransferLock) {
+                stateMachine.checkMembersFile();
+            }
             long byteCount = layout.snapshot().isPresent()
                     ? checkSnapshot(layout.snapshot().get())
                     : 0;

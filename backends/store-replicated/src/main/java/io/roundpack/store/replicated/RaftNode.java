@@ -118,7 +118,7 @@ final class RaftNode implements Closeable {
             server.close();
             throw new IOException("Cannot load the log in " + raftDirectory + ": " + Throwables.getRootCause(e), e);
         }
-        scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog());
+        scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
         // An empty log has forgotten everything, and two of them would create a new cluster.
         trustDisk = options.startMode() == StartMode.TRUST_DISK && describeLog().getLastEntryIndex() >= 0;
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -201,6 +203,30 @@ class LogFaultTest extends ReplicaFixture {
         cluster.startMaster(0, StartMode.JOIN);
         waitForLogReplacement(1);
         assertNoCommitIsLost();
+    }
+
+    /** The file does not match the snapshot until the transfer ends. No hook exists in that interval, so it is emptied earlier. */
+    @Test
+    void listOfMembersIsNotJudgedDuringASlowSnapshotTransfer() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        waitForAppliedEntries(follower);
+        cluster.stopMaster(follower);
+        cluster.waitForExclusion(follower);
+        commitRounds(3 * SNAPSHOT_INTERVAL);
+        Path file = Iterables.getOnlyElement(listFiles(follower, "raft-meta.conf"));
+        AtomicBoolean isDelayed = new AtomicBoolean();
+        cluster.setSyncListener(path -> {
+            if (path.startsWith(file.getParent().resolveSibling("tmp")) && !isDelayed.getAndSet(true)) {
+                Files.write(file, new byte[0]);
+                Uninterruptibles.sleepUninterruptibly(ELECTION_WINDOW);
+            }
+        });
+
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        cluster.waitForRecovery();
+        assertThat(isDelayed).isTrue();
+        assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
     }
 
     @Test

@@ -81,6 +81,7 @@ final class ReplicaCluster implements AutoCloseable {
     private final AtomicLong maxFetchBytes = new AtomicLong();
     private volatile boolean probesOmitClusterClock;
     private volatile boolean probesOmitClusterId;
+    private volatile FileSyncer syncListener = path -> {};
     private final AtomicInteger bootCount = new AtomicInteger();
     private final AtomicLong uptimeOffsetMillis = new AtomicLong();
 
@@ -168,6 +169,7 @@ final class ReplicaCluster implements AutoCloseable {
                     }
                     AtomicFiles.syncPath(path);
                     syncedPaths.add(path);
+                    syncListener.syncPath(path);
                 },
                 directory -> freeBytesByMaster.containsKey(index)
                         ? freeBytesByMaster.get(index) - new File(directory, "reserve").length()
@@ -282,6 +284,10 @@ final class ReplicaCluster implements AutoCloseable {
         replyDelays.clear();
         failingEndpoints.clear();
         droppedEntries.clear();
+    }
+
+    void setSyncListener(FileSyncer listener) {
+        syncListener = listener;
     }
 
     void failSyncs(int index) {
