@@ -10,6 +10,9 @@ whose batch job failed ended as `owed` if it fitted the command's process at onc
 **Fix.** A stored result with an owed bound is written again while the deadline has room, with the same plan. The fallback exists whenever the check fits
 the process, and starts at once if it cannot wait.
 
+A model that tested the first form of this fix found that the new check ignored Ctrl-C. It now gets the run's requests to stop. The test covers a request before the check;
+one during it was tried on real processes.
+
 **Tests.** `ResultWithoutTimeTest.aResumeBeforeTheDeadlineChecksAnOwedBound` and `BoundCheckTest.checkRunsInThisProcessIfItsJobFailsAndCouldTimeOutOnlyAfterTheDeadline`.
 
 **Cost.** Near the deadline, a check can run twice at the same time.

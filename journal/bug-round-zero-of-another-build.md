@@ -12,6 +12,11 @@ any build may compute round 0.
 
 **Failed attempt.** Sending the client's round 0 with the submission covered only runs that the cluster did not have yet, and took two writes.
 
-**Test.** `CollectedResultTest.aFetchReplacesTheRoundZeroOfAClientOfAnEarlierRelease`.
+The first form of this fix replaced round 0 only on seeing round 1. A model that tested it found that a `resume` after the deadline computed its own round 0 at once, and
+that every second one then failed, because that commit preceded the cluster's response. The cluster's round 0 now always replaces it, and a late `resume` first waits for the cluster.
+
+**Tests.** `CollectedResultTest.aFetchReplacesTheRoundZeroOfAClientOfAnEarlierRelease` and `theClustersRoundZeroReplacesOneThatTheClientCommitsWhileItWaits`.
+
+**Still open.** If the command is killed before it writes its result, `result.json` names the replaced round, and `verify` rejects it until the next `resume` or `fetch`.
 
 **Cost.** Earlier releases cannot read a directory whose round 0 was replaced.

@@ -100,7 +100,7 @@ final class ClusterExecution implements Execution {
         WarmUp.startOutput();
         RunFollower follower = new RunFollower(client, runId, store, commitListener);
         isCopyingBacklog = follower::isCopyingBacklog;
-        Deadline fallbackTime = selectFallbackTime(deadlines.cutoff());
+        Deadline fallbackTime = selectFallbackTime(Run.selectCutoff(mode, deadlines));
         Thread fallback = new Thread(
                 () -> {
                     var unused = Uninterruptibles.awaitUninterruptibly(

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -158,7 +159,7 @@ public final class FleetRun implements Closeable {
                         Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
                         return backend instanceof Backend.Cluster cluster
                                 ? Run.fetch(cluster, runFile.getDefinition().getRunId(), runDirectory, options)
-                                : ResultFiles.readDeliveredResult(runDirectory);
+                                : applyMaxGap(runDirectory, runFile, options.maxGap);
                     },
                     (index, result, hostCount) -> {
                         Path path = runDirectories.get(index);
@@ -167,6 +168,18 @@ public final class FleetRun implements Closeable {
                             return ResultFiles.deliverPlan(runDirectory, result, hostCount);
                         }
                     });
+        }
+    }
+
+    /** Returns the result in {@code path}, after writing it again if {@code maxGap} is a new limit. */
+    private static RunResult applyMaxGap(Path path, RunFile runFile, OptionalInt maxGap) throws IOException {
+        RunResult result = ResultFiles.readDeliveredResult(path);
+        if (maxGap.isEmpty() || maxGap.equals(result.maxGap())) {
+            return result;
+        }
+        try (OutputDirectory runDirectory = OutputDirectory.openRun(
+                path, runFile, runFile.toBuilder().setMaxGap(maxGap.getAsInt()).build())) {
+            return ResultFiles.deliverPlan(runDirectory, result, result.getHostCount());
         }
     }
 

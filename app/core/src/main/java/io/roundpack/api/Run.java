@@ -178,17 +178,24 @@ public final class Run implements Closeable {
             RunResult result = storedResult.get();
             // The outcome in result.json must follow a new limit on the gap.
             return (result.isOptimal() || result.maxGap().equals(directory.getMaxGap()))
-                            && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(directory.getPath()))
+                            && (deadlines.cutoff().isExpired()
+                                    || monitor.isStopRequested()
+                                    || !StoredProof.isOwed(directory.getPath()))
                             && files.holdsCurrentResult(setup.workload())
                     ? result
-                    : resultWriter.writeResult(launcher.getDefinition(), result.stop());
+                    : resultWriter.writeResult(
+                            launcher.getDefinition(),
+                            result.stop(),
+                            Optional.empty(),
+                            () -> {},
+                            monitor::isStopRequested);
         }
         LOGGER.info("Run {} starts with code version {}", getId(), TaskCode.getVersion());
         boolean hasRound = directory.getStore().countCommits() > 0;
         Execution execution = launcher.startExecution(queue, deadlines);
         Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
-            listenerDeadline = selectCutoff(deadlines);
+            listenerDeadline = selectCutoff(setup.mode(), deadlines);
             Stop stop = monitor.runExecution(
                     execution, listenerDeadline, deadlines.outputTime(), hasRound, () -> reportRounds(queue));
             boolean hasReturned = monitor.hasExecutionReturned();
@@ -241,8 +248,8 @@ public final class Run implements Closeable {
     }
 
     /** A run that is opened after its deadline still collects the rounds that its cluster committed meanwhile. */
-    private Deadline selectCutoff(RunDeadlines deadlines) {
-        return setup.mode() != StartMode.CREATE && deadlines.result().isExpired()
+    static Deadline selectCutoff(StartMode mode, RunDeadlines deadlines) {
+        return mode != StartMode.CREATE && deadlines.result().isExpired()
                 ? Deadline.after(ExecutionMonitor.LATE_RESULT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 : deadlines.cutoff();
     }

@@ -140,8 +140,11 @@ public final class RunFollower {
                     .toList();
             client.createBlobReader(runId).readBlobs(missingIds).forEach(blob -> blobs.put(blob.id(), blob));
             BlobReader source = id -> requireNonNull(blobs.get(id)).content();
-            if (hasOtherInitialRound) {
-                mirror.replaceInitialRound(commit, source);
+            if (commit.round() == 0) {
+                // The listener may be reading the client's own round 0.
+                synchronized (this) {
+                    mirror.replaceInitialRound(commit, source);
+                }
                 hasOtherInitialRound = false;
             } else {
                 mirror.copyCommit(commit, source);

@@ -404,6 +404,24 @@ class ClusterResumeTest extends InProcessMasterTestBase {
     }
 
     @Test
+    void aFetchAppliesItsLimitOnTheGapToARunThatContinuedLocally() throws Exception {
+        // Round 0 proves no bound of 4 hosts for the first cluster.
+        Path input = Files.writeString(
+                harness.resolvePath("vms.csv"), "name,cpu,cluster\na,6,east\nb,6,east\nc,7,east\nd,7,east\ne,1,west\n");
+        harness.runCommand("solve", input, "--host=cpu=10", "-o", output, "--max-rounds=0", cluster.getClusterOption());
+        harness.runCommand(
+                "resume",
+                FleetIndex.findRunDirectories(output.directory()).get(0),
+                "--backend=local",
+                "--max-rounds=0");
+
+        harness.startCommand("fetch", output, "--max-gap=0").expectExit(1);
+
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("max_gap_exceeded");
+        harness.runCommand("verify", output);
+    }
+
+    @Test
     void aFetchOfSeveralClustersKeepsTheMastersOfEach() throws Exception {
         List<Path> directories = submitFleet();
         try (Run run = Run.open(directories.get(0), new SolveOptions().setBackend(proxy.getBackend()))) {

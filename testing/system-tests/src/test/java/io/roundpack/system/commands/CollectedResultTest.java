@@ -11,6 +11,7 @@ import io.roundpack.api.Backend;
 import io.roundpack.api.Run;
 import io.roundpack.api.SolveOptions;
 import io.roundpack.check.CheckedBound;
+import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
@@ -23,6 +24,8 @@ import io.roundpack.output.Stop;
 import io.roundpack.output.proto.ClusterSettings;
 import io.roundpack.output.proto.RunFile;
 import io.roundpack.runtime.TaskCode;
+import io.roundpack.service.client.ClusterClient;
+import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.service.proto.RunMetadata;
 import io.roundpack.service.proto.RunStatus;
@@ -31,6 +34,7 @@ import io.roundpack.store.Commit;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunMirror;
 import io.roundpack.store.RunReader;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.RunServiceProxy;
 import io.roundpack.system.harness.TestCluster;
@@ -324,6 +328,31 @@ class CollectedResultTest extends ApiTestBase {
 
     @Test
     void aFetchReplacesTheRoundZeroOfAClientOfAnEarlierRelease() throws Exception {
+        String runId = finishRunWithOtherInitialRound();
+        RunReader store = DirectoryRunStore.openReadOnly(RELEASED_RUNS.resolve("current-hosts/store"));
+
+        RunResult result = Run.fetch(cluster.getBackend(), runId, output.directory());
+
+        assertThat(result.stop()).isEqualTo(new Stop(StopReason.OPTIMAL));
+        assertThat(DirectoryRunStore.openReadOnly(output.directory().resolve("store"))
+                        .readCommit(0))
+                .isNotEqualTo(store.readCommit(0));
+        harness.runCommand("verify", output.directory());
+    }
+
+    @Test
+    @ExpectedFailure("manifest_sha256")
+    void theResultOfAReplacedRoundZeroStaysVerifiable() throws Exception {
+        String runId = finishRunWithOtherInitialRound();
+        // As a fetch does that is killed before it writes the result.
+        DirectoryRunStore mirror = DirectoryRunStore.open(output.directory().resolve("store"));
+        var unused = new RunFollower(cluster.getClient(), runId, mirror, () -> {}).copyResult();
+
+        auditDirectory(output.directory());
+    }
+
+    /** Returns the id of a run that the cluster has solved, while the directory has the result of an earlier release's round 0. */
+    private String finishRunWithOtherInitialRound() throws IOException {
         cluster.startWorker(1);
         Path source = RELEASED_RUNS.resolve("current-hosts");
         RunFile runFile = readAsClusterRun(source);
@@ -351,14 +380,26 @@ class CollectedResultTest extends ApiTestBase {
         waitUntil(
                 "the end of the run",
                 () -> cluster.getClient().getRunStatus(runId).hasStop());
+        return runId;
+    }
 
-        RunResult result = Run.fetch(cluster.getBackend(), runId, output.directory());
+    @Test
+    void theClustersRoundZeroReplacesOneThatTheClientCommitsWhileItWaits() throws Exception {
+        String runId = submitRun(new SolveOptions().setMaxRounds(0));
+        waitUntil(
+                "the end of the run",
+                () -> cluster.getClient().getRunStatus(runId).hasStop());
+        RunReader source = DirectoryRunStore.openReadOnly(RELEASED_RUNS.resolve("current-hosts/store"));
+        DirectoryRunStore mirror = DirectoryRunStore.open(harness.resolvePath("mirror"));
+        try (RunServiceProxy proxy = new RunServiceProxy(cluster.getBackend());
+                ClusterClient client = proxy.getBackend().openClient()) {
+            RunFollower follower = new RunFollower(client, runId, mirror, () -> {});
+            proxy.setRequestHook("WatchRun", () -> follower.copyInitialRound(source));
 
-        assertThat(result.stop()).isEqualTo(new Stop(StopReason.OPTIMAL));
-        assertThat(DirectoryRunStore.openReadOnly(output.directory().resolve("store"))
-                        .readCommit(0))
-                .isNotEqualTo(store.readCommit(0));
-        harness.runCommand("verify", output.directory());
+            RunStatus status = follower.copyResult();
+
+            assertThat(new CommittedRun(mirror).readManifest(0)).isEqualTo(status.getLastManifest());
+        }
     }
 
     /** Returns the run file of {@code directory} with this test's cluster and a new deadline. */

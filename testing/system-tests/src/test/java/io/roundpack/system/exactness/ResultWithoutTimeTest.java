@@ -82,6 +82,10 @@ class ResultWithoutTimeTest {
         Path placement = run.directory().resolve("placement.csv");
         byte[] expectedPlacement = Files.readAllBytes(placement);
 
+        try (Run cancelled = Run.open(run.directory(), new SolveOptions())) {
+            cancelled.cancel();
+            assertThat(cancelled.solve(round -> {}).bound().status()).isEqualTo(CheckedBound.Status.OWED);
+        }
         RunResult second = run.resumeRun();
 
         assertThat(second.bound().status()).isEqualTo(CheckedBound.Status.PASSED);
