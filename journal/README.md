@@ -129,63 +129,104 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`--ignore-column` for a VM column dropped the hosts' states](bug-ignore-column-in-both-files.md)
 - [`--retention 90` and `--older-than 6M` deleted fresh runs](bug-ambiguous-deletion-age.md)
 - [A `.vbp` item after a comment was dropped](bug-vbp-item-after-comment.md)
+- [A backlog of rounds was reported as an outage](bug-backlog-reported-as-outage.md)
+- [A backup of a running single master was refused without a remedy](bug-backup-of-a-running-single-master.md)
+- [A bound stayed unchecked although the deadline had room](bug-owed-bound-never-checked.md)
 - [A bound was left unchecked although the deadline had room](bug-bound-unchecked-despite-time.md)
 - [A burst of large runs failed behind the trials, and `fetch` blocked](bug-runs-fail-behind-trials.md)
+- [A capacity in an unknown unit or named as a speed was ignored](bug-capacity-in-unknown-unit-ignored.md)
+- [A caption became a host](bug-caption-became-a-host.md)
 - [A catch-up fetched 64 packs at once whatever their size](bug-unbounded-pack-fetch.md)
 - [A certificate that every user could write was trusted](bug-writable-certificate.md)
+- [A class archive under a strict umask stopped other users' commands](bug-class-archive-under-strict-umask.md)
 - [A column `host` was not read, and hosts that ran VMs were powered off](bug-host-column-not-read.md)
+- [A column that marked only one host was ignored](bug-exceptional-host-beside-empty-cells.md)
 - [A column with the UUIDs of the hosts was not read, nor a site that the files disagree on](bug-host-identifier-column-not-read.md)
 - [A command could overwrite settings that another one had just stored](bug-settings-lost-before-lock.md)
 - [A controller restart at a driver's start failed the run](bug-slurm-controller-outage.md)
 - [A count prover proposed a tree that it had given up as too deep](bug-deep-count-tree-proposed.md)
 - [A count tree's node ignored its budget and its interrupt](bug-count-node-without-a-limit.md)
+- [A damaged list of members was trusted](bug-damaged-members-file.md)
 - [A deadline given to `resume` during an outage never reached the cluster](bug-new-deadline-lost-in-outage.md)
+- [A defect or a size of a host was missed, and a usage refused](bug-host-defect-or-size-missed.md)
 - [A delayed request moved the run's deadline by its delay](bug-delayed-request-moves-deadline.md)
 - [A directory of a cluster that was started from a backup replaced the original's runs](bug-directory-of-a-restored-copy.md)
+- [A directory of a restored copy erased runs while another master was excluded or behind](bug-restored-copy-beside-a-lagging-master.md)
+- [A directory with a client's round 0 never got its result after an upgrade](bug-round-zero-of-another-build.md)
 - [A directory with rounds that a restored cluster lacks took that cluster's stop reason](bug-directory-ahead-of-restored-cluster.md)
 - [A disk that filled during `resume` left no `result.json`](bug-full-disk-deletes-result.md)
 - [A failed `fetch` of several clusters deleted `next-hosts.csv` and `report.html`](bug-failed-fetch-deletes-totals.md)
+- [A failed or small host was filled if only stopped rows named it](bug-host-facts-of-stopped-rows.md)
+- [A failed `resume` replaced an executable result](bug-failed-resume-replaces-executable-result.md)
 - [A `fetch` just after the deadline derived a worse plan](bug-fetch-after-deadline-worse-plan.md)
 - [A filter missed its row without a message](bug-filter-matches-nothing.md)
+- [A final result of 0.3.0 could not be corrected without its cluster](bug-old-result-needs-its-cluster.md)
+- [A flag of one character split a group](bug-short-tag-flag-splits-group.md)
 - [A follower that was cut off from the leader was reported as healthy](bug-cut-off-follower-reported-healthy.md)
+- [A follower whose fsync kept failing discarded its intact log](bug-failing-fsync-discards-the-log.md)
 - [A full master that won an election blocked reads and failed open runs](bug-full-leader-blocks-reads.md)
 - [A higher uptime deleted new runs on a single master](bug-uptime-of-another-container.md)
 - [A host that reported VMs was powered off](bug-host-vm-count.md)
+- [A host with one unlisted VM was powered off or filled](bug-one-unlisted-vm.md)
 - [A host's capacity came from a column of another quantity](bug-capacity-from-another-column.md)
 - [A host's cell was read in the wrong unit and capped](bug-host-capacity-unit.md)
+- [A host's failed health check was ignored](bug-host-health-ignored.md)
+- [A huge text in a workbook exhausted the heap](bug-huge-workbook-text.md)
 - [A late `resume` returned the result of an earlier deadline](bug-resume-returns-earlier-deadline.md)
+- [A limit on the VMs of a host was exceeded](bug-vm-limit-exceeded.md)
 - [A master discarded its intact log](bug-intact-log-discarded.md)
 - [A master with a higher term was never readmitted](bug-higher-term-blocks-readmission.md)
 - [A migration phase whose rounds were all shortened could not be resumed](bug-shortened-phase-is-final.md)
 - [A name above the length limit ended in `StackOverflowError`](bug-long-name-overflows-stack.md)
+- [A name could reorder a line of the terminal](bug-bidi-controls-in-messages.md)
+- [A node got more pods than its limit](bug-pod-limit-exceeded.md)
+- [A partial count replaced a host's number of VMs](bug-host-count-overwritten.md)
+- [A plain `resume` ended a healthy run](bug-expired-deadline-sent-later.md)
 - [A plain `resume` replaced a run's limits and deadline with those of its directory](bug-resume-replaces-limits.md)
+- [A point for thousands was read as a decimal point](bug-thousands-point-in-comma-csv.md)
+- [A rebooting VM counted as stopped](bug-rebooting-vm-counted-as-stopped.md)
+- [A refusal advised the filter that was given](bug-filter-advised-again.md)
 - [A rejected `resume --cluster` was stored in the directory](bug-rejected-cluster-is-stored.md)
+- [A repeated list of groups was read as one name](bug-repeated-group-list-read-as-name.md)
 - [A repeated `resume` undid an acknowledged `cancel`](bug-repeated-resume-undoes-cancel.md)
+- [A restored copy of a cluster was not recognized after a snapshot](bug-restored-copy-with-a-snapshot.md)
 - [A `resume` could lower the proven bound of rounded demands](bug-rounded-bound-falls.md)
+- [A `resume` could reopen a run that had just closed](bug-resume-races-with-closing.md)
 - [A `resume` just before the deadline wrote round 0, although the cluster had the optimum](bug-resume-near-deadline-ignores-cluster.md)
 - [A `resume` without time replaced a plan with a worse one](bug-resume-without-time-worsens-plan.md)
 - [A round that the cluster had lost made its earlier rounds unreadable](bug-lost-round-blocks-earlier-rounds.md)
 - [A row with too many fields was accepted](bug-shifted-csv-fields.md)
+- [A rule in a note was missed after 30 other texts](bug-rule-note-after-many-values.md)
+- [A rule was lost in a wide cell or a tall header](bug-rule-in-a-merged-or-stacked-cell.md)
 - [A run in its migration phase failed after an upgrade](bug-unfinished-migration-phase-without-tasks.md)
 - [A run read its `SolveOptions` after the caller had changed them](bug-options-read-after-creation.md)
 - [A run that fills the leader's heap in a later round can fail another run (open)](bug-heap-exhaustion-blames-another-run.md)
 - [A run that its cluster had refused ended as optimal](bug-refused-submission-exits-0.md)
+- [A run that was created during the outage of an upgrade could not be resumed](bug-unsubmitted-run-after-upgrade.md)
+- [A run that was submitted to two clusters made their directories match](bug-run-in-two-clusters.md)
 - [A run wrote to a directory that it no longer owned](bug-moved-directory-receives-rounds.md)
+- [A single master on a full disk refused `fetch`, `list` and `delete`](bug-full-disk-stops-a-single-master.md)
 - [A size column under an unknown header was ignored](bug-host-size-not-planned.md)
 - [A slow listener made a cluster's result stale](bug-slow-listener-stale-result.md)
+- [A smaller host size in the VM table was accepted](bug-smaller-host-size-accepted.md)
 - [A starting master reported the role `failed`](bug-starting-master-reported-failed.md)
+- [A stopped VM overfilled a resource with an unknown name](bug-unknown-storage-not-charged.md)
 - [A stopped VM was charged its disk speed](bug-disk-speed-read-as-storage.md)
 - [A stopped VM's `root_gb` was not counted](bug-stopped-storage-under-other-names.md)
+- [A tag that switches a rule became a group](bug-switch-tag-read-as-group.md)
 - [A torn last write of the log prevented a restart](bug-torn-log-write.md)
 - [A transient read error during the proof check marked the run as refuted](bug-read-error-refutes-run.md)
 - [A value that forbade a move was neither a pin nor refused](bug-pin-in-other-words.md)
 - [A VM moved onto a host that the VM table showed as down](bug-failed-host-in-vm-table.md)
+- [A VM moved to another location](bug-host-location-ignored.md)
 - [A worker that kept crashing used up the retries of tasks](bug-crashing-worker-abandons-tasks.md)
 - [An added host took the name of a loaded one](bug-added-host-name-in-use.md)
 - [An attempt that waited for the root's pool ignored its interrupt](bug-pool-root-wait-ignores-interrupt.md)
 - [An excluded VM was dropped as a sample of its namesake](bug-namesake-dropped-as-sample.md)
+- [An ignored column of the inventory hid the capacities of next-hosts.csv](bug-ignored-column-hides-next-capacities.md)
 - [An interrupt of `FleetRun.solve` deleted the total `result.json`](bug-interrupted-fleet-deletes-totals.md)
 - [An unrelated column made a running VM stopped, finished or an agent](bug-unrelated-column-stops-a-vm.md)
+- [An upgraded master waits beside masters of 0.3.0 if all its runs were deleted](bug-upgraded-master-waits-after-deletion.md)
 - [Another host's agents closed a host, and the bounds had no caveat](bug-closed-host-without-caveat.md)
 - [Clients and workers never learned the new address of a replaced master](bug-moved-master-not-found.md)
 - [`cluster start` killed a cluster whose disk was nearly full](bug-cluster-start-with-full-disk.md)
@@ -196,53 +237,91 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`delete DIR` reported runs as deleted that the cluster never had](bug-delete-reports-missing-runs.md)
 - [Different groups were merged](bug-different-groups-merged.md)
 - [Elements that started suspended failed the run](bug-slurm-suspended-elements.md)
+- [`fetch --max-gap` ignored a cluster whose run had continued locally](bug-fetch-ignores-gap-of-local-run.md)
 - [`fetch --max-gap` replaced the placement of an earlier release](bug-new-gap-limit-replaces-plan.md)
 - [`fetch` and `resume` exited with 0 although plan files were missing or truncated](bug-damaged-plan-files-accepted.md)
+- [`fetch` had no result for a run that failed before round 0](bug-failed-run-without-placement.md)
+- [`fetch` kept an unchecked bound although the deadline had room](bug-fetch-keeps-owed-bound.md)
 - [`fetch` moved the stored deadline, and dropped unsent settings](bug-fetch-moves-deadline.md)
+- [`fetch` of several clusters asked the first run's masters for all](bug-fetch-uses-first-cluster.md)
+- [Full masters that lacked packs had no leader after a restart](bug-full-members-elect-no-leader.md)
 - [Further spellings of capacities, counts and rules were misread](bug-further-host-and-rule-misreads.md)
 - [Host sizes, totals, merged groups and rules in the VM table were misread](bug-misplaced-sizes-totals-and-rules.md)
+- [Hosts were overfilled despite a note, a ratio or a reservation](bug-capacity-lowered-by-another-column.md)
+- [In a rolling upgrade, a foreign directory without runs erased all runs](bug-foreign-directory-without-runs.md)
 - [Large runs that expired in the queue exhausted the leader's heap](bug-expiring-queue-exhausts-leader.md)
 - [Lost packs stayed unrepaired while the cluster was healthy](bug-lost-packs-stay-unrepaired.md)
+- [Memory and traffic of a stopped VM counted as storage](bug-memory-counted-as-storage.md)
+- [Merged group cells passed beside a count column](bug-merged-groups-beside-count.md)
+- [Names of partners were read as groups](bug-partners-read-as-groups.md)
+- [New VMs went to hosts of another datacenter](bug-site-check-bypassed.md)
 - [`next-hosts.csv` had the planner's sizes and states](bug-next-hosts-derived-facts.md)
 - [One anti-affinity group was read as two](bug-anti-affinity-group-split.md)
 - [One damaged pack made `resume` write round 0 and cancel the cluster's run](bug-damaged-pack-overwrites-result.md)
 - [One directory of another cluster replaced all runs](bug-directory-of-another-cluster.md)
 - [One fast clock deleted new runs](bug-one-fast-clock-deletes-runs.md)
 - [One faulty Slurm node used up the retries of most tasks](bug-slurm-faulty-node.md)
+- [One master without space for its log left the cluster without a leader](bug-full-member-blocks-a-restart.md)
+- [One name in two spellings became two](bug-label-with-zeros-or-a-period.md)
 - [One stalled commit, or two slow launches, ended a run long before its deadline](bug-stall-ends-run-early.md)
+- [One stalled fsync left a resume no time to search](bug-one-stall-ends-search.md)
 - [One unreadable segment prevented a master's start](bug-unreadable-segment-prevents-start.md)
 - [Open: a run of an earlier release gets another placement in a new directory](bug-earlier-run-in-new-directory.md)
 - [Quadratic and repeated work after the cutoff](bug-quadratic-output.md)
 - [`resume --backend local` left a killed driver's array in the queue](bug-slurm-array-left-queued.md)
 - [`resume` and `fetch` undid an edit of `next-hosts.csv`](bug-edited-next-hosts-overwritten.md)
-- [`resume` can recreate a deleted run (open)](bug-deleted-id-is-forgotten.md)
+- [`resume` could recreate a deleted run](bug-deleted-id-is-forgotten.md)
+- [`resume` damaged a snapshot that was made of hard links](bug-resume-changes-linked-snapshot.md)
+- [`resume` of a copy cancelled the original's Slurm array](bug-copy-cancels-slurm-array.md)
 - [`resume` of several clusters gave each the first one's backend](bug-resume-gives-first-backend.md)
+- [`resume` removed a raised `--max-worker-seconds` that the run had never reached](bug-raised-worker-limit-removed.md)
 - [`resume` reopened an optimal run, and waited in the queue for a result that existed](bug-resume-reopens-finished-run.md)
 - [`resume` returned the result of a deadline that another directory had extended](bug-resume-returns-result-of-former-deadline.md)
+- [Rounded demands overloaded a host during moves or beside a stopped VM](bug-rounded-loads-during-moves.md)
 - [Rounding gave a placement above the exact capacity](bug-rounding-overloads-a-host.md)
+- [Rules that name a host or another VM were ignored](bug-rule-that-names-a-host-or-vm.md)
 - [`Run.solve` in a parallel stream hung until its deadline](bug-solve-in-common-pool-hangs.md)
 - [Runs of release 0.1.0 aged from their deadline](bug-age-of-old-runs.md)
 - [Runs that needed no search ended as `not_searched`](bug-not-searched-without-need.md)
+- [Shifted rows passed if they were the majority](bug-shifted-majority-accepted.md)
+- [Standalone hosts formed one cluster](bug-standalone-hosts-joined.md)
+- [Standard host exports were refused](bug-proxmox-and-hyper-v-hosts-refused.md)
 - [`status` and `list` said optimal for a plan that was not the delivered one](bug-status-claims-unselected-plan.md)
 - [`status DIR` said `running` for a stopped run while `DIR` was locked](bug-status-of-locked-directory.md)
 - [`status` exited with 0 although its output was lost](bug-query-with-unwritable-output.md)
 - [`status` reported a result that the joined files did not hold](bug-status-ignores-stale-totals.md)
+- [Stopped rows hid the unlisted running VMs of a host](bug-stopped-rows-hide-unlisted-vms.md)
 - [`submit()` and then `solve()` overwrote `run.pb` after an outage](bug-submit-then-solve-overwrites-run.md)
+- [Text after the items of a .vbp file was ignored](bug-vbp-lower-case-setting.md)
+- [The advice for a dividing column of the hosts file was refused](bug-advice-for-hosts-zone-refused.md)
+- [The cell `disabled` under the header `Disabled` left a host on](bug-disabled-flag-read-inverted.md)
 - [The cluster was healthy while a follower could store no pack](bug-healthy-with-failing-pack-writes.md)
 - [The count, pin and groups of rows that are not placed were ignored](bug-rules-of-unplanned-rows.md)
 - [The driver planned for workers of another code version](bug-driver-counts-other-versions.md)
 - [The headroom balancer's sum could depend on the JDK](bug-risk-sum-depends-on-jdk.md)
+- [The host of a running VM could be powered off](bug-running-vm-on-an-unknown-host.md)
+- [The leader kept any number of unanswered calls](bug-unbounded-pending-calls.md)
+- [The next night used a host that no one had added](bug-added-host-of-unexecuted-plan.md)
 - [The option beside a trade-off did not select it](bug-trade-off-option-under-a-price.md)
 - [The pool root was solved again in every round](bug-pool-root-repeats.md)
+- [The reserve ignored large inputs, many clusters, slow disks and a busy client](bug-reserve-ignores-size-disk-and-load.md)
 - [The search of a certificate with cuts was not charged](bug-cut-proof-not-charged.md)
 - [The Slurm backend deleted a user's files and cancelled jobs of their names](bug-slurm-deletes-user-files.md)
+- [The system tests ignored uncaught exceptions](bug-system-tests-ignored-uncaught-exceptions.md)
+- [The time for a fleet's output was reserved twice](bug-fleet-reserve-counted-twice.md)
+- [The total of a host's VMs was read as its capacity](bug-demand-total-read-as-capacity.md)
+- [The upgrade of a single master takes its idle time off the age of its runs](bug-upgrade-of-a-single-master-lowers-ages.md)
 - [The upper row of a header was dropped with its rule](bug-upper-header-row-dropped.md)
 - [Two kinds of output directory made every Slurm element fail](bug-slurm-output-paths.md)
 - [Two old directories outvoted the current one after an upgrade](bug-old-directories-outvote-the-current-one.md)
 - [Uncalculated formulas were read as 0, or as no pin](bug-uncalculated-formulas.md)
+- [Unedited exports were refused](bug-standard-exports-refused.md)
 - [Units in number formats were dropped](bug-unit-in-number-format.md)
+- [`verify --input` rejected a correct run of 0.3.0](bug-release-missing-from-known-versions.md)
 - [`verify` rejected the result of a 0.2.0 client whose leader had been upgraded](bug-verify-rejects-earlier-client.md)
+- [VMs above the header were dropped](bug-vms-above-header-dropped.md)
 - [VMs moved into another cluster or onto a standalone host](bug-host-joins-the-only-cluster.md)
 - [With dense groups, tasks ran for many times their budget and ignored their interrupt](bug-dense-groups-overrun-tasks.md)
 - [With unequal hosts, commands claimed proofs that the input refuted](bug-claims-for-unequal-hosts.md)
+- [Worker logs and Slurm jobs were written to a moved directory's former path](bug-logs-and-jobs-follow-the-path.md)
 - [Wrong credentials left a directory behind on an overloaded client](bug-credentials-probe-under-load.md)

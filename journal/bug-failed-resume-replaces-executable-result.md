@@ -7,4 +7,4 @@
   Limits on a site's totals can select another plan of such a result. That was written as the last round's, with the earlier bound; it now keeps its own round.
 - **Rejected.** Keeping every earlier result: the initial placement would then outlast all rounds of a search.
 - **Test.** `CollectedResultTest.aFailureAfterNewRounds...` (two tests), `ResultRetentionTest.anotherPlanOfAnEarlierResultIsDeliveredForItsOwnRound`.
-- **Cost.** The better plan of the later rounds needs another `resume`, or a `fetch` into a new directory.
+- **Cost.** The better plan of the later rounds needs another `resume`, with `--deadline` if that has passed, or for one cluster a `fetch` into a new directory.

@@ -9,3 +9,6 @@
 **Fix.** It uses the faster one.
 
 **Test.** `WriteTimeTest.oneStalledFsyncIsNotTakenForASlowDisk`.
+
+**Still open.** `solve` times the creation of its directories as a whole, so one stall there counts 1.5 to 3.7 times. Capping that by the probe would be simple, but the probe
+synchronizes a clean directory, and could hide a disk that is slow for real writes. A late result is worse than a short search. `StalledSetupTest` is the expected failure.
