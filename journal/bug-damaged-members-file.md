@@ -18,9 +18,11 @@ Otherwise the log counts as damaged, and is restored like any other. A snapshot 
 
 The first version also scrubbed the file while a snapshot was being installed. In a soak on a loaded machine it replaced the logs of two followers that were catching up. The scrub now waits for the transfer.
 
+The file is now [rebuilt at each start](bug-intact-log-refused-for-its-members-file.md), and checked only if that is impossible.
+
 ## Tests
 
-`LogFaultTest.logWithADamagedListOfMembersIsReplaced`, `listOfMembersIsNotJudgedDuringASlowSnapshotTransfer`, `singleMasterNeedsNoListOfMembers` and `runningFollowerRestoresItsLog`.
+`LogFaultTest.logWithALegacySnapshotAndADamagedListOfMembersIsReplaced`, `listOfMembersIsNotJudgedDuringASlowSnapshotTransfer`, `singleMasterNeedsNoListOfMembers` and `damagedListOfMembersIsRebuiltFromTheSnapshot`.
 
 ## Cost
 

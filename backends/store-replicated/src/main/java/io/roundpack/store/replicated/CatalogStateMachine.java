@@ -57,7 +57,6 @@ final class CatalogStateMachine extends BaseStateMachine {
     private volatile Optional<LogEntryProto> announcedConfiguration = Optional.empty();
 
     private volatile Optional<LogEntryProto> appliedConfiguration = Optional.empty();
-    private volatile Optional<LogEntryProto> snapshotConfiguration = Optional.empty();
 
     /** The reply to a log entry. It never leaves this process, so it needs no encoding. */
     record Reply(List<CatalogState.Outcome> outcomes) implements Message {
@@ -68,7 +67,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     }
 
     /** A durable snapshot that Ratis does not know yet. It checks the transfer of a snapshot against the MD5 hash. */
-    private record NewSnapshot(Path file, TermIndex lastEntry, MD5Hash hash, Optional<LogEntryProto> configuration) {}
+    private record NewSnapshot(Path file, TermIndex lastEntry, MD5Hash hash) {}
 
     CatalogStateMachine(
             LogStorage logStorage,
@@ -89,8 +88,16 @@ final class CatalogStateMachine extends BaseStateMachine {
         return Optional.ofNullable(snapshots.getLatestSnapshot());
     }
 
+    /** Fails if the file is damaged, and a restart could not rebuild it from the snapshot or the log. */
     void checkMembersFile() throws IOException {
-        logStorage.checkMembersFile(findSnapshot().isPresent(), snapshotConfiguration);
+        if (findSnapshot().isPresent() && appliedConfiguration.isEmpty()) {
+            logStorage.checkMembersFile();
+        }
+    }
+
+    /** Returns the last configuration up to {@code snapshotFile}, unless an earlier release has written that file. */
+    static Optional<LogEntryProto> readConfiguration(Path snapshotFile) throws IOException {
+        return parseConfiguration(ChecksummedFiles.readMessage(snapshotFile, CatalogSnapshot.parser()));
     }
 
     @Override
@@ -102,7 +109,6 @@ final class CatalogStateMachine extends BaseStateMachine {
         snapshots.init(storage);
         directory = storage.getStorageDir();
         reinitialize();
-        checkMembersFile();
         // Ratis has locked the storage, and loads the log next.
         logStorage.prepareLog(getSnapshotIndex());
     }
@@ -232,8 +238,7 @@ final class CatalogStateMachine extends BaseStateMachine {
                 ChecksummedFiles.encodeMessage(content).writeTo(output);
             }
             AtomicFiles.syncPath(file);
-            return new NewSnapshot(
-                    file, lastEntry, MD5FileUtil.computeMd5ForFile(file.toFile()), parseConfiguration(content));
+            return new NewSnapshot(file, lastEntry, MD5FileUtil.computeMd5ForFile(file.toFile()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -251,7 +256,6 @@ final class CatalogStateMachine extends BaseStateMachine {
         MD5FileUtil.saveMD5File(file, snapshot.hash());
         snapshots.updateLatestSnapshot(
                 new SingleFileSnapshotInfo(new FileInfo(file.toPath(), snapshot.hash()), lastEntry));
-        snapshotConfiguration = snapshot.configuration();
         return lastEntry.getIndex();
     }
 
@@ -277,7 +281,6 @@ final class CatalogStateMachine extends BaseStateMachine {
             state.restoreSnapshot(content);
             termRecorder.restoreSnapshot(content.getTermsList(), snapshot.getTermIndex());
             appliedConfiguration = parseConfiguration(content);
-            snapshotConfiguration = appliedConfiguration;
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
     }

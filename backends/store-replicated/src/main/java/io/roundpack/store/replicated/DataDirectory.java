@@ -29,6 +29,9 @@ final class DataDirectory implements Closeable {
     /** Enough for a new segment of the log, and so for an election and a change of the members. */
     private static final int MIN_FREE_BYTES_FOR_ELECTION = 2 << 20;
 
+    /** Enough to load the log and report its state, which lets the other two masters restart. */
+    private static final int MIN_FREE_BYTES_FOR_LOADING = 32 << 10;
+
     private static final int RESERVE_FILE_BYTES = 2 * MIN_FREE_BYTES_FOR_ELECTION;
     private static final String APPLIED_FILE = "applied";
     private static final String RESERVE_FILE = "reserve";
@@ -87,6 +90,10 @@ final class DataDirectory implements Closeable {
         checkFreeSpace(MIN_FREE_BYTES_FOR_LOG + byteCount);
     }
 
+    boolean hasSpaceForLog() {
+        return findSpaceProblem(MIN_FREE_BYTES_FOR_LOG).isEmpty();
+    }
+
     long getFreeBytes() {
         return freeSpaceReader.applyAsLong(root.toFile());
     }
@@ -119,7 +126,9 @@ final class DataDirectory implements Closeable {
         if (mayUseReserve && getFreeBytes() < MIN_FREE_BYTES_FOR_ELECTION) {
             Files.deleteIfExists(root.resolve(RESERVE_FILE));
         }
-        checkFreeSpace(mayUseReserve ? MIN_FREE_BYTES_FOR_ELECTION : MIN_FREE_BYTES_FOR_LOG);
+        if (!mayUseReserve || getFreeBytes() < MIN_FREE_BYTES_FOR_LOADING) {
+            checkFreeSpace(MIN_FREE_BYTES_FOR_LOG);
+        }
         Path file = Files.createTempFile(root, ".write-test", AtomicFiles.TEMPORARY_SUFFIX);
         try {
             syncer.syncPath(Files.write(file, new byte[1]));

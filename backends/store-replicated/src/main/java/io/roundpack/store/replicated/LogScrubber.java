@@ -4,14 +4,13 @@ import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import io.roundpack.store.ChecksummedFiles;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.Consumer;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
@@ -25,8 +24,6 @@ import org.apache.ratis.util.MD5FileUtil;
 final class LogScrubber {
     private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
     private static final int BYTES_PER_SECOND = 4 << 20;
-    private static final Pattern TERM_PATTERN = Pattern.compile("^term=\\d+$", Pattern.MULTILINE);
-    private static final Pattern VOTE_PATTERN = Pattern.compile("^votedFor=", Pattern.MULTILINE);
 
     /**
      * @param committedIndex the commit index when the damage was first seen
@@ -41,10 +38,17 @@ final class LogScrubber {
     private final CatalogStateMachine stateMachine;
     private final RaftLog log;
     private final Object snapshotTransferLock;
+    private final Consumer<Throwable> failureHandler;
 
     private volatile Optional<Damage> damage = Optional.empty();
 
-    LogScrubber(LogStorage storage, CatalogStateMachine stateMachine, RaftLog log, Object snapshotTransferLock) {
+    LogScrubber(
+            LogStorage storage,
+            CatalogStateMachine stateMachine,
+            RaftLog log,
+            Object snapshotTransferLock,
+            Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
         this.snapshotTransferLock = snapshotTransferLock;
         this.storage = storage;
         this.stateMachine = stateMachine;
@@ -100,11 +104,11 @@ final class LogScrubber {
     }
 
     private void checkVoteFile() throws IOException {
-        Path file = storage.getLogDirectory().resolve("raft-meta");
-        String content = Files.readString(file, StandardCharsets.ISO_8859_1);
-        if (!TERM_PATTERN.matcher(content).find()
-                || !VOTE_PATTERN.matcher(content).find()) {
-            throw new IOException(file + " lacks the term or the vote");
+        if (storage.getVoteFile().findLostTerm().isPresent()) {
+            // A candidate whose write has failed starts no further election. The next load restores the file.
+            failureHandler.accept(new IOException("Cannot write the vote to " + storage.getLogDirectory()));
+        } else {
+            storage.getVoteFile().checkContent();
         }
     }
 

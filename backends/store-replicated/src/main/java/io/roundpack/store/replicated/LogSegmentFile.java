@@ -2,6 +2,7 @@ package io.roundpack.store.replicated;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.CodedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 
 /**
@@ -60,6 +62,17 @@ record LogSegmentFile(Path file, long startIndex, boolean isOpen) {
             }
         }
         return new Content(offset, lastIndex, classifyTail(bytes, offset));
+    }
+
+    /** Returns the intact entries at the start of the segment. */
+    List<LogEntryProto> readEntries() throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        List<LogEntryProto> entries = new ArrayList<>();
+        int offset = Math.min(SegmentedRaftLogFormat.getHeaderLength(), bytes.length);
+        for (int length; (length = measureIntactEntry(bytes, offset)) > 0; offset += length) {
+            entries.add(LogEntryProto.parseDelimitedFrom(new ByteArrayInputStream(bytes, offset, length)));
+        }
+        return entries;
     }
 
     private static Tail classifyTail(byte[] bytes, int start) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.LogSegmentFile.Content;
 import io.roundpack.store.replicated.LogSegmentFile.Tail;
 import java.io.FileNotFoundException;
@@ -17,11 +18,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,7 @@ final class LogStorage {
     private final Path receiveDirectory;
     private final EntryFile committedEntryFile;
     private final MembersFile membersFile;
+    private final VoteFile voteFile;
 
     /** An entry that a single master's log must hold. Written by the one thread that applies entries. */
     private volatile TermIndex appliedEntry;
@@ -61,6 +66,7 @@ final class LogStorage {
         receiveDirectory = groupDirectory.resolve("tmp");
         committedEntryFile = new EntryFile(groupDirectory.resolve("committed"));
         membersFile = new MembersFile(logDirectory.resolve("raft-meta.conf"), masterCount);
+        voteFile = new VoteFile(logDirectory.resolve("raft-meta"), groupDirectory.resolve("term"));
         appliedEntry = directory.readAppliedEntry().orElse(RecoveryGuard.EMPTY_LOG);
     }
 
@@ -82,21 +88,48 @@ final class LogStorage {
         return appliedEntry;
     }
 
-    /** Must precede the start of Ratis. Without the file it takes all masters as members, which is right for a single one. */
-    void deleteRedundantMembersFile() throws IOException {
-        if (isSingleMaster) {
-            Files.deleteIfExists(membersFile.file());
+    VoteFile getVoteFile() {
+        return voteFile;
+    }
+
+    /** Must precede each vote and each entry of {@code term}. A single master has its only election at its start. */
+    void recordTerm(long term) throws IOException {
+        if (!isSingleMaster) {
+            voteFile.recordTerm(term);
         }
     }
 
     /**
-     * Fails if a restart would use wrong members. The file may be missing while the log has every configuration.
-     *
-     * @param snapshotEntry the last configuration up to the snapshot, unless an earlier release has written that
+     * Must precede the start of Ratis, which takes the members from the last configuration in the log or in their file,
+     * and otherwise takes all masters.
      */
-    void checkMembersFile(boolean hasSnapshot, Optional<LogEntryProto> snapshotEntry) throws IOException {
-        if (!isSingleMaster && (hasSnapshot || Files.exists(membersFile.file()))) {
-            membersFile.checkContent(snapshotEntry);
+    void rebuildMetadataFiles() throws IOException {
+        voteFile.restoreLostTerm();
+        for (Path hashFile : listSnapshotFiles(SimpleStateMachineStorage.SNAPSHOT_MD5_REGEX)) {
+            // A full disk leaves an empty one, for which Ratis would ignore all snapshots.
+            if (Files.size(hashFile) == 0) {
+                Files.delete(hashFile);
+            }
+        }
+        Optional<Path> snapshot = isSingleMaster ? Optional.empty() : findLatestSnapshot();
+        if (snapshot.isEmpty()) {
+            Files.deleteIfExists(membersFile.file());
+            return;
+        }
+        Optional<LogEntryProto> configuration = CatalogStateMachine.readConfiguration(snapshot.get());
+        if (configuration.isEmpty()) {
+            configuration = findCommittedConfiguration(parseSnapshotIndex(snapshot.get()));
+        }
+        if (configuration.isPresent()) {
+            AtomicFiles.updateFile(membersFile.file(), configuration.get().toByteArray());
+        }
+        checkMembersFile();
+    }
+
+    /** Only a snapshot of an earlier release, which lacks the members, makes a restart depend on their file. */
+    void checkMembersFile() throws IOException {
+        if (!isSingleMaster) {
+            membersFile.checkContent();
         }
     }
 
@@ -206,5 +239,41 @@ final class LogStorage {
         if (Files.exists(receiveDirectory)) {
             MoreFiles.deleteDirectoryContents(receiveDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    private Optional<Path> findLatestSnapshot() throws IOException {
+        return listSnapshotFiles(SimpleStateMachineStorage.SNAPSHOT_REGEX).stream()
+                .max(Comparator.comparingLong(LogStorage::parseSnapshotIndex));
+    }
+
+    private List<Path> listSnapshotFiles(Pattern namePattern) throws IOException {
+        Path snapshotDirectory = groupDirectory.resolve("sm");
+        return Files.notExists(snapshotDirectory)
+                ? List.of()
+                : MoreFiles.listFiles(snapshotDirectory).stream()
+                        .filter(file -> namePattern
+                                .matcher(file.getFileName().toString())
+                                .matches())
+                        .toList();
+    }
+
+    private Optional<LogEntryProto> findCommittedConfiguration(long snapshotIndex) throws IOException {
+        long committedIndex = readCommittedEntry().getIndex();
+        Optional<LogEntryProto> configuration = Optional.empty();
+        for (LogSegmentFile segment : LogSegmentFile.listSegments(logDirectory)) {
+            for (LogEntryProto entry : segment.readEntries()) {
+                if (entry.hasConfigurationEntry()
+                        && entry.getIndex() > snapshotIndex
+                        && entry.getIndex() <= committedIndex) {
+                    configuration = Optional.of(entry);
+                }
+            }
+        }
+        return configuration;
+    }
+
+    private static long parseSnapshotIndex(Path file) {
+        return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())
+                .getIndex();
     }
 }

@@ -5,9 +5,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -20,8 +17,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
  * writing it. See journal/bug-damaged-members-file.md.
  */
 record MembersFile(Path file, int masterCount) {
-    /** Fails unless the file names a majority of the masters, and holds {@code snapshotEntry} or a later configuration. */
-    void checkContent(Optional<LogEntryProto> snapshotEntry) throws IOException {
+    /** Fails unless the file names a majority of the masters. */
+    void checkContent() throws IOException {
         LogEntryProto entry;
         try {
             entry = LogEntryProto.parseFrom(Files.readAllBytes(file));
@@ -35,9 +32,6 @@ record MembersFile(Path file, int masterCount) {
                 || !members.getUnknownFields().asMap().isEmpty()) {
             throw new IOException(file + " is damaged: it does not name the members of a quorum");
         }
-        if (snapshotEntry.isPresent() && !equalsOrFollows(entry, snapshotEntry.get())) {
-            throw new IOException(file + " is damaged or outdated: the snapshot has other members");
-        }
     }
 
     private boolean isMajority(List<RaftPeerProto> members) {
@@ -47,21 +41,5 @@ record MembersFile(Path file, int masterCount) {
                 .filter(Lists.transform(members, RaftPeerProto::getId)::contains)
                 .count();
         return knownCount == members.size() && 2 * knownCount > masterCount;
-    }
-
-    /** With a snapshot, a leader sends its configuration under its own term, and in any order. */
-    private static boolean equalsOrFollows(LogEntryProto entry, LogEntryProto other) {
-        return entry.getIndex() > other.getIndex()
-                || (entry.getIndex() == other.getIndex()
-                        && describeMembers(entry).equals(describeMembers(other)));
-    }
-
-    private static List<Set<String>> describeMembers(LogEntryProto entry) {
-        RaftConfigurationProto members = entry.getConfigurationEntry();
-        return Lists.transform(
-                List.of(members.getPeersList(), members.getOldPeersList()),
-                side -> side.stream()
-                        .map(member -> member.getId().toStringUtf8() + ":" + member.getPriority())
-                        .collect(Collectors.toSet()));
     }
 }

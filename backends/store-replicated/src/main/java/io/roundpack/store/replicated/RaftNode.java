@@ -88,7 +88,11 @@ final class RaftNode implements Closeable {
         guard = new RecoveryGuard(/* trustDisk= */ peers.isEmpty());
         mayCreateCluster = options.startMode() == StartMode.CREATE && !directory.holdsPacks();
         storage = new LogStorage(directory, syncer, masterCount);
-        storage.deleteRedundantMembersFile();
+        try {
+            storage.rebuildMetadataFiles();
+        } catch (IOException e) {
+            throw createLoadFailure(directory, e);
+        }
         termRecorder = new TermRecorder(storage);
         stateMachine = new CatalogStateMachine(storage, termRecorder, snapshotInterval, this::recordFailure);
         Parameters parameters = new Parameters();
@@ -111,14 +115,16 @@ final class RaftNode implements Closeable {
             division = server.getDivision(RaftSettings.GROUP_ID);
             RaftLog log = division.getRaftLog();
             checkLogIsComplete(log, appliedEntry);
+            storage.recordTerm(division.getInfo().getCurrentTerm());
             if (!peers.isEmpty()) {
                 termRecorder.recordLoadedLog(readEntries(log, log.getNextIndex() - 1), log.getSnapshotIndex());
             }
         } catch (IOException | RuntimeException e) {
             server.close();
-            throw new IOException("Cannot load the log in " + raftDirectory + ": " + Throwables.getRootCause(e), e);
+            throw createLoadFailure(directory, e);
         }
-        scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
+        scrubber = new LogScrubber(
+                storage, stateMachine, division.getRaftLog(), snapshotTransferLock, this::recordFailure);
         // An empty log has forgotten everything, and two of them would create a new cluster.
         trustDisk = options.startMode() == StartMode.TRUST_DISK && describeLog().getLastEntryIndex() >= 0;
     }
@@ -274,6 +280,7 @@ final class RaftNode implements Closeable {
 
     AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         guard.checkLeader(request.getLeaderTerm());
+        storage.recordTerm(request.getLeaderTerm());
         AppendEntriesReplyProto reply = server.appendEntries(request);
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             request.getEntriesList().forEach(termRecorder::recordWriter);
@@ -283,6 +290,9 @@ final class RaftNode implements Closeable {
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.checkVote(request);
+        if (!request.getPreVote()) {
+            storage.recordTerm(request.getCandidateTerm());
+        }
         RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         RequestVoteReplyProto reply =
                 server.requestVote(isCurrentMember(candidateId) ? request : delegateVote(request));
@@ -315,6 +325,7 @@ final class RaftNode implements Closeable {
 
     InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         guard.checkLeader(request.getLeaderTerm());
+        storage.recordTerm(request.getLeaderTerm());
         synchronized (snapshotTransferLock) {
             if (request.getSnapshotChunk().getRequestIndex() == 0) {
                 storage.deleteReceivedFiles();
@@ -463,6 +474,12 @@ final class RaftNode implements Closeable {
             }
         }
         return entries;
+    }
+
+    private static IOException createLoadFailure(DataDirectory directory, Exception cause) {
+        return new IOException(
+                "Cannot load the log in " + directory.getRaftDirectory() + ": " + Throwables.getRootCause(cause),
+                cause);
     }
 
     /** Ratis itself starts from a log whose snapshot or last entries are missing. */

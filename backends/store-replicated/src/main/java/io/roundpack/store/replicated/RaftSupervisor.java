@@ -189,6 +189,7 @@ final class RaftSupervisor implements Closeable {
     private boolean shouldReplaceRunningLog(LogScrubber.Damage damage) {
         List<ProbeReply> replies = listRepliesWithLog();
         return damage.isConfirmed()
+                && directory.hasSpaceForLog()
                 && canRestoreLog()
                 && replies.stream()
                         .map(ProbeReply::getLog)

@@ -83,6 +83,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                     .build();
         }
         if (!request.getPreVote()) {
+            storage.recordTerm(request.getCandidateTerm());
             storage.syncDirectories();
         }
         return RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())

@@ -191,6 +191,19 @@ class DiskFaultTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
+    @Test
+    void memberWhoseLogHasConsumedTheReserveBlocksNoRestart() throws IOException {
+        startCluster(3);
+        cluster.stopAll();
+        Files.deleteIfExists(cluster.getDirectory(0).resolve("reserve"));
+        cluster.setFreeBytes(0, 100 << 10);
+
+        cluster.startAll(StartMode.JOIN);
+
+        commitRoundsAcrossFailovers(1);
+        assertNoCommitIsLost();
+    }
+
     /** Nothing but the repair writes a pack here. */
     @Test
     void leaderThatCannotStoreTheRepairOfAPackGivesWay() throws IOException {

@@ -3,27 +3,34 @@ package io.roundpack.store.replicated;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.CatalogSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.StringReader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -150,12 +157,7 @@ class LogFaultTest extends ReplicaFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "DELETION," + LOG_SEGMENTS,
-        "FLIPPED_BYTE," + LOG_SEGMENTS,
-        "DELETION,raft-meta",
-        "TRUNCATION,raft-meta.conf"
-    })
+    @CsvSource({"DELETION," + LOG_SEGMENTS, "FLIPPED_BYTE," + LOG_SEGMENTS, "DELETION,raft-meta"})
     void runningFollowerRestoresItsLog(Damage damage, String namePattern) throws IOException {
         int follower = (startWithoutSnapshots(3) + 1) % 3;
 
@@ -190,11 +192,130 @@ class LogFaultTest extends ReplicaFixture {
     /** Masters 0 and 1 are the members. One flipped bit gives either id, and an empty one stands for an empty file. */
     @ParameterizedTest
     @ValueSource(strings = {"laster-0", "master-2", ""})
-    void logWithADamagedListOfMembersIsReplaced(String damagedId) throws IOException {
+    void damagedListOfMembersIsRebuiltFromTheSnapshot(String damagedId) throws IOException {
         startCluster(3);
         cluster.stopMaster(2);
         cluster.waitForExclusion(2);
         stopWithoutConfigurationEntry(1);
+        replaceMemberId(1, damagedId);
+
+        assertMembersRestartWithTheirLogs();
+    }
+
+    /** A crash between the installation of a snapshot and the write of the members leaves the earlier file, or none. */
+    @Test
+    void outdatedListOfMembersIsRebuiltFromTheSnapshot() throws IOException {
+        startCluster(3);
+        Path file = Iterables.getOnlyElement(listFiles(1, "raft-meta.conf"));
+        byte[] earlierContent = Files.readAllBytes(file);
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        stopWithoutConfigurationEntry(1);
+        Files.write(file, earlierContent);
+        Damage.DELETION.applyTo(listFiles(0, "raft-meta.conf"));
+
+        assertMembersRestartWithTheirLogs();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyListOfMembersIsRebuiltFromTheLog(boolean hasLegacySnapshot) throws IOException {
+        if (hasLegacySnapshot) {
+            startCluster(3);
+            stopWithoutConfigurationEntry(1);
+            removeMembersFromSnapshots(1);
+            cluster.close();
+            cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+            cluster.startAll(StartMode.JOIN);
+            cluster.waitForRecovery();
+        } else {
+            startWithoutSnapshots(3);
+        }
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        commitRounds(1);
+        waitForAppliedEntries(1);
+
+        truncateFile(1, "raft-meta.conf");
+
+        await().during(ELECTION_WINDOW)
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> listFiles(1, DAMAGED_LOGS).isEmpty());
+        cluster.stopAll();
+        truncateFile(0, "raft-meta.conf");
+        assertMembersRestartWithTheirLogs();
+    }
+
+    @Test
+    void emptyVoteFilesAreRestored() throws IOException {
+        startWithoutSnapshots(3);
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        cluster.stopAll();
+        long lastTerm = Iterables.getLast(readLogEntries(0)).getTerm();
+        truncateFile(0, "raft-meta");
+        truncateFile(1, "raft-meta");
+
+        cluster.startMaster(0, StartMode.JOIN);
+        Path file = Iterables.getOnlyElement(listFiles(0, "raft-meta"));
+        ReplicaCluster.waitUntilFilesMatch(() -> Files.size(file) > 0);
+        cluster.stopAll();
+
+        Properties vote = new Properties();
+        vote.load(new StringReader(Files.readString(file)));
+        assertThat(Long.parseLong(vote.getProperty("term"))).isGreaterThanOrEqualTo(lastTerm);
+        assertThat(vote.getProperty("votedFor")).isNotEmpty().doesNotStartWith("master-");
+        assertMembersRestartWithTheirLogs();
+    }
+
+    @Test
+    void runningFollowerRestoresAnEmptyVoteFile() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        Path file = Iterables.getOnlyElement(listFiles(follower, "raft-meta"));
+
+        truncateFile(follower, "raft-meta");
+
+        ReplicaCluster.waitUntilFilesMatch(() -> Files.size(file) > 0);
+        cluster.waitForRecovery();
+        assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
+    }
+
+    @Test
+    void singleMasterRestartsWithEmptySnapshotHashFiles() throws IOException {
+        startCluster(1);
+        stopWithoutConfigurationEntry(0);
+        for (Path file : listFiles(0, SNAPSHOTS + "\\.md5")) {
+            Files.write(file, new byte[0]);
+        }
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void runningLogIsReplacedOnlyOnceTheDiskHasSpace() throws IOException {
+        int follower = (startWithoutSnapshots(3) + 1) % 3;
+        cluster.setFreeBytes(follower, 0);
+
+        Damage.FLIPPED_BYTE.applyTo(listFiles(follower, LOG_SEGMENTS));
+
+        await().during(ELECTION_WINDOW)
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> listFiles(follower, DAMAGED_LOGS).isEmpty());
+        cluster.setFreeBytes(follower, 1L << 30);
+        waitForLogReplacement(follower);
+        cluster.waitForRecovery();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"laster-0", ""})
+    void logWithALegacySnapshotAndADamagedListOfMembersIsReplaced(String damagedId) throws IOException {
+        startCluster(3);
+        cluster.stopMaster(2);
+        cluster.waitForExclusion(2);
+        stopWithoutConfigurationEntry(1);
+        removeMembersFromSnapshots(1);
         replaceMemberId(1, damagedId);
 
         cluster.startMaster(1, StartMode.JOIN);
@@ -267,6 +388,34 @@ class LogFaultTest extends ReplicaFixture {
             return readLogEntries(index).stream().noneMatch(LogEntryProto::hasConfigurationEntry);
         });
         cluster.stopAll();
+    }
+
+    /** Masters 0 and 1 restart without master 2 only if both know of its exclusion. */
+    private void assertMembersRestartWithTheirLogs() throws IOException {
+        cluster.startMaster(0, StartMode.JOIN);
+        cluster.startMaster(1, StartMode.JOIN);
+        assertNoCommitIsLost();
+        assertThat(listFiles(0, DAMAGED_LOGS)).isEmpty();
+        assertThat(listFiles(1, DAMAGED_LOGS)).isEmpty();
+    }
+
+    /** Leaves the file as a write of Ratis on a full disk does. */
+    private void truncateFile(int index, String name) throws IOException {
+        Files.write(Iterables.getOnlyElement(listFiles(index, name)), new byte[0]);
+    }
+
+    /** Snapshots of release 0.3.0 lack the members. */
+    private void removeMembersFromSnapshots(int index) throws IOException {
+        for (Path file : listFiles(index, SNAPSHOTS)) {
+            CatalogSnapshot content = ChecksummedFiles.readMessage(file, CatalogSnapshot.parser());
+            Files.write(
+                    file,
+                    ChecksummedFiles.encodeMessage(content.toBuilder()
+                                    .clearConfigurationEntry()
+                                    .build())
+                            .toByteArray());
+            MD5FileUtil.saveMD5File(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+        }
     }
 
     private void replaceMemberId(int index, String newId) throws IOException {

@@ -1,0 +1,60 @@
+package io.roundpack.store.replicated;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.roundpack.store.AtomicFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * The file in which Ratis keeps its term and vote, and which it replaces by an empty one if the disk is full. A second
+ * file, whose updates need no space, holds an upper bound of the term. Thread-safe. See
+ * journal/bug-empty-vote-file.md.
+ */
+final class VoteFile {
+    private static final Pattern TERM_PATTERN = Pattern.compile("^term=\\d+$", Pattern.MULTILINE);
+    private static final Pattern VOTE_PATTERN = Pattern.compile("^votedFor=", Pattern.MULTILINE);
+
+    private final Path file;
+    private final EntryFile termFile;
+    private long recordedTerm = -1;
+
+    VoteFile(Path file, Path termFile) {
+        this.file = file;
+        this.termFile = new EntryFile(termFile);
+    }
+
+    synchronized void recordTerm(long term) throws IOException {
+        if (term > recordedTerm) {
+            termFile.writeEntry(TermIndex.valueOf(term, 0), /* sync= */ true);
+            recordedTerm = term;
+        }
+    }
+
+    /** Returns the recorded term if the file of Ratis is empty. */
+    synchronized Optional<Long> findLostTerm() throws IOException {
+        return Files.exists(file) && Files.size(file) == 0
+                ? termFile.readEntry().map(TermIndex::getTerm)
+                : Optional.empty();
+    }
+
+    /** The restored vote names no master, so Ratis grants no further one in that term. */
+    void restoreLostTerm() throws IOException {
+        Optional<Long> term = findLostTerm();
+        if (term.isPresent()) {
+            AtomicFiles.writeFile(file, ("term=" + term.get() + "\nvotedFor=unknown\n").getBytes(ISO_8859_1));
+        }
+    }
+
+    void checkContent() throws IOException {
+        String content = Files.readString(file, ISO_8859_1);
+        if (!TERM_PATTERN.matcher(content).find()
+                || !VOTE_PATTERN.matcher(content).find()) {
+            throw new IOException(file + " lacks the term or the vote");
+        }
+    }
+}
