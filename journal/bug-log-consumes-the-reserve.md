@@ -1,6 +1,6 @@
 # A log that had consumed the reserve blocked the next restart
 
-Suspected by a model that tested [the reserve](bug-full-member-blocks-a-restart.md), and shown by the test below.
+Found by a model that tested [the reserve](bug-full-member-blocks-a-restart.md).
 
 ## How it showed
 
