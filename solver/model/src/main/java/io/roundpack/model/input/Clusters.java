@@ -61,10 +61,16 @@ final class Clusters {
             List<Optional<String>> hosts,
             List<UnplannedRow> unplannedRows,
             List<HostsFile.Entry> inventory,
+            ReadOptions options,
             InputErrors errors) {
         this.inventory = inventory;
-        List<Location> allLocations = new ArrayList<>(locations);
-        unplannedRows.forEach(row -> allLocations.add(row.location));
+        List<Location> allLocations = StandaloneHosts.separateVms(
+                Stream.concat(hosts.stream(), unplannedRows.stream().map(UnplannedRow::host))
+                        .toList(),
+                Stream.concat(locations.stream(), unplannedRows.stream().map(UnplannedRow::location))
+                        .toList(),
+                inventory,
+                options);
         List<List<Optional<String>>> qualifiedNames = qualifyNames(List.of(
                 allLocations, inventory.stream().map(HostsFile.Entry::location).toList()));
         List<Optional<String>> clusters = qualifiedNames.get(0);

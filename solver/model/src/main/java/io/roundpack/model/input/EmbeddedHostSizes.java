@@ -156,12 +156,14 @@ record EmbeddedHostSizes(List<ResourceColumn> columns, ReadOptions options, Inpu
     /** Checks for a row with a caption such as Host capacity. A VM may fill a host, so its numbers alone are no sign. */
     void checkRows(List<Cell> names, String nameHeader) {
         for (Cell name : names) {
-            if (name.text().contains(" ")
-                    && SIZE_LABEL.matcher(name.text()).matches()
-                    && !options.literalValues().contains(name.text())) {
+            if (isSizeLabel(name.text()) && !options.literalValues().contains(name.text())) {
                 errors.addError(
                         SummaryRows.createError(name.row(), name.text(), nameHeader, "may be the size of a host"));
             }
         }
+    }
+
+    static boolean isSizeLabel(String name) {
+        return name.contains(" ") && SIZE_LABEL.matcher(name).matches();
     }
 }

@@ -52,6 +52,10 @@ final class HostHints {
             ".*([#%]|count|number|num|vms|pods|instances|index|id|rack|row|slot|usage|used|load|cpu|core|mem|disk|nic|console"
                     + "|offset|workload|priority|weight|uptime)s?.*");
 
+    /** Here a false flag means that the host needs nothing, as an empty cell does. */
+    private static final Pattern PENDING_ACTION_HEADER = Pattern.compile(
+            "(?=.*(reboot|restart|repair|service|attention|action|upgrade|remediation)).*(require|need|pending).*");
+
     /** The reason after a flag, as in "no (RAM fault)". */
     private static final Pattern REASON = Pattern.compile("(?s)(?<=^\\p{L}{2,9})(\\s*[(,;:!.]|\\s+\\p{Pd}).*|\\uFE0F");
 
@@ -166,6 +170,9 @@ final class HostHints {
     private static Optional<Cell> findOtherFlag(String headerKey, List<Cell> cells, List<Cell> filledCells) {
         Multiset<Optional<Boolean>> flags = HashMultiset.create(Lists.transform(cells, HostHints::parseFlag));
         if (flags.elementSet().size() < 2
+                || (PENDING_ACTION_HEADER.matcher(headerKey).matches()
+                        && filledCells.stream()
+                                .noneMatch(cell -> parseFlag(cell).orElse(true)))
                 || (filledCells.stream().allMatch(cell -> QuantityText.isQuantity(cell.text()))
                         && NUMBER_HEADER.matcher(headerKey).matches()
                         && !ADMISSION_HEADER.matcher(headerKey).matches())) {

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the column of each resource that --host names. */
 final class ResourceReader {
-    private static final Pattern AMBIGUOUS_FRACTION = Pattern.compile("[1-9]\\d{0,2}\\.(?!000)\\d{3}");
     private static final Pattern CORE_FRACTION = Pattern.compile("\\d ?[mun](,|$)");
     private static final Pattern LOWER_CASE_RATE = Pattern.compile("[\\W_][kmgt]bps\\W?$");
     private static final Pattern POWER_CLI_SIZE = Pattern.compile("(?:Memory|ProvisionedSpace|UsedSpace)([MG])B");
@@ -92,33 +91,6 @@ final class ResourceReader {
                 : NumberParser.inferDecimalMark(cells, delimiter);
     }
 
-    /** Refuses a column of megabytes if most of its fractions are usual sizes with the point as a thousands separator. */
-    private void checkThousands(List<Cell> cells, Unit columnUnit) {
-        List<Cell> usualSizes = new ArrayList<>();
-        int fractionCount = 0;
-        for (Cell cell : cells) {
-            if (cell.isNumeric() || !cell.text().contains(".")) {
-                continue;
-            }
-            QuantityText text = QuantityText.splitQuantity(cell.text());
-            Unit unit =
-                    requireNonNullElse(Unit.findUnit(text.unit()), Unit.NONE).orElse(columnUnit);
-            if (unit.isMegabyte() && AMBIGUOUS_FRACTION.matcher(text.number()).matches()) {
-                fractionCount++;
-                if (Integer.parseInt(text.number().replace(".", "")) % DemandParser.MEBIBYTE_STEP == 0) {
-                    usualSizes.add(cell);
-                }
-            }
-        }
-        if (2 * usualSizes.size() > fractionCount) {
-            errors.addError(
-                    usualSizes
-                            .get(0)
-                            .createError(
-                                    "is ambiguous. Pass --decimal-mark comma if its point separates thousands, or else --decimal-mark point."));
-        }
-    }
-
     /** {@code assumesPoint} is true if only the delimiter suggests the decimal mark. */
     private ResourceColumn readColumn(
             String name,
@@ -163,14 +135,12 @@ final class ResourceReader {
                     + ", which means no request, in every row. Check the export's field path, or remove " + name
                     + " from --host.");
         }
-        if (assumesPoint) {
-            checkThousands(cells, columnUnit);
-        }
         Resource resource = policy.createResource(name, hostUnit, capacity.amount());
-        return ResourceColumn.parseColumn(
-                resource,
-                cells,
-                new DemandParser(resource, hostUnit, columnUnit, numbers, lists, options.reading()),
-                errors);
+        DemandParser parser = new DemandParser(resource, hostUnit, columnUnit, numbers, lists, options.reading());
+        if (assumesPoint) {
+            new ThousandsPoints(parser, columnUnit, resource.hostCapacity().max(resource.computeUsableQuantity()))
+                    .checkColumn(cells, errors);
+        }
+        return ResourceColumn.parseColumn(resource, cells, parser, errors);
     }
 }

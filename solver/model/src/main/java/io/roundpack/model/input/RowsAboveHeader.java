@@ -59,12 +59,28 @@ final class RowsAboveHeader {
                 .map(row::getField)
                 .filter(QuantityText::isQuantity)
                 .count();
-        if (demandCount == 0 || SummarySign.findSign(row, nameColumn, resourceColumns) != null) {
+        if (demandCount == 0 || SummarySign.findSign(row, nameColumn, resourceColumns) != null || isSetting(row)) {
             return false;
         }
         boolean hasHost = hostColumn >= 0 && resemblesColumn(row, hostColumn);
         return (hasHost && (nameColumn < 0 || !row.getField(nameColumn).isEmpty()))
                 || (demandCount == resourceColumns.size() && (nameColumn < 0 || resemblesColumn(row, nameColumn)));
+    }
+
+    /** Returns whether a row has a label in place of a name, or captions as name and demand, and no host of the table. */
+    private boolean isSetting(Row row) {
+        String name = row.getField(Math.max(nameColumn, 0));
+        boolean hasLabel = name.endsWith(":")
+                || EmbeddedHostSizes.isSizeLabel(name)
+                || (IS_CAPTION.test(name)
+                        && resourceColumns.stream()
+                                .map(row::getField)
+                                .anyMatch(text -> IS_CAPTION.test(text) && Character.isLetter(text.charAt(0))));
+        String host = hostColumn < 0 ? "" : row.getField(hostColumn);
+        return hasLabel
+                && (host.isEmpty()
+                        || table.getRows().stream()
+                                .noneMatch(other -> other.getField(hostColumn).equals(host)));
     }
 
     /** Returns whether a cell is filled, and is a caption or a number only if one below the header is too. */

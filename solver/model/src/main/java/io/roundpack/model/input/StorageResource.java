@@ -28,8 +28,15 @@ final class StorageResource {
 
     /** What a host counts only for a running VM: processors, devices, slots, power and traffic. */
     private static final Pattern RUNTIME_WORD = Pattern.compile("compute|numa|power|[kmg]hz|[prq]ps"
-            + "|((v|m|milli)?core|v?proc|socket|ecu|tpu|fpga|accelerator|nic|vf|slot|pod|vm|instance|task|licen[cs]e"
-            + "|watt|session|connection|packet)s?");
+            + "|((v|m|milli)?core|v?proc|socket|ecu|tpu|fpga|accelerator|nic|vf|slot|licen[cs]e"
+            + "|watt|session|connection|packet)s?|pods|vms|instances|tasks");
+
+    /** A count of VMs. In another name, such as vm_size, the singular only says whose resource it is. */
+    private static final Pattern VM_COUNT_NAME =
+            Pattern.compile("(max|num|total)?(pod|vm|instance|task)(count|num|number|limit|max)?");
+
+    /** Beside such a word, a {@link #RUNTIME_WORD} only says what is stored, as in session_store. */
+    private static final Pattern STORE_WORD = Pattern.compile("(?i)" + WORD_START + "(space|store|scratch)");
 
     private static final Pattern RATE_WORD = Pattern.compile(
             ".*(speed|throughput|bandwidth|latency|traffic|durchsatz).*|[kmgt]?i?b(it|yte)?s?ps|[kmgt]bit"
@@ -57,11 +64,13 @@ final class StorageResource {
                 || ResourceFamily.findByMention(name)
                         .filter(family -> family != ResourceFamily.STORAGE)
                         .isPresent()
-                || WORD_SPLITTER
-                        .splitToStream(name)
-                        .anyMatch(word -> RUNTIME_WORD
-                                .matcher(word.toLowerCase(Locale.ROOT))
-                                .matches());
+                || VM_COUNT_NAME.matcher(OptionValues.normalizeName(name)).matches()
+                || (!STORE_WORD.matcher(name).find()
+                        && WORD_SPLITTER
+                                .splitToStream(name)
+                                .anyMatch(word -> RUNTIME_WORD
+                                        .matcher(word.toLowerCase(Locale.ROOT))
+                                        .matches()));
     }
 
     private static Unit findUnit(String capacity) {

@@ -82,6 +82,7 @@ final class TableWorkloadParser {
                 currentHosts,
                 unplannedRows.listClusterRows(),
                 unplannedRows.listHostEntries(),
+                reading,
                 errors);
         List<Optional<String>> clusters = fleet.getRowClusters();
         ruleReader.checkAffinityWithinClusters(clusters);

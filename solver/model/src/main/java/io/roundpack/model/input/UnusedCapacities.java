@@ -88,6 +88,12 @@ final class UnusedCapacities {
     private static final Pattern EMBEDDED_QUANTITY = Pattern.compile(
             "(?i)(?<![\\w.,]|\\d ?[x*\u00D7] ?)(\\d[\\d.,]{0,20}+) ?(?:(cores|vcpus)|[gt]i?b)\\b(?: (?:of )?\\p{L}++)?");
 
+    /** Gigabits of Ethernet or Fibre Channel. Gb is also typed for gigabytes, so the number or the next word must agree. */
+    private static final Pattern LINK_SPEED = Pattern.compile(
+            "(1|2\\.5|10|25|40|50|[124]00) ?Gb\\b(?!.*(?i:ram|ddr|dimm|ecc)).*|.*Gb (?i:fc|fibre|fiber|hba|sas|sata|nic|ethernet|iscsi|infiniband)");
+
+    private static final Pattern LINK_HEADER = Pattern.compile("(?i)\\b(hba|fc|fibre|fiber|san)s?\\b");
+
     /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
     private static final double MAX_SIZE_RATIO = 16;
 
@@ -253,12 +259,21 @@ final class UnusedCapacities {
                                             ? ResourceFamily.findByMention(match.group())
                                                     .equals(Optional.of(family))
                                             : mayDescribe(match.group(), family)))
+                            .filter(match -> !isLinkSpeed(header, match.group()))
                             .map(match -> cell.withText(match.group(1))))
                     .toList();
             if (isBelow(quantities, limit, family)) {
                 refuseColumn(header, name);
             }
         }
+    }
+
+    private static boolean isLinkSpeed(String header, String quantity) {
+        return Stream.of(header, quantity)
+                        .allMatch(text -> ResourceFamily.findByMention(text).isEmpty())
+                && (LINK_SPEED.matcher(quantity).matches()
+                        || (quantity.contains("Gb")
+                                && LINK_HEADER.matcher(header).find()));
     }
 
     /** Returns whether {@code text} mentions no other resource than that of {@code family}. */

@@ -36,6 +36,13 @@ class SheetMistakesTest {
             cpu=8         | db,4,h2/name,cpu,current_host/web,2,h1                        | above the header
             cpu=8         | Mail server,4,h2/name,cpu,current_host/web,2,h1               | above the header
             cpu=8         | db,4/name,cpu/web,2                                           | above the header
+            memory=262144 | name,memory/a,131.072/b,196.608/c,512                         | --decimal-mark
+            disk=4000GB   | name,Disk (GB)/a,2.048/b,3.072/c,512                          | --decimal-mark
+            disk=4TiB     | name,disk/a,2.048 GiB/b,3.072 GiB                             | --decimal-mark
+            disk=4000     | name,disk/a,2.000/b,1.500/c,500                               | --decimal-mark
+            cpu=8,disk=9  | Mail server,4,TBD,zeus/name,cpu,disk,current_host/web,2,1,h1  | above the header
+            cpu=8,disk=9  | Mail server,4,not known,h1/name,cpu,disk,current_host/web,2,1,h1 | above the header
+            cpu=8         | Mail server,4,/name,cpu,current_host/my vm,2,h1               | above the header
             """)
     void sheetIsRefused(String host, String rows, String expectedMessage) {
         assertThatThrownBy(() -> new SiteFixture(directory, createOptions(host)).readRows(rows))
@@ -58,6 +65,15 @@ class SheetMistakesTest {
             cpu=8         | VMs:,2,2/name,cpu,current_host/web,2,h1/db,4,h1
             cpu=8         | Exported,2026-01-05,admin/name,cpu,current_host/web,2,h1/db,4,h1
             cpu=8,disk=9  | Version,3/name,cpu,disk/web,2,1/db,4,1
+            memory=256    | name,memory/a,4.096/b,8.192/c,2
+            cpu=64        | name,cpu/a,1.024/b,1.500/c,2
+            disk=4000     | name,disk/a,2.000/b,1.500/c,500.000/d,0
+            disk=4000     | name,disk/a,2.317/b,1.024/c,3.141/d,40
+            disk=4000     | name,disk/a,40.960/b,81.920/c,2.048
+            cpu=8,disk=9  | Number of VMs:,4,Exported by,admin/name,cpu,disk,current_host/my vm,2,1,h1
+            cpu=8,disk=9  | Number of VMs,4,Exported by,admin/name,cpu,disk,current_host/my vm,2,1,h1
+            cpu=8         | Number of VMs:,4,/name,cpu,current_host/my vm,2,h1
+            cpu=8,disk=9  | Host capacity,8,9,/name,cpu,disk,current_host/my vm,2,1,h1
             """)
     void similarSheetIsAccepted(String host, String rows) {
         assertThat(new SiteFixture(directory, createOptions(host))
@@ -138,5 +154,67 @@ class SheetMistakesTest {
         assertThatThrownBy(() -> site.readRows("name,cpu,current_host,Site/a,1,h1,Tokyo/b,1,h2,Osaka"))
                 .hasMessageContaining("only if --hosts has this column")
                 .hasMessageNotContaining("--include");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            host | Name,Parent/h1,host/h2,host/h3,Prod                            | h1 h2 Prod
+            host | Name,Cluster/h1,host/h2,host/h3,Prod                           | h1 h2 Prod
+            host | Name/h1/h2/h3                                                  | h1 h2 Prod
+            Lab  | Name,Parent,IsStandalone/h1,Lab,True/h2,Lab,True/h3,Prod,False | h1 h2 Prod
+            Lab  | name,cluster/h1,h1/h2,h2/h3,Prod                               | h1 h2 Prod
+            host | Name,Parent,IsStandalone/h1,host,False/h2,host,False/h3,Prod,False | host Prod
+            """)
+    void vmTableMayNameTheParentOfAStandaloneHost(String parent, String hosts, String expectedClusters)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve("hosts.csv"), hosts.replace('/', '\n'));
+
+        assertThat(listClusters(
+                        "name,cpu,current_host,Cluster/a,1,h1,%1$s/b,2,h2,%1$s/c,4,h3,Prod".formatted(parent),
+                        createOptions("cpu=8", reading -> reading.setHostsFile(file.toString()))))
+                .containsExactlyInAnyOrder(expectedClusters.split(" ", -1));
+    }
+
+    @Test
+    void defaultParentJoinsNoHostsWithoutAHostsFile() throws IOException {
+        String rows = "name,cpu,current_host,cluster,state/a,1,h1,host,running/b,1,h2,host,running/c,1,h2,host,stopped";
+
+        assertThat(listClusters(rows, createOptions("cpu=8"))).containsExactly("h1", "h2");
+        assertThat(listClusters(rows, createOptions("cpu=8", reading -> reading.setLiteralValues(List.of("host")))))
+                .containsExactly("host");
+    }
+
+    @Test
+    void vmOfARealClusterOnAStandaloneHostIsRefused() {
+        SiteFixture site = new SiteFixture(directory).withHosts("Name,Parent/h1,host/h2,Prod");
+
+        assertThatThrownBy(() -> site.readRows("name,cpu,current_host,cluster/a,1,h1,Prod/b,1,h2,Prod"))
+                .hasMessageContaining("but its host");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            name,Reboot required/h1,no/h2,
+            name,HBA/h1,32Gb FC/h2,32Gb FC
+            name,Description/h1,Dell R640 25Gb/h2,Dell R640 with 32Gb FC
+            """)
+    void descriptiveHostColumnIsAccepted(String hosts) {
+        SiteFixture site = new SiteFixture(directory, createOptions("memory=256")).withHosts(hosts);
+
+        assertThat(site.readRows("name,memory,current_host/a,1,h1").getVms()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            name,Reboot required/h1,yes/h2,
+            name,Approved/h1,no/h2,
+            name,Description/h1,Dell R640 64Gb/h2,Dell R640 64Gb
+            name,Description/h1,Dell R640 100Gb RAM/h2,Dell R640
+            """)
+    void restrictiveHostColumnIsRefused(String hosts) {
+        SiteFixture site = new SiteFixture(directory, createOptions("memory=256")).withHosts(hosts);
+
+        assertThatThrownBy(() -> site.readRows("name,memory,current_host/a,1,h1"))
+                .hasMessageContaining("is not used, but");
     }
 }
