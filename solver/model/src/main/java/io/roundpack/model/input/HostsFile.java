@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param options the input's options, with a --host capacity for each resource that the file adds
  * @param allNames the names of all rows, also of those that a filter removes
  * @param records the hosts as the file lists them, without their locations
+ * @param isPlanOutput whether {@link NextHostsCsv} has written the file
  */
 record HostsFile(
         List<Entry> entries,
@@ -44,7 +46,8 @@ record HostsFile(
         List<String> allNames,
         List<HostRecord> records,
         HostAttributes attributes,
-        ReportedLoads loads) {
+        ReportedLoads loads,
+        boolean isPlanOutput) {
     static final String COLUMN_OPTION = "--hosts-column";
     static final List<String> SPECIAL_COLUMNS = List.of(
             ColumnHeaders.NAME,
@@ -117,7 +120,14 @@ record HostsFile(
                     "--hosts-ignore-column, --hosts-sheet, --hosts-column and --hosts-unit require --hosts.");
         }
         return new HostsFile(
-                List.of(), options, List.of(), List.of(), List.of(), new HostAttributes(), new ReportedLoads());
+                List.of(),
+                options,
+                List.of(),
+                List.of(),
+                List.of(),
+                new HostAttributes(),
+                new ReportedLoads(),
+                /* isPlanOutput= */ false);
     }
 
     private static HostsFile parseFile(InputFile file, InputOptions vmOptions, InputFile vmFile) {
@@ -152,7 +162,7 @@ record HostsFile(
         List<String> allNames = unescaper.apply(table.readFilterColumn(nameHeader)).stream()
                 .map(Cell::text)
                 .toList();
-        removeOtherRows(table, nameHeader, clusterHeader, options);
+        removeOtherRows(table, nameHeader, clusterHeader, options, vmColumns);
         List<Cell> nameCells = unescaper.apply(table.readColumn(nameHeader, ColumnHeaders.NAME));
         errors.setRowNames(nameCells);
         AddedHosts.checkHosts(table, nameHeader, vmOptions, vmColumns, errors);
@@ -216,7 +226,8 @@ record HostsFile(
                 allNames,
                 records,
                 attributes,
-                new ReportedLoads(table, records));
+                new ReportedLoads(table, records),
+                table.hasColumn(NextHostsCsv.ACTION_HEADER));
     }
 
     /**
@@ -313,7 +324,7 @@ record HostsFile(
 
     /** Applies the filters that select hosts or parts of the fleet, and removes the OpenStack services that run no VM. */
     private static void removeOtherRows(
-            Table table, String nameHeader, @Nullable String clusterHeader, InputOptions options) {
+            Table table, String nameHeader, @Nullable String clusterHeader, InputOptions options, VmColumns vmColumns) {
         ColumnHeaders headers = new ColumnHeaders(options);
         for (RowFilter filter : RowFilter.parseFilters(options.reading())) {
             String key = normalizeName(filter.header());
@@ -331,12 +342,44 @@ record HostsFile(
                 header = filter.header();
             }
             if (filter.getRole() == RowRoles.Role.EXCLUDED && header != null && table.hasColumn(header)) {
-                removeRows(table, header, filter::marksRow);
+                Set<String> selectedClusters =
+                        header.equals(clusterHeader) && table.hasColumn(NextHostsCsv.ACTION_HEADER)
+                                ? selectStandaloneClusters(table, nameHeader, header, filter, headers, vmColumns)
+                                : Set.of();
+                removeRows(table, header, text -> filter.marksRow(text) && !selectedClusters.contains(text));
             }
         }
         if (table.hasColumn("Binary")) {
             removeRows(table, "Binary", text -> text.startsWith("nova-") && !text.equals("nova-compute"));
         }
+    }
+
+    /**
+     * {@link NextHostsCsv} gives a standalone host its own name as its cluster, where the VM table has a label such as "Standalone".
+     * Returns all these clusters if such a label passes {@code filter}, and else none.
+     */
+    private static Set<String> selectStandaloneClusters(
+            Table table,
+            String nameHeader,
+            String clusterHeader,
+            RowFilter filter,
+            ColumnHeaders headers,
+            VmColumns vmColumns) {
+        int nameIndex = table.getColumnIndex(nameHeader);
+        int clusterIndex = table.getColumnIndex(clusterHeader);
+        Set<String> clusters = table.getRows().stream()
+                .filter(row -> row.getField(nameIndex).equals(row.getField(clusterIndex)))
+                .map(row -> row.getField(clusterIndex))
+                .collect(toSet());
+        Set<String> hostNames = clusters.stream().map(PlanCsv::unescapeField).collect(toSet());
+        List<String> hosts = vmColumns.readTexts(headers.getHeader(ColumnHeaders.CURRENT_HOST));
+        List<String> labels = vmColumns.readTexts(filter.header());
+        boolean isSelected = vmColumns.hasColumn(filter.header())
+                && IntStream.range(0, hosts.size())
+                        .anyMatch(index -> hostNames.contains(hosts.get(index))
+                                && !labels.get(index).equals(hosts.get(index))
+                                && !filter.marksRow(labels.get(index)));
+        return isSelected && filter.option().equals(RowFilter.INCLUDE) ? clusters : Set.of();
     }
 
     private static void removeRows(Table table, String header, Predicate<String> condition) {

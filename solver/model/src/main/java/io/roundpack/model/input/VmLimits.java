@@ -5,6 +5,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
@@ -33,7 +34,11 @@ final class VmLimits {
             Pattern.compile("(?=.{0,60}$)(?=.*(" + LIMIT_WORD + "))(?=.*(" + GUEST_WORD + "))(" + LIMIT_WORD + "|"
                     + GUEST_WORD + "|per|host|node|num(ber)?|no|of|count|total|running|active|concurrent|allowed)+");
     private static final Pattern POD_LIMIT_HEADER = Pattern.compile(
-            "(status)?(max(imum)?|allocatable|capacity)?pods(pernode|max|allocatable)?|pods?(limit|capacity)");
+            "(status)?(max(imum)?|allocatable|capacity)?pods(pernode|max|alloc(atable)?)?|pods?(limit|capacity)"
+                    + "|max(imum)?(num(ber)?(of)?)?pods?(count)?");
+
+    /** The normalized headers that may be those of a limit or of the current number. */
+    private static final Set<String> AMBIGUOUS_POD_HEADERS = Set.of(POD_RESOURCE, "podsalloc");
 
     private VmLimits() {}
 
@@ -55,14 +60,32 @@ final class VmLimits {
                         errors.addColumnError(describeColumn(cells.get(0).column())));
     }
 
+    /** Returns {@code options} without their values for pods, if they have some and only {@link #addPodResource} can add that resource. */
+    static Optional<InputOptions> removePodOptions(InputOptions options, InputFile vmFile) {
+        if (options.reading().hostsFile() == null
+                || OptionValues.containsName(List.copyOf(options.columns().keySet()), POD_RESOURCE)) {
+            return Optional.empty();
+        }
+        return Optional.of(options.withHost(removePodValue(options.host()))
+                        .withHeadroom(removePodValue(options.headroom()))
+                        .withOvercommit(removePodValue(options.overcommit())))
+                .filter(reduced -> !reduced.equals(options) && !new VmColumns(vmFile, options).hasColumn(POD_RESOURCE));
+    }
+
+    private static Map<String, String> removePodValue(Map<String, String> values) {
+        return Maps.filterKeys(values, name -> !OptionValues.normalizeName(name).equals(POD_RESOURCE));
+    }
+
     /**
      * Returns {@code options} with the resource pods, of which each VM needs 1, if a plan could otherwise exceed a host's limit.
      *
+     * @param isRequested whether an option names the resource, so that any limit is planned
      * @throws BadInputException if the numbers may as well be those of the current pods
      */
-    static Optional<InputOptions> addPodResource(InputOptions options, List<Workload> workloads) {
+    static Optional<InputOptions> addPodResource(
+            InputOptions options, HostsFile hosts, List<Workload> workloads, boolean isRequested) {
         return workloads.stream()
-                .flatMap(workload -> listReachableLimits(workload).stream())
+                .flatMap(workload -> listReachableLimits(workload, hosts, isRequested).stream())
                 .sorted()
                 .findFirst()
                 .map(header -> {
@@ -78,8 +101,8 @@ final class VmLimits {
                 });
     }
 
-    /** Returns the headers of the limits on pods that are below the number of VMs which fit a host. */
-    private static Set<String> listReachableLimits(Workload workload) {
+    /** Returns the headers of the limits on pods that are below the number of VMs which fit a host, or of all if {@code isRequested}. */
+    private static Set<String> listReachableLimits(Workload workload, HostsFile hosts, boolean isRequested) {
         Set<String> usableHosts = workload.getInventory().stream()
                 .filter(Host::acceptsVms)
                 .map(Host::name)
@@ -101,11 +124,12 @@ final class VmLimits {
                 if (isPodLimitHeader(header) && QuantityText.isQuantity(text) && usableHosts.contains(host.name())) {
                     int limit = HostVmCounts.parseCount(text);
                     limitsByHeader.put(header, limit);
-                    if (limit
-                            < agentCount
-                                    + maxCountsBySize.computeIfAbsent(
-                                            workload.getHostResources(host.name()),
-                                            size -> boundVmCount(workload, size))) {
+                    if (isRequested
+                            || limit
+                                    < agentCount
+                                            + maxCountsBySize.computeIfAbsent(
+                                                    workload.getHostResources(host.name()),
+                                                    size -> boundVmCount(workload, size))) {
                         headers.add(header);
                     }
                 }
@@ -117,7 +141,10 @@ final class VmLimits {
             boolean mayBeCurrent = Set.copyOf(limits).size() > 1
                     || (limits.get(0) - agentCount) * limits.size()
                             == workload.getVms().size();
-            if (header.equalsIgnoreCase(POD_RESOURCE) && mayBeCurrent) {
+            // The numbers of next-hosts.csv have passed as limits on the night before.
+            if (AMBIGUOUS_POD_HEADERS.contains(RuleColumns.normalizeText(header))
+                    && mayBeCurrent
+                    && !hosts.isPlanOutput()) {
                 throw new BadInputException("in --hosts, " + describeColumn(header));
             }
         }

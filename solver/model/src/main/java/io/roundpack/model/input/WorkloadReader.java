@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** The entry point for input files. A name that ends in .vbp or .xlsx selects that format; any other file is CSV. */
 public final class WorkloadReader {
@@ -44,8 +45,13 @@ public final class WorkloadReader {
                     + SizeLimits.MAX_VM_COUNT + ".");
         }
         InputFile file = InputFile.readFile(path, options.reading().encoding());
-        List<Workload> workloads = parseFleet(path, file, HostsFile.readFile(options, file), options);
-        return InputFile.prefixErrors(path, () -> VmLimits.addPodResource(options, workloads))
+        Optional<InputOptions> reducedOptions = VmLimits.removePodOptions(options, file);
+        InputOptions firstOptions = reducedOptions.orElse(options);
+        HostsFile hosts = HostsFile.readFile(firstOptions, file);
+        List<Workload> workloads = parseFleet(path, file, hosts, firstOptions);
+        return InputFile.prefixErrors(
+                        path, () -> VmLimits.addPodResource(options, hosts, workloads, reducedOptions.isPresent()))
+                .or(() -> reducedOptions.map(unused -> options))
                 .map(extendedOptions -> parseFleet(path, file, HostsFile.readFile(extendedOptions, file), options))
                 .orElse(workloads);
     }

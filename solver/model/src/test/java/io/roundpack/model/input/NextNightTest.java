@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,44 @@ class NextNightTest {
         assertThat(HostsFixture.describeSize(fixture.readFleet(vms, options).get(0)))
                 .contains("cpu 32")
                 .isEqualTo(HostsFixture.describeSize(workloads.get(0)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            name,Max Pods / h1,3 / h2,5 => cpu=8 => => cpu 8, pods 3
+            name,Max pod count / h1,3 / h2,5 => cpu=64 => => cpu 64, pods 3
+            name,PODS_ALLOC / h1,3 / h2,3 => cpu=64 => => cpu 64, pods 3
+            name,PODS / h1,3 / h2, => cpu=8,pods=2 => => cpu 8, pods 2
+            name,Max Pods / h1,3 / h2, => cpu=8,pods=4 => => cpu 8, pods 3
+            name,Max Pods / h1,10 / h2,20 => cpu=8 => 10% => cpu 8, pods 9
+            """)
+    void podLimitHoldsOnBothNights(String hosts, String host, @Nullable String headroom, String expectedSize)
+            throws IOException {
+        String vms = "name,cpu,current_host / a,1,h1 / b,2,h1 / c,1,h2 / d,1,h2";
+        InputOptions options = fixture.createOptions(hosts, host, reading -> reading)
+                .withHeadroom(headroom == null ? Map.of() : Map.of("pods", headroom));
+        List<Workload> workloads = fixture.readFleet(vms, options);
+        writeNextHosts(workloads);
+
+        assertThat(List.of(workloads.get(0), fixture.readFleet(vms, options).get(0)))
+                .extracting(HostsFixture::describeSize)
+                .containsOnly(expectedSize);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Standalone,Standalone,4", "No cluster,no*,4", "Standalone,prod,2"})
+    void filterOnStandaloneHostsSelectsThemOnBothNights(String label, String filterValue, int expectedLineCount)
+            throws IOException {
+        String vms = "name,cpu,current_host,cluster / a,4,h1,@ / b,3,h2,@ / c,2,h3,prod".replace("@", label);
+        InputOptions options = fixture.createOptions(
+                "name,cluster / h1,@ / h2,@ / h3,prod / h4,@".replace("@", label),
+                "cpu=8",
+                reading -> reading.setInclude(List.of("cluster=" + filterValue)));
+        String text = writeNextHosts(fixture.readFleet(vms, options));
+
+        assertThat(writeNextHosts(fixture.readFleet(vms, options)))
+                .isEqualTo(text)
+                .hasLineCount(expectedLineCount);
     }
 
     @Test
