@@ -2,6 +2,9 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.input.OptionValues.normalizeName;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
@@ -11,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -28,6 +33,9 @@ final class HostVmCounts {
                     + "|storage|size|off|stopped|suspended|template|agent|system))"
                     + ".*(vms|virtualmachines|guests|instances|vm(count|anzahl)).*");
 
+    private static final Pattern LXC_HEADER = Pattern.compile("(#|running)?(lxcs?|cts?|lx[cd]containers)(count)?");
+    private static final Pattern VM_WORD = Pattern.compile("vm|v(irtual)?machines");
+
     private static final Pattern RUNNING = Pattern.compile("running|poweredon|active");
     private static final Pattern COUNT = Pattern.compile("\\d[\\d.,' ]*");
 
@@ -43,15 +51,66 @@ final class HostVmCounts {
      */
     record Count(String text, boolean isKnown, boolean excludesStopped) {
         static final Count NONE = new Count("", false, false);
+
+        /** Returns the sum with a count of other guests. */
+        Count addCount(Count other) {
+            if (text.isEmpty() || other.text.isEmpty()) {
+                return other.text.isEmpty() ? this : other;
+            }
+            return new Count(
+                    Integer.toString(parseCount(text) + parseCount(other.text)),
+                    true,
+                    excludesStopped && other.excludesStopped);
+        }
+    }
+
+    /** What a column counts. VMs and containers are disjoint, and guests or instances may be both. */
+    private enum GuestKind {
+        VM,
+        CONTAINER,
+        ANY
     }
 
     private HostVmCounts() {}
 
-    /** Returns the count of each host. A count of the running VMs takes precedence. Otherwise the highest holds, since another may count only a part. */
+    /** Returns the count of each host, in which its VMs and its containers are added. */
     static List<Count> readCounts(Table table, List<Host.State> states, ReadOptions options, InputErrors errors) {
+        List<String> headers = listHeaders(table, options);
+        ListMultimap<GuestKind, String> headersByKind = Multimaps.index(headers, HostVmCounts::classifyHeader);
+        Function<List<String>, Stream<Count>> reader =
+                subset -> readColumns(table, subset, states, options, errors).stream();
+        if (!headersByKind.containsKey(GuestKind.VM) || !headersByKind.containsKey(GuestKind.CONTAINER)) {
+            return reader.apply(headers).toList();
+        }
+        return Streams.zip(
+                        Streams.zip(
+                                reader.apply(headersByKind.get(GuestKind.VM)),
+                                reader.apply(headersByKind.get(GuestKind.CONTAINER)),
+                                Count::addCount),
+                        reader.apply(headersByKind.get(GuestKind.ANY)),
+                        BinaryOperator.maxBy(Comparator.comparing(
+                                        (Count count) -> !count.text().isEmpty())
+                                .thenComparing(Count::excludesStopped)
+                                .thenComparingInt(count -> parseCount(count.text()))))
+                .toList();
+    }
+
+    private static GuestKind classifyHeader(String header) {
+        String key = normalizeName(header);
+        boolean mentionsContainers =
+                key.contains("container") || LXC_HEADER.matcher(key).matches();
+        if (mentionsContainers == VM_WORD.matcher(key).find()) {
+            return GuestKind.ANY;
+        }
+        return mentionsContainers ? GuestKind.CONTAINER : GuestKind.VM;
+    }
+
+    /** Among {@code headers}, a count of the running VMs takes precedence. Otherwise the highest holds, since another may count only a part. */
+    private static List<Count> readColumns(
+            Table table, List<String> headers, List<Host.State> states, ReadOptions options, InputErrors errors) {
         List<Count> counts = new ArrayList<>(Collections.nCopies(states.size(), Count.NONE));
         Set<Integer> runningIndexes = new HashSet<>();
-        for (String header : listHeaders(table, options)) {
+        for (String header : headers) {
             List<Cell> cells = table.readColumn(header, table.getHeaderText(header));
             boolean excludesStopped = excludesStoppedVms(table, header);
             for (int index = 0; index < cells.size(); index++) {
@@ -109,6 +168,7 @@ final class HostVmCounts {
         Stream<String> otherHeaders = table
                 .listUnusedColumns(header -> !RuleColumns.isIgnored(header, options)
                         && (preferredHeader.isEmpty()
+                                || classifyHeader(header) == GuestKind.CONTAINER
                                 || (RUNNING.matcher(normalizeName(header)).find()
                                         && !normalizeName(header).equals(normalizeName(preferredHeader.get())))))
                 .stream()
@@ -127,6 +187,8 @@ final class HostVmCounts {
     private static boolean holdsCounts(List<Cell> cells) {
         String key = normalizeName(cells.get(0).column());
         return OTHER_HEADER.matcher(key).matches()
+                || (LXC_HEADER.matcher(key).matches()
+                        && cells.stream().allMatch(cell -> cell.text().matches("\\d*")))
                 || (MENTIONING_HEADER.matcher(key).matches()
                         && (UnusedCapacities.holdsQuantities(cells)
                                 || cells.stream().allMatch(cell -> LabelChecker.isTypeName(cell.text()))));

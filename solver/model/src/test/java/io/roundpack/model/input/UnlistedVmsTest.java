@@ -50,6 +50,11 @@ class UnlistedVmsTest {
             rs rss => name,VM Count / h1,1 / h2,3 => h2
             rs rs => name,# VMs / h1,1 / h2,2 => h2
             rs rss => hypervisor_hostname,running_vms / h1,1 / h2,3 => h2
+            r rr => name,VMs,Containers / h1,1,1 / h2,2,2 => h1
+            r rr => name,VM Count,Containers / h1,1,0 / h2,2,1 => h2
+            rr => name,VMs,Running containers / h1,2,1 => h1
+            rs => name,Running VMs,Running containers / h1,1,1 => h1
+            rr => name,VMs,LXC / h1,2,1 => h1
             rss => Host,# VMs,VMs per Core / h1,3,0.1 => h1
             """)
     void hostWithUnlistedVmsIsRefused(String rows, String hosts, String expectedHost) {
@@ -62,6 +67,12 @@ class UnlistedVmsTest {
             rt rss => name,VM Count / h1,1 / h2,1
             rt rss => name,VM Count / h1,1 / h2,3
             rt rss => name,VM Count / h1,2 / h2,3
+            rr r => name,VMs,Containers / h1,1,1 / h2,0,1
+            rr r => name,Guests,VMs,Containers / h1,2,1,1 / h2,1,1,0
+            rr => name,Guests,Containers / h1,2,1
+            rr => name,cpu,Guests,Running VMs,Running containers / h1,8,5,1,1
+            rs => name,Running VMs,Containers / h1,1,1
+            r => name,cpu,VMs,LXC / h1,8,1,5.0
             rrs rs => name,VM Count / h1,1 / h2,2
             r rr r => name,VM Count / h1,2 / h2,3 / h3,2
             r rr rt => name,# VMs / h1,2 / h2,3 / h3,2
