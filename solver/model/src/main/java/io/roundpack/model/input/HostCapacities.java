@@ -3,8 +3,10 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import io.roundpack.model.BadInputException;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +110,7 @@ final class HostCapacities {
                 table, options.withHost(largestHost), new VmColumns(vmFile, getCompletedOptions()), errors);
         pendingChecks.forEach(check -> check.accept(unused));
         VmLimits.checkColumns(table, reading, errors);
-        HostSettings.checkColumns(table, states, options.withHost(largestHost), errors);
+        HostSettings.checkColumns(table, states, this, options.withHost(largestHost), errors);
         unused.checkUnplannedResources(!options.host().isEmpty());
     }
 
@@ -234,6 +237,13 @@ final class HostCapacities {
                                     : capacities
                                             .getOrDefault(index, limit.amount())
                                             .min(limit.amount()));
+        }
+        if (column != null) {
+            Map<Integer, BigDecimal> usableCapacities = IntStream.range(0, states.size())
+                    .filter(index -> states.get(index).acceptsVms())
+                    .boxed()
+                    .collect(toMap(index -> index, index -> Iterables.getLast(capacitiesByHost.get(index))));
+            pendingChecks.add(unused -> unused.checkRestrictingNotes(name, usableCapacities));
         }
         if (optionText != null) {
             largestHost.put(name, optionText);

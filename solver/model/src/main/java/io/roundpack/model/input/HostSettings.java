@@ -2,10 +2,14 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import io.roundpack.model.Host;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Resource;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -21,10 +25,17 @@ final class HostSettings {
     private static final Pattern SYSTEM_RESERVATION_HEADER =
             Pattern.compile(".*(reserved(for)?(host|system)|(system|kube)reserved).*");
 
+    private static final Pattern PERCENT_HEADER = Pattern.compile("(?i)%|percent|pct");
+    private static final Splitter RATIO_SPLITTER = Splitter.onPattern("(?i)[:/x\u00D7]| to ");
+
+    /** A reservation is not read in a larger unit if it would then exceed this fraction of its host. */
+    private static final BigDecimal MAX_ASSUMED_FRACTION = new BigDecimal("0.25");
+
     private HostSettings() {}
 
     /** {@code options} have a --host capacity for each planned resource, and {@code states} the state of each row. */
-    static void checkColumns(Table table, List<Host.State> states, InputOptions options, InputErrors errors) {
+    static void checkColumns(
+            Table table, List<Host.State> states, HostCapacities capacities, InputOptions options, InputErrors errors) {
         for (List<Cell> column : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options.reading()))) {
             String header = column.get(0).column();
             Optional<ResourceFamily> family = ResourceFamily.findByMention(header);
@@ -41,12 +52,16 @@ final class HostSettings {
                                 cell,
                                 "is below the planned overcommit. Pass --overcommit " + name
                                         + "=FACTOR with the lowest ratio")));
-                if (!OptionValues.containsName(List.copyOf(options.headroom().keySet()), name)) {
-                    findReservation(header, cells)
-                            .ifPresent(cell -> errors.addColumnError(describeCell(
-                                    cell,
+                if (holdsReservations(header, cells)) {
+                    IntStream.range(0, column.size())
+                            .filter(index -> states.get(index).acceptsVms()
+                                    && parseAmount(column.get(index)).signum() > 0
+                                    && !isCoveredByHeadroom(column.get(index), index, name, capacities, options))
+                            .findFirst()
+                            .ifPresent(index -> errors.addColumnError(describeCell(
+                                    column.get(index),
                                     "may be reserved for the host itself. Pass --headroom " + name
-                                            + "=AMOUNT if it is")));
+                                            + "=AMOUNT with at least that amount if it is")));
                 }
             }
         }
@@ -60,18 +75,90 @@ final class HostSettings {
         // OpenStack has 0 for its default ratio.
         return cells.stream()
                 .filter(cell ->
-                        parseAmount(cell).signum() > 0 && parseAmount(cell).compareTo(overcommit) < 0)
+                        parseRatio(cell).signum() > 0 && parseRatio(cell).compareTo(overcommit) < 0)
                 .findFirst();
     }
 
-    private static Optional<Cell> findReservation(String header, List<Cell> cells) {
+    /** Reads 2, 2x, 200%, 2:1 and 1:2 as 2, and other text as 0. */
+    private static BigDecimal parseRatio(Cell cell) {
+        List<BigDecimal> terms = RATIO_SPLITTER
+                .splitToStream(cell.text())
+                .map(text -> parseAmount(cell.withText(text)))
+                .filter(term -> term.signum() > 0)
+                .limit(2)
+                .sorted()
+                .toList();
+        return switch (terms.size()) {
+            case 0 -> BigDecimal.ZERO;
+            case 1 -> terms.get(0).movePointLeft(isPercentage(cell) ? 2 : 0);
+            default -> terms.get(1).divide(terms.get(0), MathContext.DECIMAL64);
+        };
+    }
+
+    private static boolean isPercentage(Cell cell) {
+        return cell.text().contains("%")
+                || PERCENT_HEADER.matcher(cell.column()).find();
+    }
+
+    private static boolean holdsReservations(String header, List<Cell> cells) {
         String key = normalizeName(header);
-        boolean isSetting = SYSTEM_RESERVATION_HEADER.matcher(key).matches()
+        return SYSTEM_RESERVATION_HEADER.matcher(key).matches()
                 || (RESERVATION_HEADER.matcher(key).matches()
                         && cells.stream().map(Cell::text).distinct().count() == 1);
-        return cells.stream()
-                .filter(cell -> isSetting && parseAmount(cell).signum() > 0)
-                .findFirst();
+    }
+
+    /** Returns whether the resource {@code name} has a --headroom with which a plan leaves the reservation in {@code cell} free. */
+    private static boolean isCoveredByHeadroom(
+            Cell cell, int hostIndex, String name, HostCapacities capacities, InputOptions options) {
+        if (!OptionValues.containsName(List.copyOf(options.headroom().keySet()), name)) {
+            return false;
+        }
+        int dimension = List.copyOf(options.host().keySet()).indexOf(name);
+        BigDecimal plannedCapacity = capacities.getCapacities(hostIndex).get(dimension);
+        if (plannedCapacity.signum() == 0) {
+            return true;
+        }
+        BigDecimal ownCapacity = requireNonNullElse(
+                        NumberParser.parseOptionNumber(
+                                capacities.getCells(hostIndex).get(dimension)),
+                        plannedCapacity)
+                .max(plannedCapacity);
+        CapacityPolicy.Capacity limit = CapacityPolicy.parseCapacity(new OptionValues("--host", options.host()), name);
+        Resource resource = new CapacityPolicy(options).createResource(name, limit.unit(), limit.amount());
+        BigDecimal maxLoad =
+                plannedCapacity.subtract(resource.reserved()).multiply(BigDecimal.ONE.subtract(resource.headroom()));
+        return maxLoad.add(convertReservation(
+                                cell, name, new CapacityPolicy.Capacity(ownCapacity, limit.unit()), options))
+                        .compareTo(ownCapacity)
+                <= 0;
+    }
+
+    /** Returns the positive amount of {@code cell} in the unit of {@code capacity}. If either has no unit, the largest plausible reading holds. */
+    private static BigDecimal convertReservation(
+            Cell cell, String name, CapacityPolicy.Capacity capacity, InputOptions options) {
+        BigDecimal amount = parseAmount(cell);
+        if (isPercentage(cell)) {
+            return capacity.amount().multiply(amount).movePointLeft(2);
+        }
+        boolean isCpu = ResourceFamily.findByMention(name).equals(Optional.of(ResourceFamily.CPU));
+        Unit unit = UnusedCapacities.parseQuantity(cell.text())
+                .map(CapacityPolicy.Capacity::unit)
+                .orElse(Unit.NONE)
+                .orElse(Header.parseHeader(cell.column()).unit());
+        Unit targetUnit = capacity.unit().orElse(isCpu ? Unit.CORES : Unit.NONE);
+        if (!unit.isNone() && unit.kind() == targetUnit.kind()) {
+            return amount.multiply(unit.computeFactorTo(
+                            targetUnit, requireNonNullElse(options.reading().kilobyte(), 1024))
+                    .orElseThrow());
+        }
+        BigDecimal prefixFactor = BigDecimal.valueOf(isCpu ? 1000 : 1024);
+        while (amount.multiply(prefixFactor).compareTo(capacity.amount().multiply(MAX_ASSUMED_FRACTION)) <= 0) {
+            amount = amount.multiply(prefixFactor);
+        }
+        while (amount.compareTo(capacity.amount()) >= 0) {
+            amount = amount.divide(prefixFactor);
+        }
+        return amount;
     }
 
     private static BigDecimal parseAmount(Cell cell) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -93,6 +94,13 @@ final class UnusedCapacities {
             "(1|2\\.5|10|25|40|50|[124]00) ?Gb\\b(?!.*(?i:ram|ddr|dimm|ecc)).*|.*Gb (?i:fc|fibre|fiber|hba|sas|sata|nic|ethernet|iscsi|infiniband)");
 
     private static final Pattern LINK_HEADER = Pattern.compile("(?i)\\b(hba|fc|fibre|fiber|san)s?\\b");
+
+    private static final Pattern RESTRICTION = Pattern.compile(
+            "(?i)(?<!had |was )\\b(only|just|nur|limited|reduced|capped|down to|at most|usable|instead of)\\b");
+    private static final Pattern FAULT =
+            Pattern.compile("(?i)\\b(fail(ed|ing|ure)|fault|defe[ck]t|degraded|broken|dead\\b|bad\\b)");
+    private static final Pattern REPAIR =
+            Pattern.compile("(?i)(?<!be |not |yet |until )\\b(replaced|repaired|fixed|resolved)\\b");
 
     /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
     private static final double MAX_SIZE_RATIO = 16;
@@ -190,7 +198,23 @@ final class UnusedCapacities {
                 refuseColumn(header, name);
             }
         }
-        family.ifPresent(value -> checkDescriptions(name, value, limit));
+        family.ifPresent(value -> checkDescriptions(name, value, (index, text) -> Optional.of(limit)));
+    }
+
+    /** Checks the notes beside the column of a resource. {@code capacities} has that of each usable host, by its index. */
+    void checkRestrictingNotes(String name, Map<Integer, BigDecimal> capacities) {
+        ResourceFamily.findByMention(name)
+                .ifPresent(family -> checkDescriptions(
+                        name,
+                        family,
+                        (index, text) -> Optional.ofNullable(capacities.get(index))
+                                .filter(amount -> isRestriction(text))
+                                .map(amount -> new Capacity(amount, Unit.NONE))));
+    }
+
+    private static boolean isRestriction(String text) {
+        return RESTRICTION.matcher(text).find()
+                || (FAULT.matcher(text).find() && !REPAIR.matcher(text).find());
     }
 
     /** Only a header that names a resource shows that such a text is a quantity. */
@@ -243,29 +267,37 @@ final class UnusedCapacities {
         }
     }
 
-    /** Checks the quantities within text, as in "R640 with 8 cores and 64 GB". */
-    private void checkDescriptions(String name, ResourceFamily family, Capacity limit) {
+    /** Checks the quantities within text, as in "R640 with 8 cores and 64 GB", against the limit for a host's index and that text. */
+    private void checkDescriptions(
+            String name, ResourceFamily family, BiFunction<Integer, String, Optional<Capacity>> limitFinder) {
         for (List<Cell> cells : Iterables.concat(columns, textColumns)) {
             String header = cells.get(0).column();
             if (options.reading().rvtools() || isAttribute(header) || !mayDescribe(header, family)) {
                 continue;
             }
-            List<Cell> quantities = cells.stream()
-                    .flatMap(cell -> EMBEDDED_QUANTITY
-                            .matcher(cell.text())
-                            .results()
-                            .filter(match -> (match.group(2) != null) == (family == ResourceFamily.CPU)
-                                    && (family == ResourceFamily.STORAGE
-                                            ? ResourceFamily.findByMention(match.group())
-                                                    .equals(Optional.of(family))
-                                            : mayDescribe(match.group(), family)))
-                            .filter(match -> !isLinkSpeed(header, match.group()))
-                            .map(match -> cell.withText(match.group(1))))
-                    .toList();
-            if (isBelow(quantities, limit, family)) {
-                refuseColumn(header, name);
+            for (int index = 0; index < cells.size(); index++) {
+                Cell cell = cells.get(index);
+                if (limitFinder
+                        .apply(index, cell.text())
+                        .filter(limit -> isBelow(listEmbeddedQuantities(cell, family), limit, family))
+                        .isPresent()) {
+                    refuseColumn(header, name);
+                }
             }
         }
+    }
+
+    private static List<Cell> listEmbeddedQuantities(Cell cell, ResourceFamily family) {
+        return EMBEDDED_QUANTITY
+                .matcher(cell.text())
+                .results()
+                .filter(match -> (match.group(2) != null) == (family == ResourceFamily.CPU)
+                        && (family == ResourceFamily.STORAGE
+                                ? ResourceFamily.findByMention(match.group()).equals(Optional.of(family))
+                                : mayDescribe(match.group(), family)))
+                .filter(match -> !isLinkSpeed(cell.column(), match.group()))
+                .map(match -> cell.withText(match.group(1)))
+                .toList();
     }
 
     private static boolean isLinkSpeed(String header, String quantity) {

@@ -39,6 +39,13 @@ class HostSettingsTest {
             name,Notes / h1,new / h2,spare / h3,has only 64GB RAM => Notes
             name,Hardware / h1,R640 with 8 cores => Hardware
             name,cpu_allocation_ratio / h1,4.0 / h2,2.0 => cpu_allocation_ratio
+            name,Max CPU overcommit / h1,2:1 => Max CPU overcommit
+            name,Max CPU overcommit / h1,1:2.5 => Max CPU overcommit
+            name,Max CPU overcommit / h1,2x => Max CPU overcommit
+            name,Max CPU overcommit / h1,200% => Max CPU overcommit
+            name,memory,Notes / h1,256,only 128 GB RAM => Notes
+            name,memory,Notes / h1,256,new / h2,256,DIMM failed: 192 GB => Notes
+            name,cpu,Notes / h1,32,limited to 16 cores => Notes
             name,ram_allocation_ratio / h1,0.9 => ram_allocation_ratio
             name,memory,Reserved memory / h1,256,16 / h2,256,16 => Reserved memory
             name,memory,reserved_host_memory_mb / h1,256,4096 / h2,256,8192 => reserved_host_memory_mb
@@ -60,6 +67,9 @@ class HostSettingsTest {
                 "name,cpu_allocation_ratio,ram_allocation_ratio / h1,16.0,1.0",
                 "name,memory,Reserved memory / h1,256,12 / h2,256,40",
                 "name,EnableEnhancedSessionMode / h1,True / h2,False",
+                "name,Max CPU overcommit / h1,4:1 / h2,1 : 4 / h3,400% / h4,8x",
+                "name,memory,Notes / h1,256,only 256 GB RAM / h2,512,",
+                "name,memory,Notes / h1,256,has 32 GB DIMMs / h2,256,replaced a failed 32 GB DIMM",
                 "name,CryptoState / h1,safe / h2,incapable"
             })
     void descriptiveColumnIsAccepted(String hosts) throws IOException {
@@ -88,6 +98,31 @@ class HostSettingsTest {
                                 null)
                         .getResources())
                 .hasSize(expectedResourceCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "reserved_host_memory,32,256,12%,12.5%",
+        "reserved_host_memory_mb,32768,256,12%,12.5%",
+        "reserved_host_memory_mb,512,256GiB,256MiB,512MiB",
+        "reserved_host_memory,32,240GiB,15GiB,16GiB",
+        "reserved_host_memory,32,262144MiB,31GiB,32GiB",
+        "Reserved memory,10%,256,9%,10%"
+    })
+    void headroomMustCoverTheReservation(
+            String header, String reservation, String size, String lowHeadroom, String sufficientHeadroom)
+            throws IOException {
+        boolean hasUnit = size.endsWith("B");
+        String vms = hasUnit ? VMS.replace("memory", "memory (GiB)") : VMS;
+        InputOptions options = fixture.createOptions(
+                "name,memory,%s / h1,256%s,%s".formatted(header, hasUnit ? "GiB" : "", reservation),
+                "cpu=32,memory=" + size,
+                reading -> reading);
+
+        assertThatThrownBy(() -> fixture.readFleet(vms, options.withHeadroom(Map.of("memory", lowHeadroom))))
+                .hasMessageContaining("may be reserved for the host itself");
+        assertThat(fixture.readFleet(vms, options.withHeadroom(Map.of("memory", sufficientHeadroom))))
+                .hasSize(1);
     }
 
     @Test

@@ -83,7 +83,7 @@ class NextNightTest {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             name,Max Pods / h1,3 / h2,5 => cpu=8 => => cpu 8, pods 3
-            name,Max pod count / h1,3 / h2,5 => cpu=64 => => cpu 64, pods 3
+            name,cpu,Max pod count / h1,64,3 / h2,64,5 => cpu=64 => => cpu 64, pods 3
             name,PODS_ALLOC / h1,3 / h2,3 => cpu=64 => => cpu 64, pods 3
             name,PODS / h1,3 / h2, => cpu=8,pods=2 => => cpu 8, pods 2
             name,Max Pods / h1,3 / h2, => cpu=8,pods=4 => => cpu 8, pods 3

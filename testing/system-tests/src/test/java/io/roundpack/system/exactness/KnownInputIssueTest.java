@@ -98,6 +98,19 @@ class KnownInputIssueTest {
                 .isZero();
     }
 
+    /** Beside the resource's column, a lower number in a note is usually a part, as in "8 cores per socket". */
+    @Test
+    @ExpectedFailure("the file is accepted")
+    void noteThatLowersACapacityInUnknownWordsIsRefused() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,notes\nh1,16,seit Mai 8 cores");
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu/web,12", options)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
     /** The same file is clean if a host is called Spares. */
     @Test
     @ExpectedFailure("the file is accepted")
