@@ -59,6 +59,21 @@ final class MergedCells {
         return List.copyOf(rowsByNumber.values());
     }
 
+    /** Returns {@code row} with empty cells in place of {@link Cell#MERGED} if it is a caption, which has no demand. */
+    static Row unmergeCaption(Row row, List<Integer> resourceColumns) {
+        if (!row.fields().contains(Cell.MERGED)) {
+            return row;
+        }
+        List<String> demands = resourceColumns.stream().map(row::getField).toList();
+        List<String> fields = row.fields().stream()
+                .map(field -> field.equals(Cell.MERGED) ? "" : field)
+                .toList();
+        boolean isCaption = demands.stream().noneMatch(QuantityText::isQuantity)
+                && (demands.contains(Cell.MERGED)
+                        || fields.stream().filter(field -> !field.isEmpty()).count() == 1);
+        return isCaption ? new Row(row.number(), fields, row.numericFields(), row.formulas(), row.formatUnits()) : row;
+    }
+
     /** Returns {@code row} with the value of each merged cell that covers it. Call it in row order. */
     Row fillRow(Row row) {
         Row filled = row;

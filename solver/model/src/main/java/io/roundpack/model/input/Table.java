@@ -152,6 +152,15 @@ final class Table {
         excludedRowCount += rowNumbers.size();
     }
 
+    /** Applies {@link MergedCells#unmergeCaption} to every row. The table need not have all {@code resourceHeaders}. */
+    void unmergeCaptions(List<String> resourceHeaders) {
+        List<Integer> resourceColumns = resourceHeaders.stream()
+                .filter(this::hasColumn)
+                .map(this::getColumnIndex)
+                .toList();
+        rows.replaceAll(row -> MergedCells.unmergeCaption(row, resourceColumns));
+    }
+
     List<Row> getRows() {
         return rows;
     }

@@ -60,6 +60,8 @@ final class TableWorkloadParser {
         ResourceReader resourceReader = new ResourceReader(options, headers, errors);
         HeaderMatch match = findHeader(file);
         Table table = new Table(match, errors);
+        table.unmergeCaptions(
+                headers.listResources().stream().map(headers::getHeader).toList());
         new RowsAboveHeader(table, headers).checkRows(match.source());
         String nameHeader = headers.getHeader(ColumnHeaders.NAME);
         boolean hasNames = table.hasColumn(nameHeader);

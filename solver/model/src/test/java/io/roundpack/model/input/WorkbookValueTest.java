@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Vm;
 import java.io.IOException;
 import java.io.Writer;
@@ -161,5 +162,23 @@ class WorkbookValueTest {
 
         assertThatThrownBy(() -> readVms(file, OPTIONS))
                 .hasMessageContainingAll("xl/sharedStrings.xml", "exceeds the limit");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Exported by ops;<      | name=Exported*
+            Exported by ops;<      | disk=
+            Exported by;ops team;< | disk=
+            """)
+    void mergedCaptionIsAcceptedOnlyIfExcluded(String caption, String filter) throws IOException {
+        Path file = writeSheet("name;current_host;disk;state / a;h1;1;running / b;h2;4;running / " + caption);
+
+        assertThat(readVms(
+                        file,
+                        OPTIONS.withReading(new ReadOptions.Builder()
+                                .setExclude(List.of(filter))
+                                .build())))
+                .hasSize(2);
+        assertThatThrownBy(() -> readVms(file, OPTIONS)).hasMessageContainingAll("row 4", "--exclude");
     }
 }
