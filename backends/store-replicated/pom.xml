@@ -70,7 +70,7 @@
           </execution>
         </executions>
       </plugin>
-      <!-- The system tests reuse the check for uncaught exceptions. -->
+      <!-- The system tests reuse the check for uncaught exceptions, and the in-process cluster. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
@@ -81,6 +81,7 @@
             <configuration>
               <includes>
                 <include>**/BackgroundFailures.class</include>
+                <include>**/ReplicaCluster*</include>
                 <include>META-INF/services/*</include>
               </includes>
             </configuration>

@@ -24,11 +24,18 @@ class RestoredCopyTest extends ReplicaFixture {
         cluster.stopMaster(2);
         cluster.waitForExclusion(2);
         cluster.stopAll();
-        runTrialCluster(trialRunCount, 0, 1);
+        saveDirectories("common");
         joinMasters(0, 1);
         commitRounds(1);
         cluster.stopAll();
+        long originalTerm = readTerm(0, "term");
+        saveDirectories("current");
+        installDirectories("common");
+        runTrialCluster(trialRunCount, /* minTerm= */ originalTerm + 1, 0, 1);
+        installDirectories("current");
         installDirectory("trial", 1);
+        // Raft alone would elect the copy.
+        assertThat(readTerm(1, "committed")).isGreaterThan(readTerm(0, "term"));
 
         cluster.startAll(StartMode.JOIN);
 
@@ -46,7 +53,7 @@ class RestoredCopyTest extends ReplicaFixture {
         saveDisk(2);
         commitRounds(1);
         cluster.stopAll();
-        runTrialCluster(1, 0, 1, 2);
+        runTrialCluster(1, /* minTerm= */ 0, 0, 1, 2);
         deleteDirectory(cluster.getDirectory(2));
         copyDirectory(root.resolve("backup"), cluster.getDirectory(2));
         // A starting master follows no leader until it has heard from both others.
@@ -80,10 +87,10 @@ class RestoredCopyTest extends ReplicaFixture {
         assertThat(listFiles(1, DAMAGED_LOGS)).isEmpty();
     }
 
-    /** Starts the stopped cluster twice, so that its term exceeds the original's next one, and then restores it. */
-    private void runTrialCluster(int runCount, int... indexes) throws IOException {
+    /** Starts the stopped cluster at least twice and until it has a commit of {@code minTerm}, and then restores it. */
+    private void runTrialCluster(int runCount, long minTerm, int... indexes) throws IOException {
         saveDirectories("original");
-        for (int startIndex = 0; startIndex < 2; startIndex++) {
+        for (int startIndex = 0; startIndex < 2 || readTerm(1, "committed") < minTerm; startIndex++) {
             joinMasters(indexes);
             RunCatalog catalog = cluster.getCatalog(cluster.waitForLeader());
             for (int runIndex = 0; runIndex < runCount; runIndex++) {
@@ -93,8 +100,19 @@ class RestoredCopyTest extends ReplicaFixture {
             cluster.stopAll();
         }
         saveDirectories("trial");
+        installDirectories("original");
+    }
+
+    private long readTerm(int index, String fileName) throws IOException {
+        return new EntryFile(listFiles(index, fileName).get(0))
+                .readEntry()
+                .orElseThrow()
+                .getTerm();
+    }
+
+    private void installDirectories(String name) throws IOException {
         for (int index = 0; index < 3; index++) {
-            installDirectory("original", index);
+            installDirectory(name, index);
         }
     }
 
