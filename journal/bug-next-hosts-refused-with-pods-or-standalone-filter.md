@@ -11,6 +11,6 @@ pass failed on an option that names it.
 
 **Fix.** The `pods` of next-hosts.csv are limits. Its standalone hosts pass `--include` if their label in the VM table does. The first pass
 omits the options for `pods`, and such an option plans the limit also if no plan can reach it.
-`Max pod count` and `PODS_ALLOC`, which plans exceeded, are limits too.
+`Max pod count` and `PODS_ALLOC`, which plans exceeded, are limits too. A limit in the form `4/10` is refused if a plan can exceed it (`HostSettingsTest`).
 
 **Tests.** `NextNightTest.podLimitHoldsOnBothNights` and `filterOnStandaloneHostsSelectsThemOnBothNights`.

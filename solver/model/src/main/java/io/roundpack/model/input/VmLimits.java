@@ -120,7 +120,9 @@ final class VmLimits {
         Set<String> headers = new TreeSet<>();
         ListMultimap<String, Integer> limitsByHeader = ArrayListMultimap.create();
         for (HostRecord host : workload.getSource().hostRecords()) {
-            host.sites().forEach((header, text) -> {
+            host.sites().forEach((header, cellText) -> {
+                // "4/10" is the current number and the limit.
+                String text = cellText.replaceFirst("^\\d+ ?/ ?", "");
                 if (isPodLimitHeader(header) && QuantityText.isQuantity(text) && usableHosts.contains(host.name())) {
                     int limit = HostVmCounts.parseCount(text);
                     limitsByHeader.put(header, limit);

@@ -70,6 +70,7 @@ class HostSettingsTest {
                 "name,Max CPU overcommit / h1,4:1 / h2,1 : 4 / h3,400% / h4,8x",
                 "name,memory,Notes / h1,256,only 256 GB RAM / h2,512,",
                 "name,memory,Notes / h1,256,has 32 GB DIMMs / h2,256,replaced a failed 32 GB DIMM",
+                "name,cpu,memory,Pods / h1,32,256,2/110",
                 "name,CryptoState / h1,safe / h2,incapable"
             })
     void descriptiveColumnIsAccepted(String hosts) throws IOException {
@@ -123,6 +124,12 @@ class HostSettingsTest {
                 .hasMessageContaining("may be reserved for the host itself");
         assertThat(fixture.readFleet(vms, options.withHeadroom(Map.of("memory", sufficientHeadroom))))
                 .hasSize(1);
+    }
+
+    @Test
+    void reachablePodLimitAfterTheCurrentNumberIsRefused() {
+        assertThatThrownBy(() -> readHosts("name,cpu,memory,Pods / h1,32,256,0/1"))
+                .hasMessageContaining("\"0/1\"");
     }
 
     @Test

@@ -111,6 +111,20 @@ class KnownInputIssueTest {
                 .isInstanceOf(BadInputException.class);
     }
 
+    /** The clean twin has "Rack 1 top" and "Rack 1 bottom". */
+    @Test
+    @ExpectedFailure("the file is accepted")
+    void sitesAfterARackAreRefused() throws IOException {
+        Path hosts = Files.writeString(
+                directory.resolve("hosts.csv"), "name,cpu,Location\nh1,16,Rack 1 Tokyo\nh2,16,Rack 1 Osaka");
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu,current_host/web,4,h1/db,2,h2", options)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
     /** The same file is clean if a host is called Spares. */
     @Test
     @ExpectedFailure("the file is accepted")
