@@ -14,13 +14,14 @@ Ratis renames its temporary file over `raft-meta` even if the write has failed. 
 
 Before one of three masters votes, requests a vote or accepts an entry in a new term, it stores that term in the file `term`, which it overwrites in place.
 A start restores an empty `raft-meta` with that term and a vote for no master. So the term never falls, and no second vote is granted in it. A running master
-whose file is empty reloads its log.
+whose file is empty reloads its log, but only while both other masters answer. The first form of this fix always reloaded, and a model that tested it found that
+the master then waited for a lost leader instead of voting. A second form also reloaded beside an excluded master, and so interrupted that exclusion.
 
 A single master keeps no such file. Its only election follows the check for 16 MiB of free space at its start.
 
 ## Tests
 
-`LogFaultTest.emptyVoteFilesAreRestored` and `runningFollowerRestoresAnEmptyVoteFile`.
+`LogFaultTest.emptyVoteFilesAreRestored`, `followerWithAnEmptyVoteFileStillVotesWhileTheLeaderIsLost` and `runningFollowerRestoresAnEmptyVoteFile`.
 
 ## Cost
 

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
@@ -24,6 +23,7 @@ import org.apache.ratis.util.MD5FileUtil;
 final class LogScrubber {
     private static final Duration MIN_INTERVAL = Duration.ofSeconds(1);
     private static final int BYTES_PER_SECOND = 4 << 20;
+    private static final String LOST_VOTE_PREFIX = "Cannot write the vote to ";
 
     /**
      * @param committedIndex the commit index when the damage was first seen
@@ -38,17 +38,10 @@ final class LogScrubber {
     private final CatalogStateMachine stateMachine;
     private final RaftLog log;
     private final Object snapshotTransferLock;
-    private final Consumer<Throwable> failureHandler;
 
     private volatile Optional<Damage> damage = Optional.empty();
 
-    LogScrubber(
-            LogStorage storage,
-            CatalogStateMachine stateMachine,
-            RaftLog log,
-            Object snapshotTransferLock,
-            Consumer<Throwable> failureHandler) {
-        this.failureHandler = failureHandler;
+    LogScrubber(LogStorage storage, CatalogStateMachine stateMachine, RaftLog log, Object snapshotTransferLock) {
         this.snapshotTransferLock = snapshotTransferLock;
         this.storage = storage;
         this.stateMachine = stateMachine;
@@ -65,7 +58,12 @@ final class LogScrubber {
         // Ratis may truncate later entries.
         long committedIndex = Math.min(log.getLastCommittedIndex(), log.getFlushIndex());
         try {
-            checkVoteFile();
+            if (storage.getVoteFile().findLostTerm().isPresent()) {
+                damage = Optional.of(new Damage(
+                        LOST_VOTE_PREFIX + storage.getLogDirectory(), committedIndex, /* isConfirmed= */ false));
+                return MIN_INTERVAL;
+            }
+            storage.getVoteFile().checkContent();
             // Ratis writes the members only after it has installed the leader's snapshot.
             synchronized (snapshotTransferLock) {
                 stateMachine.checkMembersFile();
@@ -103,13 +101,10 @@ final class LogScrubber {
         return new Layout(files, stateMachine.findSnapshot(), stateMachine.getLifeCycleState());
     }
 
-    private void checkVoteFile() throws IOException {
-        if (storage.getVoteFile().findLostTerm().isPresent()) {
-            // A candidate whose write has failed starts no further election. The next load restores the file.
-            failureHandler.accept(new IOException("Cannot write the vote to " + storage.getLogDirectory()));
-        } else {
-            storage.getVoteFile().checkContent();
-        }
+    /** Returns whether the last pass found the vote file empty, which the next load repairs. */
+    boolean hasLostVote() {
+        return damage.filter(found -> found.description().startsWith(LOST_VOTE_PREFIX))
+                .isPresent();
     }
 
     /** Returns the snapshot's length. A follower checks its transfer against the MD5 hash. */

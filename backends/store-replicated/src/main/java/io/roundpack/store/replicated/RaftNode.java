@@ -123,8 +123,7 @@ final class RaftNode implements Closeable {
             server.close();
             throw createLoadFailure(directory, e);
         }
-        scrubber = new LogScrubber(
-                storage, stateMachine, division.getRaftLog(), snapshotTransferLock, this::recordFailure);
+        scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
         // An empty log has forgotten everything, and two of them would create a new cluster.
         trustDisk = options.startMode() == StartMode.TRUST_DISK && describeLog().getLastEntryIndex() >= 0;
     }

@@ -114,6 +114,11 @@ final class RaftSupervisor implements Closeable {
                 }
                 node = null;
                 current.close();
+            } else if (damage.isPresent()
+                    && current.getScrubber().hasLostVote()
+                    && listRepliesWithLog().size() == 2) {
+                // A candidate whose write has failed starts no further election. A reload may need both peers.
+                current.recordFailure(new IOException(damage.get().description()));
             } else if (damage.isPresent() && shouldReplaceRunningLog(damage.get())) {
                 closeNode(current);
                 replaceLog(damage.get().description());

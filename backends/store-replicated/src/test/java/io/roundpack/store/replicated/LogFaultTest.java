@@ -12,6 +12,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.proto.CatalogSnapshot;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -277,6 +278,25 @@ class LogFaultTest extends ReplicaFixture {
 
         ReplicaCluster.waitUntilFilesMatch(() -> Files.size(file) > 0);
         cluster.waitForRecovery();
+        assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
+    }
+
+    @Test
+    void followerWithAnEmptyVoteFileStillVotesWhileTheLeaderIsLost() throws IOException {
+        int leader = startCluster(3);
+        int follower = (leader + 1) % 3;
+        cluster.failCalls(ReplicationGrpc.getRequestVoteMethod());
+        cluster.stopMaster(leader);
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(follower).problem().contains("No contact"));
+
+        truncateFile(follower, "raft-meta");
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(follower).problem().contains("the vote"));
+        cluster.healNetwork();
+
+        assertThat(cluster.waitForLeader()).isNotEqualTo(leader);
+        cluster.startMaster(leader, StartMode.JOIN);
+        cluster.waitForRecovery();
+        assertNoCommitIsLost();
         assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
     }
 
