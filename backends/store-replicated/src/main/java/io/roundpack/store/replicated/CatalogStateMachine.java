@@ -254,6 +254,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         Files.move(snapshot.file(), file.toPath(), StandardCopyOption.ATOMIC_MOVE);
         AtomicFiles.syncPath(file.getParentFile().toPath());
         MD5FileUtil.saveMD5File(file, snapshot.hash());
+        logStorage.deleteEmptyHashFiles();
         snapshots.updateLatestSnapshot(
                 new SingleFileSnapshotInfo(new FileInfo(file.toPath(), snapshot.hash()), lastEntry));
         return lastEntry.getIndex();

@@ -105,12 +105,7 @@ final class LogStorage {
      */
     void rebuildMetadataFiles() throws IOException {
         voteFile.restoreLostTerm();
-        for (Path hashFile : listSnapshotFiles(SimpleStateMachineStorage.SNAPSHOT_MD5_REGEX)) {
-            // A full disk leaves an empty one, for which Ratis would ignore all snapshots.
-            if (Files.size(hashFile) == 0) {
-                Files.delete(hashFile);
-            }
-        }
+        deleteEmptyHashFiles();
         Optional<Path> snapshot = isSingleMaster ? Optional.empty() : findLatestSnapshot();
         if (snapshot.isEmpty()) {
             Files.deleteIfExists(membersFile.file());
@@ -124,6 +119,15 @@ final class LogStorage {
             AtomicFiles.updateFile(membersFile.file(), configuration.get().toByteArray());
         }
         checkMembersFile();
+    }
+
+    /** A full disk leaves an empty one, for which Ratis would neither load nor prune any snapshot. */
+    void deleteEmptyHashFiles() throws IOException {
+        for (Path hashFile : listSnapshotFiles(SimpleStateMachineStorage.SNAPSHOT_MD5_REGEX)) {
+            if (Files.size(hashFile) == 0) {
+                Files.delete(hashFile);
+            }
+        }
     }
 
     /** Only a snapshot of an earlier release, which lacks the members, makes a restart depend on their file. */

@@ -314,6 +314,23 @@ class LogFaultTest extends ReplicaFixture {
     }
 
     @Test
+    void runningMasterPrunesASnapshotWithAnEmptyHashFile() throws IOException {
+        startCluster(1);
+        commitRounds(2 * SNAPSHOT_INTERVAL);
+        ReplicaCluster.waitUntilFilesMatch(() -> !listFiles(0, SNAPSHOTS).isEmpty());
+        Path snapshot = listFiles(0, SNAPSHOTS).get(0).resolveSibling("snapshot.0_0");
+        Files.createFile(snapshot.resolveSibling("snapshot.0_0.md5"));
+        Files.createFile(snapshot);
+
+        ReplicaCluster.waitUntil(() -> {
+            commitRounds(1);
+            return Files.notExists(snapshot);
+        });
+
+        assertNoCommitIsLost();
+    }
+
+    @Test
     void runningLogIsReplacedOnlyOnceTheDiskHasSpace() throws IOException {
         int follower = (startWithoutSnapshots(3) + 1) % 3;
         cluster.setFreeBytes(follower, 0);
