@@ -6,6 +6,6 @@
 
 **Cause.** Ratis fails to list the snapshots if a hash file is empty. Only a start deleted such a file.
 
-**Fix.** Each snapshot deletes it too.
+**Fix.** Each snapshot deletes it too. A start writes the newest one again, because Ratis would otherwise load an older snapshot, whose log is gone.
 
-**Test.** `LogFaultTest.runningMasterPrunesASnapshotWithAnEmptyHashFile`.
+**Tests.** `LogFaultTest.runningMasterPrunesASnapshotWithAnEmptyHashFile` and `singleMasterLoadsItsNewestSnapshotIfOnlyAnOlderOneHasAHashFile`.

@@ -26,6 +26,7 @@ import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,8 +107,16 @@ final class LogStorage {
     void rebuildMetadataFiles() throws IOException {
         voteFile.restoreLostTerm();
         deleteEmptyHashFiles();
-        Optional<Path> snapshot = isSingleMaster ? Optional.empty() : findLatestSnapshot();
-        if (snapshot.isEmpty()) {
+        Optional<Path> snapshot = findLatestSnapshot();
+        if (snapshot.isPresent()
+                && !MD5FileUtil.getDigestFileForFile(snapshot.get().toFile()).exists()) {
+            // Ratis would prefer an older snapshot that has one. The snapshot's own checksum still detects damage.
+            MD5FileUtil.saveMD5File(
+                    snapshot.get().toFile(),
+                    MD5FileUtil.computeMd5ForFile(snapshot.get().toFile()));
+            deleteEmptyHashFiles();
+        }
+        if (isSingleMaster || snapshot.isEmpty()) {
             Files.deleteIfExists(membersFile.file());
             return;
         }

@@ -314,6 +314,21 @@ class LogFaultTest extends ReplicaFixture {
     }
 
     @Test
+    void singleMasterLoadsItsNewestSnapshotIfOnlyAnOlderOneHasAHashFile() throws IOException {
+        startCluster(1);
+        stopWithoutConfigurationEntry(0);
+        for (Path file : listFiles(0, SNAPSHOTS + "\\.md5")) {
+            Files.write(file, new byte[0]);
+        }
+        Path olderSnapshot = Files.createFile(listFiles(0, SNAPSHOTS).get(0).resolveSibling("snapshot.0_0"));
+        MD5FileUtil.saveMD5File(olderSnapshot.toFile(), MD5FileUtil.computeMd5ForFile(olderSnapshot.toFile()));
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+    }
+
+    @Test
     void runningMasterPrunesASnapshotWithAnEmptyHashFile() throws IOException {
         startCluster(1);
         commitRounds(2 * SNAPSHOT_INTERVAL);
