@@ -170,12 +170,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A host with one unlisted VM was powered off or filled](bug-one-unlisted-vm.md)
 - [A host's capacity came from a column of another quantity](bug-capacity-from-another-column.md)
 - [A host's cell was read in the wrong unit and capped](bug-host-capacity-unit.md)
+- [A host's counts of VMs and of containers were not added](bug-vm-and-container-counts-not-added.md)
 - [A host's failed health check was ignored](bug-host-health-ignored.md)
 - [A huge text in a workbook exhausted the heap](bug-huge-workbook-text.md)
 - [A late `resume` returned the result of an earlier deadline](bug-resume-returns-earlier-deadline.md)
 - [A limit on the VMs of a host was exceeded](bug-vm-limit-exceeded.md)
+- [A log that had consumed the reserve blocked the next restart](bug-log-consumes-the-reserve.md)
 - [A master discarded its intact log](bug-intact-log-discarded.md)
 - [A master with a higher term was never readmitted](bug-higher-term-blocks-readmission.md)
+- [A merged caption was refused although it was excluded](bug-excluded-merged-caption.md)
 - [A migration phase whose rounds were all shortened could not be resumed](bug-shortened-phase-is-final.md)
 - [A name above the length limit ended in `StackOverflowError`](bug-long-name-overflows-stack.md)
 - [A name could reorder a line of the terminal](bug-bidi-controls-in-messages.md)
@@ -189,6 +192,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A rejected `resume --cluster` was stored in the directory](bug-rejected-cluster-is-stored.md)
 - [A repeated list of groups was read as one name](bug-repeated-group-list-read-as-name.md)
 - [A repeated `resume` undid an acknowledged `cancel`](bug-repeated-resume-undoes-cancel.md)
+- [A reservation, a ratio or a note in the hosts file had no effect](bug-host-settings-without-effect.md)
 - [A restored copy of a cluster was not recognized after a snapshot](bug-restored-copy-with-a-snapshot.md)
 - [A `resume` could lower the proven bound of rounded demands](bug-rounded-bound-falls.md)
 - [A `resume` could reopen a run that had just closed](bug-resume-races-with-closing.md)
@@ -214,6 +218,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A stopped VM was charged its disk speed](bug-disk-speed-read-as-storage.md)
 - [A stopped VM's `root_gb` was not counted](bug-stopped-storage-under-other-names.md)
 - [A tag that switches a rule became a group](bug-switch-tag-read-as-group.md)
+- [A thousands point was a decimal point outside megabytes](bug-thousands-point-outside-megabytes.md)
 - [A torn last write of the log prevented a restart](bug-torn-log-write.md)
 - [A transient read error during the proof check marked the run as refuted](bug-read-error-refutes-run.md)
 - [A value that forbade a move was neither a pin nor refused](bug-pin-in-other-words.md)
@@ -222,8 +227,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A worker that kept crashing used up the retries of tasks](bug-crashing-worker-abandons-tasks.md)
 - [An added host took the name of a loaded one](bug-added-host-name-in-use.md)
 - [An attempt that waited for the root's pool ignored its interrupt](bug-pool-root-wait-ignores-interrupt.md)
+- [An election on full disks emptied the files with the votes](bug-empty-vote-file.md)
+- [An empty hash file stopped the pruning of snapshots](bug-empty-hash-file-stops-pruning.md)
 - [An excluded VM was dropped as a sample of its namesake](bug-namesake-dropped-as-sample.md)
 - [An ignored column of the inventory hid the capacities of next-hosts.csv](bug-ignored-column-hides-next-capacities.md)
+- [An intact log was discarded for its list of members](bug-intact-log-refused-for-its-members-file.md)
 - [An interrupt of `FleetRun.solve` deleted the total `result.json`](bug-interrupted-fleet-deletes-totals.md)
 - [An unrelated column made a running VM stopped, finished or an agent](bug-unrelated-column-stops-a-vm.md)
 - [An upgraded master waits beside masters of 0.3.0 if all its runs were deleted](bug-upgraded-master-waits-after-deletion.md)
@@ -256,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Names of partners were read as groups](bug-partners-read-as-groups.md)
 - [New VMs went to hosts of another datacenter](bug-site-check-bypassed.md)
 - [`next-hosts.csv` had the planner's sizes and states](bug-next-hosts-derived-facts.md)
+- [next-hosts.csv was refused with a limit on pods or a filter on standalone hosts](bug-next-hosts-refused-with-pods-or-standalone-filter.md)
 - [One anti-affinity group was read as two](bug-anti-affinity-group-split.md)
 - [One damaged pack made `resume` write round 0 and cancel the cluster's run](bug-damaged-pack-overwrites-result.md)
 - [One directory of another cluster replaced all runs](bug-directory-of-another-cluster.md)
@@ -291,6 +300,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`status` exited with 0 although its output was lost](bug-query-with-unwritable-output.md)
 - [`status` reported a result that the joined files did not hold](bug-status-ignores-stale-totals.md)
 - [Stopped rows hid the unlisted running VMs of a host](bug-stopped-rows-hide-unlisted-vms.md)
+- [Storage named `vm_space` counted as slots](bug-storage-named-after-vm.md)
 - [`submit()` and then `solve()` overwrote `run.pb` after an outage](bug-submit-then-solve-overwrites-run.md)
 - [Text after the items of a .vbp file was ignored](bug-vbp-lower-case-setting.md)
 - [The advice for a dividing column of the hosts file was refused](bug-advice-for-hosts-zone-refused.md)
@@ -312,6 +322,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [The total of a host's VMs was read as its capacity](bug-demand-total-read-as-capacity.md)
 - [The upgrade of a single master takes its idle time off the age of its runs](bug-upgrade-of-a-single-master-lowers-ages.md)
 - [The upper row of a header was dropped with its rule](bug-upper-header-row-dropped.md)
+- [The VM table kept a standalone host's folder as its cluster](bug-standalone-parent-in-vm-table.md)
+- [Titles and descriptions were refused](bug-titles-and-descriptions-refused.md)
 - [Two kinds of output directory made every Slurm element fail](bug-slurm-output-paths.md)
 - [Two old directories outvoted the current one after an upgrade](bug-old-directories-outvote-the-current-one.md)
 - [Uncalculated formulas were read as 0, or as no pin](bug-uncalculated-formulas.md)
