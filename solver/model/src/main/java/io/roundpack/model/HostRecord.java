@@ -12,6 +12,7 @@ import java.util.Map;
  *     hosts file does not list the host
  * @param vmCount the number of VMs that the hosts file reports; empty if it reports none
  * @param sites by header, its cells in the columns of the hosts file that name a datacenter, a zone or the like, or limit its pods
+ * @param systemVmMebibytes the memory of the VM that it runs although the VM table lacks it; 0 if none is known
  */
 public record HostRecord(
         String name,
@@ -19,10 +20,15 @@ public record HostRecord(
         List<String> location,
         List<String> capacities,
         String vmCount,
-        Map<String, String> sites) {
+        Map<String, String> sites,
+        int systemVmMebibytes) {
     public HostRecord {
         location = List.copyOf(location);
         capacities = List.copyOf(capacities);
         sites = ImmutableSortedMap.copyOf(sites);
+    }
+
+    public HostRecord withSystemVmMebibytes(int mebibytes) {
+        return new HostRecord(name, state, location, capacities, vmCount, sites, mebibytes);
     }
 }

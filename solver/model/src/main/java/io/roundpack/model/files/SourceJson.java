@@ -47,6 +47,7 @@ final class SourceJson {
         putUnlessDefault(fields, "cells", record.capacities());
         putUnlessDefault(fields, "vm_count", Strings.emptyToNull(record.vmCount()));
         putUnlessDefault(fields, "sites", record.sites());
+        putUnlessDefault(fields, "system_vm_memory_mib", record.systemVmMebibytes());
         return fields;
     }
 
@@ -58,7 +59,8 @@ final class SourceJson {
                 fields.findTexts("location"),
                 fields.findTexts("cells"),
                 Strings.nullToEmpty(fields.findText("vm_count")),
-                fields.findTextMap("sites"));
+                fields.findTextMap("sites"),
+                fields.findCount("system_vm_memory_mib"));
     }
 
     static void putSkippedClusters(Map<String, Object> fields, List<SkippedCluster> clusters) {

@@ -1,12 +1,10 @@
 package io.roundpack.model.input;
 
-import static io.roundpack.model.BadInputException.quoteText;
-
 import com.google.common.base.Ascii;
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.files.PlanCsv;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -17,7 +15,7 @@ final class AddedHosts {
 
     private AddedHosts() {}
 
-    /** Refuses {@code table} if it has added hosts with provisional names, and no VM is on any of them. */
+    /** Refuses {@code table} if it has an added host with a provisional name and without a VM. */
     static void checkHosts(
             Table table, String nameHeader, InputOptions options, VmColumns vmColumns, InputErrors errors) {
         if (!table.hasColumn(NextHostsCsv.ACTION_HEADER)) {
@@ -30,14 +28,20 @@ final class AddedHosts {
                 .map(row -> PlanCsv.unescapeField(row.getField(nameIndex)))
                 .filter(PROVISIONAL_NAME.asMatchPredicate())
                 .toList();
-        if (!names.isEmpty()
-                && vmColumns.findHeaderRow().isPresent()
-                && Collections.disjoint(
-                        Set.copyOf(names),
-                        vmColumns.readTexts(new ColumnHeaders(options).getHeader(ColumnHeaders.CURRENT_HOST)))) {
-            errors.addColumnError("an earlier plan added the host " + quoteText(names.get(0))
-                    + ", but no VM is on an added host, so it may not exist. If that plan was not executed, pass the hosts"
-                    + " file that it read. If the host exists, write its real name, or keep under "
+        if (names.isEmpty() || vmColumns.findHeaderRow().isEmpty()) {
+            return;
+        }
+        Set<String> currentHosts =
+                Set.copyOf(vmColumns.readTexts(new ColumnHeaders(options).getHeader(ColumnHeaders.CURRENT_HOST)));
+        List<String> idleNames = names.stream()
+                .filter(name -> !currentHosts.contains(name))
+                .map(BadInputException::quoteText)
+                .toList();
+        if (!idleNames.isEmpty()) {
+            errors.addColumnError("a host that an earlier plan added has no VM, so it may not exist: "
+                    + BadInputException.joinEntries(idleNames)
+                    + ". If that plan was not executed, pass the hosts file that it read. If only this host is missing, remove its row."
+                    + " If it exists, write its real name, or keep under "
                     + NextHostsCsv.ACTION_HEADER + ".");
         }
     }

@@ -16,7 +16,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads how many VMs each host of a hosts file reports. */
@@ -37,6 +39,9 @@ final class HostVmCounts {
     private static final Pattern VM_WORD = Pattern.compile("vm|v(irtual)?machines");
 
     private static final Pattern RUNNING = Pattern.compile("running|poweredon|active");
+    private static final Pattern TOTAL = Pattern.compile("total|registered|^all");
+    private static final Pattern VCPU_TOTAL_HEADER = Pattern.compile(
+            "(used|allocated|assigned|provisioned)vcpus?|vcpus?(used|inuse|allocated|assigned|provisioned)");
     private static final Pattern COUNT = Pattern.compile("\\d[\\d.,' ]*");
 
     /** Keeps the sum over all rows within an int. */
@@ -48,9 +53,15 @@ final class HostVmCounts {
      * @param text the cell if the number is positive, and else empty
      * @param isKnown whether the host has a number, which may be 0
      * @param excludesStopped whether it is known to count only the running VMs
+     * @param totalCount the number in another column, of the VMs in all states; 0 if there is none
+     * @param vcpuCount the sum of the vCPUs of its VMs; 0 if the file has none
      */
-    record Count(String text, boolean isKnown, boolean excludesStopped) {
+    record Count(String text, boolean isKnown, boolean excludesStopped, int totalCount, int vcpuCount) {
         static final Count NONE = new Count("", false, false);
+
+        Count(String text, boolean isKnown, boolean excludesStopped) {
+            this(text, isKnown, excludesStopped, 0, 0);
+        }
 
         /** Returns the sum with a count of other guests. */
         Count addCount(Count other) {
@@ -73,8 +84,42 @@ final class HostVmCounts {
 
     private HostVmCounts() {}
 
-    /** Returns the count of each host, in which its VMs and its containers are added. */
+    /** Returns the count of each host, with the totals that show which VMs it has. */
     static List<Count> readCounts(Table table, List<Host.State> states, ReadOptions options, InputErrors errors) {
+        List<Count> counts = readGuestCounts(table, states, options, errors);
+        Predicate<String> isCountHeader =
+                header -> MENTIONING_HEADER.matcher(normalizeName(header)).matches();
+        // An ignored count confirms that the VM table has all VMs that matter.
+        if (options.ignoredColumns().stream().anyMatch(isCountHeader)) {
+            return counts;
+        }
+        List<List<Cell>> totalColumns = table.listUnusedColumns(header -> isCountHeader.test(header)
+                && TOTAL.matcher(normalizeName(header)).find());
+        List<List<Cell>> vcpuColumns = table.listUnusedColumns(header ->
+                VCPU_TOTAL_HEADER.matcher(normalizeName(header)).matches() && !RuleColumns.isIgnored(header, options));
+        return IntStream.range(0, counts.size())
+                .mapToObj(index -> {
+                    Count count = counts.get(index);
+                    return new Count(
+                            count.text,
+                            count.isKnown,
+                            count.excludesStopped,
+                            parseMaxCount(totalColumns, index),
+                            parseMaxCount(vcpuColumns, index));
+                })
+                .toList();
+    }
+
+    private static int parseMaxCount(List<List<Cell>> columns, int hostIndex) {
+        return columns.stream()
+                .mapToInt(cells -> parseCount(cells.get(hostIndex).text()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the count of each host, in which its VMs and its containers are added. */
+    private static List<Count> readGuestCounts(
+            Table table, List<Host.State> states, ReadOptions options, InputErrors errors) {
         List<String> headers = listHeaders(table, options);
         ListMultimap<GuestKind, String> headersByKind = Multimaps.index(headers, HostVmCounts::classifyHeader);
         Function<List<String>, Stream<Count>> reader =

@@ -182,6 +182,7 @@ record HostsFile(
         HostCapacities capacities =
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
         List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
+        ReportedLoads loads = new ReportedLoads(table, names, reading, errors);
         capacities.checkUnusedColumns();
         HostZones.checkColumns(
                 table, locations.stream().map(Clusters.Location::formatKey).toList(), states, reading, errors);
@@ -217,7 +218,8 @@ record HostsFile(
                     List.of(),
                     capacities.getCells(index),
                     vmCounts.get(index).text(),
-                    attributes.getSites(names.get(index).orElseThrow(), reading)));
+                    attributes.getSites(names.get(index).orElseThrow(), reading),
+                    0));
         }
         return new HostsFile(
                 entries,
@@ -226,7 +228,7 @@ record HostsFile(
                 allNames,
                 records,
                 attributes,
-                new ReportedLoads(table, records),
+                loads,
                 table.hasColumn(NextHostsCsv.ACTION_HEADER));
     }
 

@@ -127,7 +127,8 @@ public final class NextHostsCsv {
                                     record.location(),
                                     record.capacities(),
                                     record.vmCount(),
-                                    record.sites()),
+                                    record.sites(),
+                                    record.systemVmMebibytes()),
                     action.kind(),
                     workload.getSource().cluster()));
         }
@@ -167,7 +168,7 @@ public final class NextHostsCsv {
                             >= 0;
             cells.add(isLimit ? "" : capacity.toPlainString());
         }
-        return new HostRecord(host.name(), host.state(), location, cells, "", sites);
+        return new HostRecord(host.name(), host.state(), location, cells, "", sites, 0);
     }
 
     private static List<Column> listColumns(Workload workload, List<Entry> entries) {
@@ -220,6 +221,14 @@ public final class NextHostsCsv {
         }
         addSiteColumns(columns, entries);
         addFilledColumn(columns, new Column(HostVmCounts.HEADER, entry -> entry.host.vmCount()), entries);
+        addFilledColumn(
+                columns,
+                new Column(
+                        ReportedLoads.SYSTEM_VM_HEADER,
+                        entry -> entry.host.systemVmMebibytes() == 0
+                                ? ""
+                                : Integer.toString(entry.host.systemVmMebibytes())),
+                entries);
         columns.add(new Column(ACTION_HEADER, entry -> Ascii.toLowerCase(entry.action.name())));
         return columns;
     }

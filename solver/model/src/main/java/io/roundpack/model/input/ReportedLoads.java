@@ -5,11 +5,17 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostRecord;
+import io.roundpack.model.InputOptions;
+import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Resource;
 import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
@@ -23,92 +29,158 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The total memory of each host's running VMs in the vHost sheet of RVTools. It shows the size of a system VM that vInfo lacks. */
+/**
+ * The memory of the system VMs that the VM table lacks. In the vHost sheet of RVTools, it is the part of a host's total that its rows do
+ * not explain. {@link NextHostsCsv} states it, because a plan outdates the totals.
+ */
 final class ReportedLoads {
+    static final String SYSTEM_VM_HEADER = "system_vm_memory_mib";
+
     private static final String HEADER = "vRAM";
 
-    private record Load(HostRecord host, BigDecimal mebibytes) {}
-
-    private final Map<String, Load> loadsByHost = new HashMap<>();
+    private final Map<String, BigDecimal> totalMebibytesByHost = new HashMap<>();
+    private final Map<String, Integer> statedMebibytesByHost = new HashMap<>();
 
     /** Creates the loads of no hosts. */
     ReportedLoads() {}
 
-    /** {@code records} has one host for each row of {@code table}. */
-    ReportedLoads(Table table, List<HostRecord> records) {
+    /** {@code names} has the name of each row of {@code table}. */
+    ReportedLoads(Table table, List<Optional<String>> names, ReadOptions options, InputErrors errors) {
         for (List<Cell> cells : table.listUnusedColumns(HEADER::equals)) {
-            Streams.forEachPair(cells.stream(), records.stream(), (cell, record) -> {
+            Streams.forEachPair(cells.stream(), names.stream(), (cell, name) -> {
                 String digits = HostVmCounts.removeMarks(cell.text());
                 if (digits.matches("\\d{1,18}")) {
-                    loadsByHost.put(record.name(), new Load(record, new BigDecimal(digits)));
+                    totalMebibytesByHost.put(name.orElse(""), new BigDecimal(digits));
                 }
             });
         }
-    }
-
-    /**
-     * Checks that each host has room for its unlisted VM beside any load that a plan can give it.
-     *
-     * @throws BadInputException with the --host that leaves this room
-     */
-    void checkWorkload(Workload workload) {
-        ColumnHeaders headers = new ColumnHeaders(workload.getSource().options());
-        for (int dimension = 0; dimension < workload.getResources().size(); dimension++) {
-            String name = workload.getResources().get(dimension).name();
-            if (!loadsByHost.isEmpty()
-                    && name.equalsIgnoreCase(ResourceFamily.MEMORY.getResourceName())
-                    && headers.usesRvToolsHeader(name)) {
-                checkResource(workload, dimension);
-            }
+        if (table.hasColumn(SYSTEM_VM_HEADER) && !RuleColumns.isIgnored(SYSTEM_VM_HEADER, options)) {
+            Streams.forEachPair(
+                    table.readColumn(SYSTEM_VM_HEADER, SYSTEM_VM_HEADER).stream(), names.stream(), (cell, name) -> {
+                        String digits = HostVmCounts.removeMarks(cell.text());
+                        if (digits.matches("\\d{1,9}") && cell.text().matches(".*\\d")) {
+                            statedMebibytesByHost.put(name.orElse(""), Integer.valueOf(digits));
+                        } else if (!cell.text().isEmpty()) {
+                            errors.addError(cell.createError("must be a whole number of MiB, or empty."));
+                        }
+                    });
         }
     }
 
-    private void checkResource(Workload workload, int dimension) {
+    /** Returns {@code records} with the memory of each host's system VM. {@code clusters} has the VMs to place. */
+    List<HostRecord> addSystemVms(
+            List<HostRecord> records,
+            List<ResourceColumn> columns,
+            Collection<List<Vm>> clusters,
+            List<UnplannedVm> unplannedVms,
+            InputOptions options) {
+        Map<String, Integer> mebibytesByHost = new HashMap<>(statedMebibytesByHost);
+        List<Resource> resources = Lists.transform(columns, ResourceColumn::resource);
+        int dimension = findMemoryDimension(resources);
+        if (!totalMebibytesByHost.isEmpty()
+                && dimension >= 0
+                && new ColumnHeaders(options)
+                        .usesRvToolsHeader(resources.get(dimension).name())) {
+            Resource resource = resources.get(dimension);
+            ListMultimap<Optional<String>, BigDecimal> demandsByHost =
+                    indexDemands(Iterables.concat(clusters), unplannedVms, resource, dimension);
+            for (HostRecord host : records) {
+                BigDecimal total = totalMebibytesByHost.get(host.name());
+                List<BigDecimal> demands = demandsByHost.get(Optional.of(host.name()));
+                long runningCount =
+                        demands.stream().filter(demand -> demand.signum() > 0).count();
+                // The VMs of a host that is disconnected, or that no row names, are no system VMs.
+                if (total != null
+                        && host.state() != Host.State.UNAVAILABLE
+                        && !demands.isEmpty()
+                        && HostVmCounts.parseCount(host.vmCount()) > runningCount) {
+                    BigDecimal listedMebibytes =
+                            sumDemands(demands).divide(computeUnitFactor(options, resource), 0, RoundingMode.FLOOR);
+                    mebibytesByHost.put(
+                            host.name(),
+                            Ints.saturatedCast(total.subtract(listedMebibytes)
+                                    .max(BigDecimal.ZERO)
+                                    .longValue()));
+                }
+            }
+        }
+        return records.stream()
+                .map(host -> host.withSystemVmMebibytes(mebibytesByHost.getOrDefault(host.name(), 0)))
+                .toList();
+    }
+
+    /**
+     * Checks that each host has room for its system VM beside any load that a plan can give it. A host that shows none, because it is off
+     * or was added, gets the largest of its cluster.
+     *
+     * @throws BadInputException with the --host that leaves this room
+     */
+    static void checkWorkload(Workload workload) {
+        Map<String, HostRecord> records = Maps.uniqueIndex(workload.getSource().hostRecords(), HostRecord::name);
+        int maxMebibytes = workload.getInventory().stream()
+                .mapToInt(host -> requireNonNull(records.get(host.name())).systemVmMebibytes())
+                .max()
+                .orElse(0);
+        int dimension = findMemoryDimension(workload.getResources());
+        if (maxMebibytes == 0 || dimension < 0) {
+            return;
+        }
         Resource resource = workload.getResources().get(dimension);
-        ListMultimap<Optional<String>, BigDecimal> demandsByHost = indexDemands(workload, dimension);
-        BigDecimal totalDemand = sumDemands(demandsByHost.values());
+        BigDecimal totalDemand =
+                sumDemands(indexDemands(workload.getVms(), workload.getUnplannedVms(), resource, dimension)
+                        .values());
         for (Host host : workload.getInventory()) {
-            Load load = loadsByHost.get(host.name());
-            List<BigDecimal> demands = demandsByHost.get(Optional.of(host.name()));
-            if (load == null || !host.acceptsVms() || HostVmCounts.parseCount(load.host.vmCount()) <= demands.size()) {
+            HostRecord record = requireNonNull(records.get(host.name()));
+            if (!host.acceptsVms()
+                    || record.capacities().isEmpty()
+                    || record.capacities().get(dimension).isEmpty()) {
                 continue;
             }
-            BigDecimal unlistedDemand = load.mebibytes
-                    .multiply(computeUnitFactor(workload, resource))
-                    .subtract(sumDemands(demands));
+            BigDecimal unlistedDemand = BigDecimal.valueOf(
+                            record.systemVmMebibytes() > 0 ? record.systemVmMebibytes() : maxMebibytes)
+                    .multiply(computeUnitFactor(workload.getSource().options(), resource));
             BigDecimal maxLoad = totalDemand.min(workload.getHostResources(host.name())
                     .get(dimension)
                     .hostCapacity()
                     .multiply(resource.overcommit()));
-            String capacity = load.host.capacities().get(dimension);
-            if (capacity.isEmpty()) {
-                continue;
-            }
-            BigDecimal freeQuantity =
-                    new BigDecimal(capacity).multiply(resource.overcommit()).subtract(unlistedDemand);
+            BigDecimal freeQuantity = new BigDecimal(record.capacities().get(dimension))
+                    .multiply(resource.overcommit())
+                    .subtract(unlistedDemand);
             if (maxLoad.compareTo(freeQuantity) > 0) {
-                throw new BadInputException("host " + quoteText(host.name()) + " runs a VM with "
+                throw new BadInputException("host " + quoteText(host.name())
+                        + (record.systemVmMebibytes() > 0 ? " runs" : " will run, like the others of its cluster,")
+                        + " a VM with "
                         + resource.formatQuantity(unlistedDemand) + " of " + resource.name()
-                        + " that the VM table lacks, so a plan could overload it. Export all VMs, or pass at most --host "
+                        + " that the VM table lacks, so a plan could overload it. Export all VMs and hosts, or pass at most --host "
                         + resource.name() + "=" + freeQuantity.divide(resource.overcommit(), 0, RoundingMode.FLOOR)
                         + resource.unit() + ".");
             }
         }
     }
 
-    /** Returns the positive demands of the running VMs by current host. */
-    private static ListMultimap<Optional<String>, BigDecimal> indexDemands(Workload workload, int dimension) {
-        Resource resource = workload.getResources().get(dimension);
+    /** Returns -1 if no memory is planned. */
+    private static int findMemoryDimension(List<Resource> resources) {
+        return Iterables.indexOf(
+                resources,
+                resource -> ResourceFamily.findByName(resource.name()).equals(Optional.of(ResourceFamily.MEMORY))
+                        && requireNonNull(Unit.findUnit(resource.unit()))
+                                        .orElse(Unit.MEBIBYTES)
+                                        .kind()
+                                == Unit.Kind.SIZE);
+    }
+
+    /** Returns the demands by current host. That of a stopped VM is 0. */
+    private static ListMultimap<Optional<String>, BigDecimal> indexDemands(
+            Iterable<Vm> vms, List<UnplannedVm> unplannedVms, Resource resource, int dimension) {
         ListMultimap<Optional<String>, BigDecimal> demands = ArrayListMultimap.create();
-        for (Vm vm : workload.getVms()) {
+        for (Vm vm : vms) {
             demands.put(
                     Optional.ofNullable(vm.currentHost()),
                     resource.toQuantity(BigInteger.valueOf(vm.demands().get(dimension))));
         }
-        for (UnplannedVm vm : workload.getUnplannedVms()) {
+        for (UnplannedVm vm : unplannedVms) {
             demands.put(Optional.of(vm.host()), vm.demands().get(dimension));
         }
-        demands.values().removeIf(demand -> demand.signum() == 0);
         return demands;
     }
 
@@ -116,12 +188,13 @@ final class ReportedLoads {
         return demands.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 
-    private static BigDecimal computeUnitFactor(Workload workload, Resource resource) {
+    private static BigDecimal computeUnitFactor(InputOptions options, Resource resource) {
         Unit unit = requireNonNull(Unit.findUnit(resource.unit()));
-        int kilobyte =
-                requireNonNullElse(workload.getSource().options().reading().kilobyte(), 1024);
         return unit.isNone()
                 ? BigDecimal.ONE
-                : Unit.MEBIBYTES.computeFactorTo(unit, kilobyte).orElseThrow();
+                : Unit.MEBIBYTES
+                        .computeFactorTo(
+                                unit, requireNonNullElse(options.reading().kilobyte(), 1024))
+                        .orElseThrow();
     }
 }

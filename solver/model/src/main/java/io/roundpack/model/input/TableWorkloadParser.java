@@ -197,7 +197,8 @@ final class TableWorkloadParser {
                         source,
                         vmsByCluster,
                         Stream.concat(unplannedRows.listNamedHosts().stream(), hosts.allNames().stream()),
-                        hosts.records());
+                        hosts.loads()
+                                .addSystemVms(hosts.records(), columns, vmsByCluster.values(), unplannedVms, options));
     }
 
     /** Returns those of {@code values}, one for each of {@code names}, whose row is running. */

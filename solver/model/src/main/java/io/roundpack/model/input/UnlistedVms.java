@@ -8,6 +8,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Doubles;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.Collection;
@@ -40,6 +41,11 @@ final class UnlistedVms {
         private Optional<String> cluster;
         private int runningCount;
 
+        /** This and {@link #stoppedVcpuCount} are NaN if a row has no plain number. */
+        private double runningVcpuCount;
+
+        private double stoppedVcpuCount;
+
         /** Each row that is not running, as its cells in the columns of states. */
         private final Multiset<List<String>> stoppedStates = HashMultiset.create();
 
@@ -55,8 +61,30 @@ final class UnlistedVms {
                     && (reportedCount == 0 || runningCount + stoppedStates.size() > 0);
         }
 
+        /** A count below the host's total omits some state, and the rows show which only if they reach that total. */
+        boolean mayCountStoppedRows() {
+            return !entry.vmCount().excludesStopped()
+                    && entry.vmCount().totalCount() <= Math.max(reportedCount, runningCount + stoppedStates.size());
+        }
+
+        boolean hasExactVcpuCount() {
+            int vcpuCount = entry.vmCount().vcpuCount();
+            return vcpuCount == runningVcpuCount || vcpuCount == runningVcpuCount + stoppedVcpuCount;
+        }
+
+        /** Returns false if the count of VMs decides whether the rows are complete. */
+        boolean hasUnlistedVcpus() {
+            int surplusCount = reportedCount - runningCount;
+            // Of several states, such as stopped and template, the host may count only some.
+            double maxVcpuCount = runningVcpuCount + (stoppedStates.elementSet().size() > 1 ? stoppedVcpuCount : 0);
+            return (!entry.vmCount().isKnown()
+                            || (mayCountStoppedRows() && surplusCount > 0 && surplusCount <= stoppedStates.size()))
+                    && !hasExactVcpuCount()
+                    && entry.vmCount().vcpuCount() > maxVcpuCount;
+        }
+
         int countRows(Set<List<String>> uncountedStates) {
-            return entry.vmCount().excludesStopped()
+            return !mayCountStoppedRows()
                     ? runningCount
                     : runningCount
                             + Multisets.filter(stoppedStates, state -> !uncountedStates.contains(state))
@@ -80,7 +108,8 @@ final class UnlistedVms {
             ColumnHeaders headers,
             ReadOptions options,
             InputErrors errors) {
-        if (inventory.stream().noneMatch(HostsFile.Entry::runsVms)) {
+        if (inventory.stream()
+                .noneMatch(entry -> entry.runsVms() || entry.vmCount().vcpuCount() > 0)) {
             return;
         }
         Map<String, HostRows> hostsByKey = new LinkedHashMap<>();
@@ -92,6 +121,10 @@ final class UnlistedVms {
                 RepeatedRows.findRows(table.selectRows(row -> true), headers, hostKeys, roles, options);
         Optional<Integer> countColumn = findColumn(table, headers.getHeader(ColumnHeaders.COUNT), options);
         Optional<Integer> clusterColumn = findColumn(table, headers.getHeader(ColumnHeaders.CLUSTER), options);
+        Optional<Integer> cpuColumn = headers.listResources().stream()
+                .filter(name -> ResourceFamily.findByName(name).equals(Optional.of(ResourceFamily.CPU)))
+                .findFirst()
+                .flatMap(name -> findColumn(table, headers.getHeader(name), options));
         List<Integer> stateColumns = IntStream.range(
                         0, table.getOriginalHeader().fields().size())
                 .filter(index -> STATE_HEADER
@@ -109,13 +142,40 @@ final class UnlistedVms {
             int copyCount = Math.max(
                     1,
                     countColumn.map(row::getField).map(HostVmCounts::parseCount).orElse(1));
+            double vcpuCount = copyCount
+                    * cpuColumn.map(row::getField).map(Doubles::tryParse).orElse(Double.NaN);
             if (roles.isRunning(row.number())) {
+                host.runningVcpuCount += vcpuCount;
                 host.runningCount += copyCount;
             } else {
+                host.stoppedVcpuCount += vcpuCount;
                 host.stoppedStates.add(stateColumns.stream().map(row::getField).toList(), copyCount);
             }
         });
         checkHosts(hostsByKey.values().stream().filter(HostRows::isComparable).toList(), errors);
+        checkVcpuCounts(
+                hostsByKey.values().stream()
+                        .filter(host -> host.entry.vmCount().vcpuCount() > 0
+                                && host.entry.host().state() != Host.State.UNAVAILABLE
+                                && host.entry.host().state() != Host.State.OFF)
+                        .toList(),
+                errors);
+    }
+
+    /** The totals may include reservations, so they count only if those of at least half of {@code hosts} equal the sums of their rows. */
+    private static void checkVcpuCounts(List<HostRows> hosts, InputErrors errors) {
+        if (2 * hosts.stream().filter(HostRows::hasExactVcpuCount).count() >= hosts.size()) {
+            hosts.stream()
+                    .filter(HostRows::hasUnlistedVcpus)
+                    .forEach(host -> errors.addColumnError(host.entry.origin() + ": host "
+                            + quoteText(host.entry.host().name())
+                            + " reports more vCPUs in use ("
+                            + host.entry.vmCount().vcpuCount() + ") than its running rows have ("
+                            + Math.round(host.runningVcpuCount)
+                            + "), so the VM table may lack a VM. Export all VMs, and select among them with --exclude."
+                            + " Only if the others are per-host agents or no longer run, pass "
+                            + IgnoredHostColumns.OPTION + " with the header of that number."));
+        }
     }
 
     private static Optional<Integer> findColumn(Table table, String header, ReadOptions options) {

@@ -5,6 +5,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputSource;
 import io.roundpack.model.UnplannedVm;
@@ -63,7 +64,7 @@ public final class WorkloadReader {
             }
             List<Workload> workloads = TableWorkloadParser.parseWorkloads(file, hosts, options);
             hosts.checkPlainCapacities(workloads);
-            workloads.forEach(hosts.loads()::checkWorkload);
+            workloads.forEach(ReportedLoads::checkWorkload);
             return workloads;
         });
     }
@@ -117,7 +118,15 @@ public final class WorkloadReader {
                         && listRecordedVms(other, source).equals(workload.getUnplannedVms())
                         && other.getSource().skippedClusters().equals(source.skippedClusters())
                         && (source.hostRecords().isEmpty()
-                                || other.getSource().hostRecords().equals(source.hostRecords())));
+                                || listComparableRecords(other, source).equals(source.hostRecords())));
+    }
+
+    /** Returns the host records as a run of {@code source} has them. Those of 0.4.0 have no system VMs. */
+    private static List<HostRecord> listComparableRecords(Workload workload, InputSource source) {
+        boolean hasSystemVms = source.hostRecords().stream().anyMatch(host -> host.systemVmMebibytes() > 0);
+        return workload.getSource().hostRecords().stream()
+                .map(host -> hasSystemVms ? host : host.withSystemVmMebibytes(0))
+                .toList();
     }
 
     /** Returns the VMs of {@code workload} as {@code stored} would have them. Up to 0.3.0, none has exact demands. */

@@ -28,6 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NextNightTest {
     private static final String VMS = "name,cpu,current_host / a,4,h1";
 
+    /** Each host of these also runs an unlisted VM of 32 GiB. */
+    private static final String RVTOOLS_VMS =
+            "VM,CPUs,Memory,Host,Cluster / a,2,4096,h1,A / b,2,8192,h2,A / c,3,12288,h3,A";
+
     private HostsFixture fixture;
 
     @BeforeEach
@@ -132,6 +136,66 @@ class NextNightTest {
             fixture.writeFile("hosts.csv", editedText);
             assertThat(fixture.readFleet(vms, options).get(0).getHosts()).hasSize(2);
         }
+    }
+
+    @Test
+    void vmOnOneAddedHostDoesNotConfirmAnother() throws IOException {
+        InputOptions options = fixture.createOptions("name / h1", "cpu=8", reading -> reading);
+        String vms = "name,cpu,current_host / a,6,h1 / b,6,h1 / c,6,h1";
+        writePlans(List.of(new Plan(fixture.readFleet(vms, options).get(0), List.of("h1", "new-1", "new-2"))));
+
+        assertThatThrownBy(() -> fixture.readFleet(vms.replace("b,6,h1", "b,6,new-1"), options))
+                .hasMessageContainingAll("\"new-2\"", "may not exist");
+    }
+
+    private InputOptions createSystemVmOptions(String otherHosts) throws IOException {
+        return fixture.createOptions(
+                "Host,Cluster,state,# Cores,# Memory,# VMs,vRAM / h1,A,on,16,65536,2,36864 / h2,A,on,16,65536,2,40960"
+                        + " / h3,A,on,16,65536,2,45056" + otherHosts,
+                null,
+                reading -> reading.setRvtools(true));
+    }
+
+    @Test
+    void memoryOfASystemVmIsCheckedOnEveryNight() throws IOException {
+        InputOptions options = createSystemVmOptions("");
+
+        for (int night = 1; night <= 3; night++) {
+            assertThatThrownBy(() -> fixture.readFleet(RVTOOLS_VMS.replace("4096", "20480"), options))
+                    .hasMessageContainingAll("could overload it", "--host memory=32768MiB");
+            writeNextHosts(fixture.readFleet(RVTOOLS_VMS, options));
+        }
+    }
+
+    @Test
+    void refusedClusterKeepsTheMemoryOfItsSystemVms() throws IOException {
+        InputOptions options = createSystemVmOptions(" / h4,B,on,16,65536,1,65536");
+        String vms = RVTOOLS_VMS.replace("4096", "20480") + " / d,1,65536,h4,B";
+        writeNextHosts(fixture.readFleet(vms.replace("a,2", "a,99"), options));
+
+        assertThatThrownBy(() -> fixture.readFleet(vms, options)).hasMessageContaining("could overload it");
+        assertThat(fixture.readFleet(vms.replace("20480", "4096"), options)).hasSize(2);
+    }
+
+    @Test
+    void hostThatIsOffNeedsMemoryForTheSystemVmOfItsCluster() throws IOException {
+        InputOptions options = createSystemVmOptions(" / h4,A,off,16,49152,0,0");
+
+        assertThatThrownBy(() -> fixture.readFleet(RVTOOLS_VMS, options))
+                .hasMessageContainingAll("\"h4\"", "--host memory=16384MiB");
+    }
+
+    @Test
+    void runWithoutTheMemoryOfItsSystemVmsKeepsItsFileAndMatchesItsInput() throws IOException {
+        Workload workload =
+                fixture.readFleet(RVTOOLS_VMS, createSystemVmOptions("")).get(0);
+        Workload stored = InstanceJson.parseWorkload(new String(InstanceJson.formatWorkload(workload), UTF_8)
+                .replace(",\"system_vm_memory_mib\":32768", "")
+                .getBytes(UTF_8));
+
+        assertThat(WorkloadReader.yieldsWorkload(fixture.directory().resolve("vms.csv"), stored))
+                .isTrue();
+        assertThat(writeNextHosts(List.of(stored))).startsWith("name,state,cluster,cpu,memory,plan_action\n");
     }
 
     @Test

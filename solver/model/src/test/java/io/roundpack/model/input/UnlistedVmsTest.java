@@ -55,6 +55,7 @@ class UnlistedVmsTest {
             rr => name,VMs,Running containers / h1,2,1 => h1
             rs => name,Running VMs,Running containers / h1,1,1 => h1
             rr => name,VMs,LXC / h1,2,1 => h1
+            rs r => name,VM Count,Total VMs / h1,2,3 / h2,1,1 => h1
             rss => Host,# VMs,VMs per Core / h1,3,0.1 => h1
             """)
     void hostWithUnlistedVmsIsRefused(String rows, String hosts, String expectedHost) {
@@ -73,6 +74,14 @@ class UnlistedVmsTest {
             rr => name,cpu,Guests,Running VMs,Running containers / h1,8,5,1,1
             rs => name,Running VMs,Containers / h1,1,1
             r => name,cpu,VMs,LXC / h1,8,1,5.0
+            rst r => name,cpu,VM Count,Total VMs / h1,8,2,3 / h2,8,1,1
+            rs r => name,cpu,VM Count,Total VMs / h1,8,2,2 / h2,8,1,4
+            rs r => name,VM Count,vCPUs Used / h1,2,2 / h2,1,1
+            rs r => name,VM Count,vCPUs Used / h1,2,1 / h2,1,1
+            rr r => name,VM Count,vCPUs Used / h1,2,3 / h2,1,1
+            r r rr => name,vCPUs Used / h1,3 / h2,3 / h3,4 / h4,2
+            r r => name,state,vCPUs Used / h1,on,1 / h2,on,1 / h3,on,0
+            r r => name,CPU Used / h1,1 / h2,7
             rrs rs => name,VM Count / h1,1 / h2,2
             r rr r => name,VM Count / h1,2 / h2,3 / h3,2
             r rr rt => name,# VMs / h1,2 / h2,3 / h3,2
@@ -84,6 +93,17 @@ class UnlistedVmsTest {
         assertThat(fixture.readWorkload(formatVms(rows), hosts, "cpu=8").getInventory())
                 .extracting(Host::state)
                 .doesNotContain(Host.State.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            rs r => name,VM Count,vCPUs Used / h1,2,5 / h2,1,1 => h1
+            r rr r => name,vcpus_used / h1,1 / h2,2 / h3,5 => h3
+            r rr => name,Allocated vCPUs / h1,1 / h2,2 / h3,4 => h3
+            """)
+    void totalOfVcpusThatIsExactOnOtherHostsShowsAnUnlistedVm(String rows, String hosts, String expectedHost) {
+        assertThatThrownBy(() -> fixture.readWorkload(formatVms(rows), hosts, "cpu=8"))
+                .hasMessageContaining("host \"" + expectedHost + "\" reports more vCPUs");
     }
 
     @Test

@@ -54,7 +54,6 @@ class UnlistedVmTest {
 
     /** Each host has 64 GiB and a system VM of 32 GiB. The listed VMs grow from 24 GiB to 40 GiB in total. */
     @Test
-    @ExpectedFailure("the second night is accepted")
     void memoryOfASystemVmIsCheckedOnTheSecondNight(@TempDir Path directory) throws IOException {
         String rows = "VM,CPUs,Memory,Host\na,2,4096,h1\nb,2,8192,h2\nc,3,12288,h3";
         Path vms = Files.writeString(directory.resolve("vms.csv"), rows);
