@@ -106,11 +106,11 @@ final class HostCapacities {
 
     /** Refuses the columns that are still unused and may be a capacity. */
     void checkUnusedColumns() {
-        UnusedCapacities unused = new UnusedCapacities(
-                table, options.withHost(largestHost), new VmColumns(vmFile, getCompletedOptions()), errors);
+        VmColumns vmColumns = new VmColumns(vmFile, getCompletedOptions());
+        UnusedCapacities unused = new UnusedCapacities(table, options.withHost(largestHost), vmColumns, errors);
         pendingChecks.forEach(check -> check.accept(unused));
         VmLimits.checkColumns(table, reading, errors);
-        HostSettings.checkColumns(table, states, this, options.withHost(largestHost), errors);
+        HostSettings.checkColumns(table, states, this, vmColumns, options.withHost(largestHost), errors);
         unused.checkUnplannedResources(!options.host().isEmpty());
     }
 

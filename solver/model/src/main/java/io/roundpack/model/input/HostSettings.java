@@ -15,15 +15,22 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Refuses the unused columns of a hosts file that leave VMs less of a resource than --overcommit and --headroom do. */
+/** Refuses the unused columns of a hosts file that leave VMs less of a resource than --host, --overcommit and --headroom do. */
 final class HostSettings {
-    private static final Pattern RATIO_HEADER = Pattern.compile(".*allocationratio|(max|allowed).*overcommit.*");
+    private static final Pattern RATIO_HEADER =
+            Pattern.compile(".*(allocationratio|over(commit|provision|subscri)|vcpus?(per|/|:|to)p?(core|cpu)).*");
+
+    /** Without such a word, a ratio may be the current one. */
+    private static final Pattern LIMIT_WORD = Pattern.compile("allocationratio$|max|allowed|limit");
+
+    private static final Pattern VCPU_LIMIT_HEADER =
+            Pattern.compile("(max(imum|\\.)?|allowed)vcpus?|vcpus?(limit|max|allowed)");
 
     /** In vSphere, a plain reservation is that of the host's VMs, and so differs between hosts. */
-    private static final Pattern RESERVATION_HEADER = Pattern.compile(".*(?<!un)reserv.*");
+    private static final Pattern RESERVATION_HEADER = Pattern.compile(".*((?<!un)reserv|overhead).*");
 
-    private static final Pattern SYSTEM_RESERVATION_HEADER =
-            Pattern.compile(".*(reserved(for)?(host|system)|(system|kube)reserved).*");
+    private static final Pattern SYSTEM_RESERVATION_HEADER = Pattern.compile(
+            ".*(reserved(for)?(host|system|hypervisor)|(host|hypervisor|system|kube)(reserve|overhead)|(memory|ram|cpu|percentage)reserve(?!d)).*");
 
     private static final Pattern PERCENT_HEADER = Pattern.compile("(?i)%|percent|pct");
     private static final Splitter RATIO_SPLITTER = Splitter.onPattern("(?i)[:/x\u00D7]| to ");
@@ -35,7 +42,12 @@ final class HostSettings {
 
     /** {@code options} have a --host capacity for each planned resource, and {@code states} the state of each row. */
     static void checkColumns(
-            Table table, List<Host.State> states, HostCapacities capacities, InputOptions options, InputErrors errors) {
+            Table table,
+            List<Host.State> states,
+            HostCapacities capacities,
+            VmColumns vmColumns,
+            InputOptions options,
+            InputErrors errors) {
         for (List<Cell> column : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options.reading()))) {
             String header = column.get(0).column();
             Optional<ResourceFamily> family = ResourceFamily.findByMention(header);
@@ -52,23 +64,56 @@ final class HostSettings {
                                 cell,
                                 "is below the planned overcommit. Pass --overcommit " + name
                                         + "=FACTOR with the lowest ratio")));
-                if (holdsReservations(header, cells)) {
-                    IntStream.range(0, column.size())
-                            .filter(index -> states.get(index).acceptsVms()
-                                    && parseAmount(column.get(index)).signum() > 0
-                                    && !isCoveredByHeadroom(column.get(index), index, name, capacities, options))
+                List<Integer> indexes = IntStream.range(0, column.size())
+                        .filter(index -> states.get(index).acceptsVms()
+                                && parseAmount(column.get(index)).signum() > 0)
+                        .boxed()
+                        .toList();
+                if (VCPU_LIMIT_HEADER.matcher(normalizeName(header)).matches()) {
+                    indexes.stream()
+                            .filter(index -> exceedsVcpuLimit(column.get(index), index, name, capacities, options))
                             .findFirst()
                             .ifPresent(index -> errors.addColumnError(describeCell(
                                     column.get(index),
-                                    "may be reserved for the host itself. Pass --headroom " + name
-                                            + "=AMOUNT with at least that amount if it is")));
+                                    "is below the planned number of vCPUs. Lower --overcommit or --host for " + name
+                                            + " if it is a limit")));
+                }
+                if (holdsReservations(header, cells)) {
+                    boolean mayMoveVms = vmColumns.readCurrentHosts().stream().anyMatch(host -> !host.isEmpty());
+                    indexes.stream()
+                            .flatMap(index ->
+                                    checkReservation(column.get(index), index, name, mayMoveVms, capacities, options)
+                                            .stream())
+                            .findFirst()
+                            .ifPresent(errors::addColumnError);
                 }
             }
         }
     }
 
+    private static boolean exceedsVcpuLimit(
+            Cell cell, int hostIndex, String name, HostCapacities capacities, InputOptions options) {
+        BigDecimal maxLoad = capacities
+                .getCapacities(hostIndex)
+                .get(List.copyOf(options.host().keySet()).indexOf(name))
+                .multiply(new CapacityPolicy(options).parseOvercommit(name));
+        Unit unit = CapacityPolicy.parseCapacity(new OptionValues("--host", options.host()), name)
+                .unit()
+                .orElse(Unit.CORES);
+        return unit.kind() == Unit.Kind.CORES
+                && maxLoad.multiply(unit.computeFactorTo(Unit.CORES, 1024).orElseThrow())
+                                .compareTo(parseAmount(cell))
+                        > 0;
+    }
+
     private static Optional<Cell> findLowRatio(String header, List<Cell> cells, String name, InputOptions options) {
-        if (!RATIO_HEADER.matcher(normalizeName(header)).matches()) {
+        String key = normalizeName(header);
+        if (!RATIO_HEADER.matcher(key).matches()
+                || !(LIMIT_WORD.matcher(key).find()
+                        || (key.contains("over")
+                                && cells.stream()
+                                        .map(HostSettings::parseRatio)
+                                        .allMatch(HostSettings::isRoundRatio)))) {
             return Optional.empty();
         }
         BigDecimal overcommit = new CapacityPolicy(options).parseOvercommit(name);
@@ -77,6 +122,11 @@ final class HostSettings {
                 .filter(cell ->
                         parseRatio(cell).signum() > 0 && parseRatio(cell).compareTo(overcommit) < 0)
                 .findFirst();
+    }
+
+    /** A setting is a multiple of 1/4, unlike most measured ratios. */
+    private static boolean isRoundRatio(BigDecimal ratio) {
+        return ratio.multiply(BigDecimal.valueOf(4)).stripTrailingZeros().scale() <= 0;
     }
 
     /** Reads 2, 2x, 200%, 2:1 and 1:2 as 2, and other text as 0. */
@@ -107,30 +157,40 @@ final class HostSettings {
                         && cells.stream().map(Cell::text).distinct().count() == 1);
     }
 
-    /** Returns whether the resource {@code name} has a --headroom with which a plan leaves the reservation in {@code cell} free. */
-    private static boolean isCoveredByHeadroom(
-            Cell cell, int hostIndex, String name, HostCapacities capacities, InputOptions options) {
-        if (!OptionValues.containsName(List.copyOf(options.headroom().keySet()), name)) {
-            return false;
-        }
+    /** Describes the reservation in {@code cell} if a plan may use it. A move may use the --headroom, so that counts only without moves. */
+    private static Optional<String> checkReservation(
+            Cell cell,
+            int hostIndex,
+            String name,
+            boolean mayMoveVms,
+            HostCapacities capacities,
+            InputOptions options) {
         int dimension = List.copyOf(options.host().keySet()).indexOf(name);
         BigDecimal plannedCapacity = capacities.getCapacities(hostIndex).get(dimension);
         if (plannedCapacity.signum() == 0) {
-            return true;
+            return Optional.empty();
         }
-        BigDecimal ownCapacity = requireNonNullElse(
-                        NumberParser.parseOptionNumber(
-                                capacities.getCells(hostIndex).get(dimension)),
-                        plannedCapacity)
-                .max(plannedCapacity);
+        BigDecimal listedCapacity =
+                NumberParser.parseOptionNumber(capacities.getCells(hostIndex).get(dimension));
+        BigDecimal ownCapacity =
+                requireNonNullElse(listedCapacity, plannedCapacity).max(plannedCapacity);
         CapacityPolicy.Capacity limit = CapacityPolicy.parseCapacity(new OptionValues("--host", options.host()), name);
         Resource resource = new CapacityPolicy(options).createResource(name, limit.unit(), limit.amount());
-        BigDecimal maxLoad =
-                plannedCapacity.subtract(resource.reserved()).multiply(BigDecimal.ONE.subtract(resource.headroom()));
-        return maxLoad.add(convertReservation(
-                                cell, name, new CapacityPolicy.Capacity(ownCapacity, limit.unit()), options))
-                        .compareTo(ownCapacity)
-                <= 0;
+        BigDecimal maxLoad = mayMoveVms
+                ? plannedCapacity
+                : plannedCapacity.subtract(resource.reserved()).multiply(BigDecimal.ONE.subtract(resource.headroom()));
+        BigDecimal freeCapacity = ownCapacity.subtract(
+                convertReservation(cell, name, new CapacityPolicy.Capacity(ownCapacity, limit.unit()), options));
+        if (maxLoad.compareTo(freeCapacity) <= 0) {
+            return Optional.empty();
+        }
+        return Optional.of(describeCell(
+                cell,
+                "may be reserved for the host itself. "
+                        + (listedCapacity == null ? "Give each host's total in a column " + name + " and pass" : "Pass")
+                        + " at most --host " + name + "="
+                        + freeCapacity.stripTrailingZeros().toPlainString()
+                        + limit.unit().symbol() + " if it is"));
     }
 
     /** Returns the positive amount of {@code cell} in the unit of {@code capacity}. If either has no unit, the largest plausible reading holds. */

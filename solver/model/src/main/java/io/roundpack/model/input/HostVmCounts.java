@@ -36,7 +36,11 @@ final class HostVmCounts {
                     + ".*(vms|virtualmachines|guests|instances|vm(count|anzahl)).*");
 
     private static final Pattern LXC_HEADER = Pattern.compile("(#|running)?(lxcs?|cts?|lx[cd]containers)(count)?");
-    private static final Pattern VM_WORD = Pattern.compile("vm|v(irtual)?machines");
+
+    /** The counts of Proxmox and oVirt. Such a column may also have a version or a flag. */
+    private static final Pattern SHORT_HEADER = Pattern.compile("vm|kvm|qemu|summary\\.?(active|total)");
+
+    private static final Pattern VM_WORD = Pattern.compile("vm|vps|qemu|v(irtual)?machines");
 
     private static final Pattern RUNNING = Pattern.compile("running|poweredon|active");
     private static final Pattern TOTAL = Pattern.compile("total|registered|^all");
@@ -226,7 +230,9 @@ final class HostVmCounts {
 
     private static boolean countsAllRunningVms(String header) {
         String key = normalizeName(header);
-        return RUNNING.matcher(key).find() && OTHER_HEADER.matcher(key).matches();
+        return RUNNING.matcher(key).find()
+                && (OTHER_HEADER.matcher(key).matches()
+                        || SHORT_HEADER.matcher(key).matches());
     }
 
     private static boolean holdsCounts(List<Cell> cells) {
@@ -234,6 +240,9 @@ final class HostVmCounts {
         return OTHER_HEADER.matcher(key).matches()
                 || (LXC_HEADER.matcher(key).matches()
                         && cells.stream().allMatch(cell -> cell.text().matches("\\d*")))
+                || (SHORT_HEADER.matcher(key).matches()
+                        && cells.stream().allMatch(cell -> cell.text().matches("\\d*"))
+                        && !cells.stream().allMatch(cell -> cell.text().matches("[01]?")))
                 || (MENTIONING_HEADER.matcher(key).matches()
                         && (UnusedCapacities.holdsQuantities(cells)
                                 || cells.stream().allMatch(cell -> LabelChecker.isTypeName(cell.text()))));

@@ -38,6 +38,10 @@ enum ResourceFamily {
             "(?!.*(iops|read|write|/s|bps|disks)).*(disk|storage|datastore|ssd|hdd|nvme|festplatte).*|local\\W?[kmgt]i?b\\W?",
             List.of());
 
+    /** Normalized text has no word boundaries, and "frame" mentions no memory. */
+    private static final Pattern RAM_WORD =
+            Pattern.compile("(?<!(?i:video|\\bv)[ _-]?)((?<!\\p{L})(?i:ram)|(?<=\\p{Ll})R(AM|am))(?!\\p{Ll}|[AEIOP])");
+
     private final String resourceName;
     private final Unit.Kind unitKind;
     private final Pattern names;
@@ -61,8 +65,9 @@ enum ResourceFamily {
 
     /** Returns the family that a header or the name of a resource mentions. */
     static Optional<ResourceFamily> findByMention(String text) {
+        String key = normalizeName(RAM_WORD.matcher(text).replaceAll("memory"));
         return Stream.of(values())
-                .filter(family -> family.mentions.matcher(normalizeName(text)).matches())
+                .filter(family -> family.mentions.matcher(key).matches())
                 .findFirst();
     }
 

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,7 +39,7 @@ final class UnusedCapacities {
     private static final Pattern ATTRIBUTE = Pattern.compile(
             "(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
                     + "|cost|price|watt|power|weight|priority|rank|clock|temperature|vlan|port|nics|hbas|socket|numa|vms|vmcount"
-                    + "|address|ratio|load|percent|pct|firmware|bios|patch|enclosure|aisle|ticket|phone|height|alarm|warranty|days|inventory)s?");
+                    + "|address|ratio|load|percent|pct|firmware|bios|boot|patch|enclosure|aisle|ticket|phone|height|alarm|warranty|days|inventory)s?");
 
     /** The attributes that VMs have too, and whose sum has no meaning. Matches normalized names. */
     static final Pattern NON_ADDITIVE_ATTRIBUTE = Pattern.compile("uptime|age|year|version|build|vlan|rack");
@@ -66,8 +65,8 @@ final class UnusedCapacities {
             Pattern.compile("(physical|installed|total)(cores|mem|ram)|capacity");
 
     /** The part of a capacity that VMs may use. */
-    private static final Pattern USABLE =
-            Pattern.compile("allocatable|usable|effective|schedulable|(for|to)(vms|guests)|allocationlimit");
+    private static final Pattern USABLE = Pattern.compile(
+            "allocatable|usable|effective|schedulable|(for|to)(vms|guests)|(allocation|memory|ram)limit(?!s)");
 
     /** These words qualify a resource in a header, although they are attributes alone. */
     private static final Pattern RESOURCE_QUALIFIER = Pattern.compile("(?i)(for|to).?vms|numa");
@@ -84,23 +83,6 @@ final class UnusedCapacities {
     /** A quantity in a description, such as "64 GB DDR4" or "2 x 16". */
     private static final Pattern DESCRIBED_QUANTITY =
             Pattern.compile("(?:\\d+ ?[x*\u00D7] ?)?(\\d[\\d.,]*+ ?\\p{L}*)(?:[,;]? .*)?");
-
-    /** A number of cores or a size, and the word after it. After a factor, as in "2 x 16 cores", it is only a part. */
-    private static final Pattern EMBEDDED_QUANTITY = Pattern.compile(
-            "(?i)(?<![\\w.,]|\\d ?[x*\u00D7] ?)(\\d[\\d.,]{0,20}+) ?(?:(cores|vcpus)|[gt]i?b)\\b(?: (?:of )?\\p{L}++)?");
-
-    /** Gigabits of Ethernet or Fibre Channel. Gb is also typed for gigabytes, so the number or the next word must agree. */
-    private static final Pattern LINK_SPEED = Pattern.compile(
-            "(1|2\\.5|10|25|40|50|[124]00) ?Gb\\b(?!.*(?i:ram|ddr|dimm|ecc)).*|.*Gb (?i:fc|fibre|fiber|hba|sas|sata|nic|ethernet|iscsi|infiniband)");
-
-    private static final Pattern LINK_HEADER = Pattern.compile("(?i)\\b(hba|fc|fibre|fiber|san)s?\\b");
-
-    private static final Pattern RESTRICTION = Pattern.compile(
-            "(?i)(?<!had |was )\\b(only|just|nur|limited|reduced|capped|down to|at most|usable|instead of)\\b");
-    private static final Pattern FAULT =
-            Pattern.compile("(?i)\\b(fail(ed|ing|ure)|fault|defe[ck]t|degraded|broken|dead\\b|bad\\b)");
-    private static final Pattern REPAIR =
-            Pattern.compile("(?i)(?<!be |not |yet |until )\\b(replaced|repaired|fixed|resolved)\\b");
 
     /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
     private static final double MAX_SIZE_RATIO = 16;
@@ -198,23 +180,37 @@ final class UnusedCapacities {
                 refuseColumn(header, name);
             }
         }
-        family.ifPresent(value -> checkDescriptions(name, value, (index, text) -> Optional.of(limit)));
+        family.ifPresent(value -> streamDescriptions(value)
+                .filter(cells -> cells.stream()
+                        .anyMatch(cell -> isBelow(CapacityNotes.listQuantities(cell, value), limit, value)))
+                .forEach(cells -> refuseColumn(cells.get(0).column(), name)));
     }
 
     /** Checks the notes beside the column of a resource. {@code capacities} has that of each usable host, by its index. */
     void checkRestrictingNotes(String name, Map<Integer, BigDecimal> capacities) {
         ResourceFamily.findByMention(name)
-                .ifPresent(family -> checkDescriptions(
-                        name,
-                        family,
-                        (index, text) -> Optional.ofNullable(capacities.get(index))
-                                .filter(amount -> isRestriction(text))
-                                .map(amount -> new Capacity(amount, Unit.NONE))));
-    }
-
-    private static boolean isRestriction(String text) {
-        return RESTRICTION.matcher(text).find()
-                || (FAULT.matcher(text).find() && !REPAIR.matcher(text).find());
+                .ifPresent(family -> streamDescriptions(family).forEach(cells -> {
+                    List<Cell> notes = capacities.entrySet().stream()
+                            .filter(entry -> isBelow(
+                                    CapacityNotes.listPossibleCapacities(cells.get(entry.getKey()), family),
+                                    new Capacity(entry.getValue(), Unit.NONE),
+                                    family))
+                            .map(entry -> cells.get(entry.getKey()))
+                            .toList();
+                    String header = cells.get(0).column();
+                    // A lower value on most hosts describes their hardware, as the cores beside a number of threads do.
+                    boolean describesHardware = notes.size() > Math.max(1, capacities.size() / 2)
+                            && (family == ResourceFamily.CPU || !CapacityNotes.isNotesHeader(header));
+                    notes.stream()
+                            .filter(note -> !describesHardware || CapacityNotes.isRestriction(note.text()))
+                            .findFirst()
+                            .filter(note -> refusedHeaders.add(header))
+                            .ifPresent(note -> errors.addColumnError(
+                                    "row " + note.row() + ": the column " + quoteText(header) + " is not used, but "
+                                            + quoteText(note.text()) + " may lower the host's " + name
+                                            + ". Correct its capacity if it does, or else pass "
+                                            + IgnoredHostColumns.OPTION + " " + quoteText(header) + "."));
+                }));
     }
 
     /** Only a header that names a resource shows that such a text is a quantity. */
@@ -267,49 +263,18 @@ final class UnusedCapacities {
         }
     }
 
-    /** Checks the quantities within text, as in "R640 with 8 cores and 64 GB", against the limit for a host's index and that text. */
-    private void checkDescriptions(
-            String name, ResourceFamily family, BiFunction<Integer, String, Optional<Capacity>> limitFinder) {
-        for (List<Cell> cells : Iterables.concat(columns, textColumns)) {
+    /** Returns the columns whose text may have a capacity of {@code family}, as "R640 with 8 cores and 64 GB" does. */
+    private Stream<List<Cell>> streamDescriptions(ResourceFamily family) {
+        return Stream.concat(columns.stream(), textColumns.stream()).filter(cells -> {
             String header = cells.get(0).column();
-            if (options.reading().rvtools() || isAttribute(header) || !mayDescribe(header, family)) {
-                continue;
-            }
-            for (int index = 0; index < cells.size(); index++) {
-                Cell cell = cells.get(index);
-                if (limitFinder
-                        .apply(index, cell.text())
-                        .filter(limit -> isBelow(listEmbeddedQuantities(cell, family), limit, family))
-                        .isPresent()) {
-                    refuseColumn(header, name);
-                }
-            }
-        }
-    }
-
-    private static List<Cell> listEmbeddedQuantities(Cell cell, ResourceFamily family) {
-        return EMBEDDED_QUANTITY
-                .matcher(cell.text())
-                .results()
-                .filter(match -> (match.group(2) != null) == (family == ResourceFamily.CPU)
-                        && (family == ResourceFamily.STORAGE
-                                ? ResourceFamily.findByMention(match.group()).equals(Optional.of(family))
-                                : mayDescribe(match.group(), family)))
-                .filter(match -> !isLinkSpeed(cell.column(), match.group()))
-                .map(match -> cell.withText(match.group(1)))
-                .toList();
-    }
-
-    private static boolean isLinkSpeed(String header, String quantity) {
-        return Stream.of(header, quantity)
-                        .allMatch(text -> ResourceFamily.findByMention(text).isEmpty())
-                && (LINK_SPEED.matcher(quantity).matches()
-                        || (quantity.contains("Gb")
-                                && LINK_HEADER.matcher(header).find()));
+            return (!options.reading().rvtools() || CapacityNotes.isNotesHeader(header))
+                    && !isAttribute(header)
+                    && mayDescribe(header, family);
+        });
     }
 
     /** Returns whether {@code text} mentions no other resource than that of {@code family}. */
-    private static boolean mayDescribe(String text, ResourceFamily family) {
+    static boolean mayDescribe(String text, ResourceFamily family) {
         return ResourceFamily.findByMention(text).orElse(family) == family
                 && OTHER_RESOURCES.stream()
                         .noneMatch(

@@ -80,6 +80,11 @@ final class VmColumns {
                 .toList();
     }
 
+    /** Returns the current host of each row, which is empty for a new VM. */
+    List<String> readCurrentHosts() {
+        return readTexts(new ColumnHeaders(options).getHeader(ColumnHeaders.CURRENT_HOST));
+    }
+
     private List<Row> readRows() {
         List<Row> dataRows = new ArrayList<>();
         try {

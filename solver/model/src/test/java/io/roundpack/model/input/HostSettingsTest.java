@@ -46,6 +46,25 @@ class HostSettingsTest {
             name,memory,Notes / h1,256,only 128 GB RAM => Notes
             name,memory,Notes / h1,256,new / h2,256,DIMM failed: 192 GB => Notes
             name,cpu,Notes / h1,32,limited to 16 cores => Notes
+            name,cpu,Notes / h1,32,seit Mai 16 cores => Notes
+            name,cpu,Notes / h1,32, / h2,32,noch 24 Kerne aktiv => Notes
+            name,memory,Notes / h1,256,runs with 128 GB since May / h2,256,now 128G RAM => Notes
+            name,memory,Notes / h1,256,now 128G RAM => Notes
+            name,memory,Notes / h1,256,was 256 GB; now 192 GB => Notes
+            name,memory,Notes / h1,256,downgraded from 256 GB to 128 GB => Notes
+            name,memory,Notes / h1,256,pulled 4 DIMMs so 128 GB remain => Notes
+            name,memory,Uwagi / h1,256, / h2,256,od maja 128 GB => Uwagi
+            name,RAM,Usable RAM / h1,256,224 => Usable RAM
+            name,RAM,EffectiveRAM / h1,256,224 => EffectiveRAM
+            name,RAM,Reserved RAM / h1,256,32 / h2,256,32 => Reserved RAM
+            name,memory,Memory limit / h1,256,224 => Memory limit
+            name,memory,Host reserved memory / h1,256,16 / h2,256,32 => Host reserved memory
+            name,memory,Memory reserved for hypervisor / h1,256,16 / h2,256,32 => Memory reserved for hypervisor
+            name,memory,MemoryReserveMB / h1,256,2048 / h2,256,4096 => MemoryReserveMB
+            name,cpu,cpuovercommitratio / h1,32,2 / h2,32,2.5 => cpuovercommitratio
+            name,cpu,CPU overcommit limit / h1,32,2.2 => CPU overcommit limit
+            name,cpu,Max vCPUs per core / h1,32,3 => Max vCPUs per core
+            name,cpu,Max vCPUs / h1,32,127 => Max vCPUs
             name,ram_allocation_ratio / h1,0.9 => ram_allocation_ratio
             name,memory,Reserved memory / h1,256,16 / h2,256,16 => Reserved memory
             name,memory,reserved_host_memory_mb / h1,256,4096 / h2,256,8192 => reserved_host_memory_mb
@@ -70,6 +89,14 @@ class HostSettingsTest {
                 "name,Max CPU overcommit / h1,4:1 / h2,1 : 4 / h3,400% / h4,8x",
                 "name,memory,Notes / h1,256,only 256 GB RAM / h2,512,",
                 "name,memory,Notes / h1,256,has 32 GB DIMMs / h2,256,replaced a failed 32 GB DIMM",
+                "name,cpu,Notes / h1,32,16 cores per socket / h2,32,Xeon 6226R with 16 cores / h3,32, / h4,32,",
+                "name,cpu,Description / h1,32,R640 with 16 cores / h2,32,R650 with 16 cores",
+                "name,memory,Notes / h1,256,upgraded from 128 GB / h2,256,added 64 GB in May / h3,256,100 GB free",
+                "name,memory,Notes / h1,256,uses the 16 TB NAS / h2,256,32 GB SD card / h3,256,25 Gb uplinks",
+                "name,cpu,Boot device / h1,32,32 GB SD card",
+                "name,cpu,memory,Frame,Program / h1,32,256,4,7",
+                "name,cpu,Max vCPUs,Max vCPUs per VM / h1,32,128,16",
+                "name,cpu,CPU overcommit ratio / h1,32,1.7 / h2,32,2",
                 "name,cpu,memory,Pods / h1,32,256,2/110",
                 "name,CryptoState / h1,safe / h2,incapable"
             })
@@ -124,6 +151,18 @@ class HostSettingsTest {
                 .hasMessageContaining("may be reserved for the host itself");
         assertThat(fixture.readFleet(vms, options.withHeadroom(Map.of("memory", sufficientHeadroom))))
                 .hasSize(1);
+    }
+
+    @Test
+    void onlyALowerHostSizeKeepsMovesOutOfAReservation() throws IOException {
+        String vms = "name,memory,current_host / a,2,h1";
+        String hosts = "name,memory,reserved_host_memory / h1,256,16";
+        InputOptions options = fixture.createOptions(hosts, "memory=256", reading -> reading);
+
+        assertThatThrownBy(() -> fixture.readFleet(vms, options.withHeadroom(Map.of("memory", "10%"))))
+                .hasMessageContaining("at most --host memory=240 ");
+        assertThat(HostsFixture.describeSize(fixture.readWorkload(vms, hosts, "memory=240")))
+                .isEqualTo("memory 240");
     }
 
     @Test

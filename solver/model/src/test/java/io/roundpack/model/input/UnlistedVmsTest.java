@@ -56,6 +56,10 @@ class UnlistedVmsTest {
             rs => name,Running VMs,Running containers / h1,1,1 => h1
             rr => name,VMs,LXC / h1,2,1 => h1
             rs r => name,VM Count,Total VMs / h1,2,3 / h2,1,1 => h1
+            r => name,cpu,VM,CT / h1,8,2,0 => h1
+            rr => name,cpu,qemu,lxc / h1,8,2,1 => h1
+            rr => name,cpu,VPS,Containers / h1,8,2,1 => h1
+            rs => name,cpu,summary.active,summary.total / h1,8,2,2 => h1
             rss => Host,# VMs,VMs per Core / h1,3,0.1 => h1
             """)
     void hostWithUnlistedVmsIsRefused(String rows, String hosts, String expectedHost) {
@@ -82,6 +86,7 @@ class UnlistedVmsTest {
             r r rr => name,vCPUs Used / h1,3 / h2,3 / h3,4 / h4,2
             r r => name,state,vCPUs Used / h1,on,1 / h2,on,1 / h3,on,0
             r r => name,CPU Used / h1,1 / h2,7
+            r => name,cpu,KVM,qemu / h1,8,1,8.2 / h2,8,1,8.2
             rrs rs => name,VM Count / h1,1 / h2,2
             r rr r => name,VM Count / h1,2 / h2,3 / h3,2
             r rr rt => name,# VMs / h1,2 / h2,3 / h3,2

@@ -98,11 +98,11 @@ class KnownInputIssueTest {
                 .isZero();
     }
 
-    /** Beside the resource's column, a lower number in a note is usually a part, as in "8 cores per socket". */
+    /** The note says that half of the cores are disabled. The clean twin has "seit Mai halb so laut". */
     @Test
     @ExpectedFailure("the file is accepted")
-    void noteThatLowersACapacityInUnknownWordsIsRefused() throws IOException {
-        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,notes\nh1,16,seit Mai 8 cores");
+    void noteThatLowersACapacityWithoutAQuantityIsRefused() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,notes\nh1,16,seit Mai halb so stark");
         InputOptions options = InputOptions.NONE.withReading(
                 new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
 

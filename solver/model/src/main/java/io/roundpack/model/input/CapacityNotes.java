@@ -1,0 +1,125 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.input.OptionValues.normalizeName;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Finds the quantities within a note or a description of a host. */
+final class CapacityNotes {
+    /** A number of cores or a size, and the word after it. After a factor, as in "2 x 16 cores", it is only a part. */
+    private static final Pattern EMBEDDED_QUANTITY = Pattern.compile(
+            "(?i)(?<![\\w.,]|\\d ?[x*\u00D7] ?)(\\d[\\d.,]{0,20}+) ?"
+                    + "(?:(cores|vcpus|kernen?|c(?:oe|\u0153)urs|n[u\u00FA]cleos)|[gt]i?b|go|g(?= (?:of )?(?:ram|mem)))\\b(?: (?:of )?\\p{L}++)?");
+
+    /** Gigabits of Ethernet or Fibre Channel. Gb is also typed for gigabytes, so the number or the next word must agree. */
+    private static final Pattern LINK_SPEED = Pattern.compile(
+            "(1|2\\.5|10|25|40|50|[124]00) ?Gb\\b(?!.*(?i:ram|ddr|dimm|ecc)).*|.*Gb (?i:fc|fibre|fiber|hba|sas|sata|nic|ethernet|iscsi|infiniband)");
+
+    private static final Pattern LINK_HEADER = Pattern.compile("(?i)\\b(hba|fc|fibre|fiber|san)s?\\b");
+
+    private static final Pattern RESTRICTION = Pattern.compile(
+            "(?i)(?<!had |was )\\b(only|just|nur|limited|reduced|capped|down to|at most|usable|instead of)\\b");
+    private static final Pattern FAULT =
+            Pattern.compile("(?i)\\b(fail(ed|ing|ure)|fault|defe[ck]t|degraded|broken|dead\\b|bad\\b)");
+    private static final Pattern REPAIR =
+            Pattern.compile("(?i)(?<!be |not |yet |until )\\b(replaced|repaired|fixed|resolved)\\b");
+
+    private static final Pattern NOTES_HEADER = Pattern.compile("not(e|iz|as?$)|[ck]omm?ent|remar[kq]|merkung|observa");
+
+    /** The text from a quantity on, if that is the size of a device which no VM uses. */
+    private static final Pattern DEVICE_SUFFIX =
+            Pattern.compile("(?i)[\\d.,]+ ?\\p{L}+ ((micro.?)?sd|usb|boss|satadom|m\\.2|(raid |l3 )?cache)\\b");
+
+    /** The text from a quantity on, if that is a part, a change, a usage or an earlier capacity. */
+    private static final Pattern EXPLAINING_SUFFIX = Pattern.compile(
+            "(?i)[\\d.,]+ ?\\p{L}+( (of )?(ram|memory|ddr\\d|ecc))*( ?/ ?(socket|cpu)| ((per|pro|je|par) (?!host|node|server)\\p{L}+|each|(l?r|u)?dimms?|modules?|sticks?"
+                    + "|riegel|cpus?|processors?|more|extra|added|ordered|on order|free|used|in use|before|boot|swap|raid\\d*|drives?|sas|sata|nas|luns?))\\b");
+
+    /** The text before such a quantity. */
+    private static final Pattern EXPLAINING_PREFIX = Pattern.compile(
+            "(?i)(\\b(was|had|war|from|von|previously|formerly|originally|add(ed)?|another|ordered|plus|free|used|peak|boot|swap)(\\W+only)?\\W*|\\+ ?)$");
+
+    /** The cores after a processor's model are those of one socket. */
+    private static final Pattern PROCESSOR_MODEL =
+            Pattern.compile("(?i)\\b(xeon|epyc|ryzen|opteron)\\b[^,;.]{0,24}\\d\\w*(\\W+(with|v\\d))*\\W*$");
+
+    private static final Pattern DEVICE_HEADER = Pattern.compile("boot|cache|raid|swap|dimm|module|processor");
+
+    /** A size of more terabytes than the memory of most hosts is storage. */
+    private static final Pattern STORAGE_SIZE =
+            Pattern.compile("(?i)([3-9]|\\d\\d)[\\d.,]* ?ti?b\\b(?! (of )?(ram|mem))");
+
+    /** Bounds the text that is searched before each quantity. */
+    private static final int MAX_PREFIX_LENGTH = 64;
+
+    private CapacityNotes() {}
+
+    static boolean isNotesHeader(String header) {
+        return NOTES_HEADER.matcher(normalizeName(header)).find();
+    }
+
+    /** Returns the numbers of the quantities in {@code cell} that may be of {@code family}. */
+    static List<Cell> listQuantities(Cell cell, ResourceFamily family) {
+        return streamMatches(cell, family)
+                .map(match -> cell.withText(match.group(1)))
+                .toList();
+    }
+
+    /** As {@link #listQuantities}, but without those that the text explains otherwise. A size of storage is usually that of one drive. */
+    static List<Cell> listPossibleCapacities(Cell cell, ResourceFamily family) {
+        if (isRestriction(cell.text())) {
+            return listQuantities(cell, family);
+        }
+        if (family == ResourceFamily.STORAGE
+                || DEVICE_HEADER.matcher(normalizeName(cell.column())).find()
+                || (QuantityText.isQuantity(cell.text()) && !isNotesHeader(cell.column()))) {
+            return List.of();
+        }
+        return streamMatches(cell, family)
+                .filter(match -> !isExplained(cell.text(), match.start(), family))
+                .map(match -> cell.withText(match.group(1)))
+                .toList();
+    }
+
+    private static boolean isExplained(String text, int startIndex, ResourceFamily family) {
+        String prefix = text.substring(Math.max(0, startIndex - MAX_PREFIX_LENGTH), startIndex);
+        return matchesAt(EXPLAINING_SUFFIX, text, startIndex)
+                || matchesAt(STORAGE_SIZE, text, startIndex)
+                || EXPLAINING_PREFIX.matcher(prefix).find()
+                || (family == ResourceFamily.CPU
+                        && PROCESSOR_MODEL.matcher(prefix).find());
+    }
+
+    private static boolean matchesAt(Pattern pattern, String text, int startIndex) {
+        return pattern.matcher(text).region(startIndex, text.length()).lookingAt();
+    }
+
+    private static Stream<MatchResult> streamMatches(Cell cell, ResourceFamily family) {
+        return EMBEDDED_QUANTITY
+                .matcher(cell.text())
+                .results()
+                .filter(match -> (match.group(2) != null) == (family == ResourceFamily.CPU)
+                        && (family == ResourceFamily.STORAGE
+                                ? ResourceFamily.findByMention(match.group()).equals(Optional.of(family))
+                                : UnusedCapacities.mayDescribe(match.group(), family)))
+                .filter(match -> !isLinkSpeed(cell.column(), match.group()))
+                .filter(match -> !matchesAt(DEVICE_SUFFIX, cell.text(), match.start()));
+    }
+
+    static boolean isRestriction(String text) {
+        return RESTRICTION.matcher(text).find()
+                || (FAULT.matcher(text).find() && !REPAIR.matcher(text).find());
+    }
+
+    private static boolean isLinkSpeed(String header, String quantity) {
+        return Stream.of(header, quantity)
+                        .allMatch(text -> ResourceFamily.findByMention(text).isEmpty())
+                && (LINK_SPEED.matcher(quantity).matches()
+                        || (quantity.contains("Gb")
+                                && LINK_HEADER.matcher(header).find()));
+    }
+}
