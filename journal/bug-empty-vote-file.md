@@ -17,7 +17,7 @@ A start restores an empty `raft-meta` with that term and a vote for no master. S
 whose file is empty reloads its log, but only while both other masters answer. The first form of this fix always reloaded, and a model that tested it found that
 the master then waited for a lost leader instead of voting. A second form also reloaded beside an excluded master, and so interrupted that exclusion.
 
-A single master keeps no such file. Its only election follows the check for 16 MiB of free space at its start.
+A single master keeps no such file, and [takes the term from its log](bug-failed-vote-write.md).
 
 ## Tests
 

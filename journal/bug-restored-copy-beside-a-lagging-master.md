@@ -46,7 +46,8 @@ which a follower does within a heartbeat. The file is synced only for a new term
 
 ## Tests
 
-`RestoredCopyTest`, `TermHistoryTest`, and the expected failure `ReplicaLimitTest.restoredCopyDoesNotTakeOverWhileTheOnlyCurrentMasterIsDown`.
+`RestoredCopyTest`, `TermHistoryTest`, and two expected failures in `ReplicaLimitTest`: `restoredCopyDoesNotTakeOverWhileTheOnlyCurrentMasterIsDown` and
+`restoredCopyErasesNoRunOfAMasterThatCrashedBeforeItRecordedTheCommit`.
 
 ## Cost
 

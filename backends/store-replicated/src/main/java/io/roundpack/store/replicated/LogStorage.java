@@ -93,7 +93,7 @@ final class LogStorage {
         return voteFile;
     }
 
-    /** Must precede each vote and each entry of {@code term}. A single master has its only election at its start. */
+    /** Must precede each vote and each entry of {@code term}. A single master needs only the terms in its log. */
     void recordTerm(long term) throws IOException {
         if (!isSingleMaster) {
             voteFile.recordTerm(term);
@@ -105,7 +105,11 @@ final class LogStorage {
      * and otherwise takes all masters.
      */
     void rebuildMetadataFiles() throws IOException {
-        voteFile.restoreLostTerm();
+        Optional<Long> lostTerm =
+                isSingleMaster && voteFile.isEmpty() ? Optional.of(readLastEntryTerm()) : voteFile.findLostTerm();
+        if (lostTerm.isPresent()) {
+            voteFile.restoreTerm(lostTerm.get());
+        }
         deleteEmptyHashFiles();
         Optional<Path> snapshot = findLatestSnapshot();
         if (snapshot.isPresent()
@@ -252,6 +256,19 @@ final class LogStorage {
         if (Files.exists(receiveDirectory)) {
             MoreFiles.deleteDirectoryContents(receiveDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    private long readLastEntryTerm() throws IOException {
+        long term = findLatestSnapshot()
+                .map(file -> SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile())
+                        .getTerm())
+                .orElse(0L);
+        for (LogSegmentFile segment : LogSegmentFile.listSegments(logDirectory)) {
+            for (LogEntryProto entry : segment.readEntries()) {
+                term = Math.max(term, entry.getTerm());
+            }
+        }
+        return term;
     }
 
     private Optional<Path> findLatestSnapshot() throws IOException {

@@ -237,10 +237,10 @@ final class OriginVerifier {
     }
 
     private static Evidence compareHistories(Peer peer, ProbeReply reply, RaftNode node) throws IOException {
-        if (reply.getLoadingLog()) {
+        if (!reply.hasLog()) {
             return Evidence.NONE;
         }
-        return reply.hasLog() && LogHistories.findConflict(node.readHistory(), peer.readHistory()) != Conflict.NONE
+        return LogHistories.findConflict(node.readHistory(), peer.readHistory()) != Conflict.NONE
                 ? Evidence.OTHER_HISTORY
                 : Evidence.SAME_CLUSTER;
     }

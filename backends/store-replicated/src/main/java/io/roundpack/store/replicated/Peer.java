@@ -143,9 +143,11 @@ final class Peer implements AutoCloseable {
 
     /** Returns the last reply if it is so recent that the peer cannot be a leader that has since been replaced. */
     Optional<ProbeReply> findRecentReply() {
-        return getLastProbe()
-                .filter(probe -> System.nanoTime() - probe.receivedNanos() < RESPONSIVE_NANOS)
-                .map(Probe::reply);
+        return findRecentProbe().map(Probe::reply);
+    }
+
+    Optional<Probe> findRecentProbe() {
+        return getLastProbe().filter(probe -> System.nanoTime() - probe.receivedNanos() < RESPONSIVE_NANOS);
     }
 
     boolean isResponsive() {

@@ -29,6 +29,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -59,11 +61,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One lifetime of this master's Ratis server. After a storage failure the replica closes it and starts another. */
 final class RaftNode implements Closeable {
-    private static final long WRITE_TIMEOUT_SECONDS = 15;
+    static final long WRITE_TIMEOUT_SECONDS = 15;
 
     private final int masterIndex;
     private final int masterCount;
-    private final boolean trustDisk;
     private final RecoveryGuard guard;
     private final boolean mayCreateCluster;
     private final LogStorage storage;
@@ -77,6 +78,12 @@ final class RaftNode implements Closeable {
     private final AtomicLong callCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Object snapshotTransferLock = new Object();
+    /**
+     * Passes the requests of leaders to Ratis one at a time, in the order of their arrival. See
+     * journal/bug-slow-follower-acknowledges-unwritten-entries.md.
+     */
+    private final Lock leaderRequestLock = new ReentrantLock(/* fair= */ true);
+
     private volatile boolean readmitting;
     private volatile OptionalLong startNanos = OptionalLong.empty();
 
@@ -124,8 +131,6 @@ final class RaftNode implements Closeable {
             throw createLoadFailure(directory, e);
         }
         scrubber = new LogScrubber(storage, stateMachine, division.getRaftLog(), snapshotTransferLock);
-        // An empty log has forgotten everything, and two of them would create a new cluster.
-        trustDisk = options.startMode() == StartMode.TRUST_DISK && describeLog().getLastEntryIndex() >= 0;
     }
 
     /** Must follow the publication of this node, after which every probe carries its {@link #getTermHistory}. */
@@ -164,6 +169,10 @@ final class RaftNode implements Closeable {
 
     TermIndex getLastApplied() {
         return stateMachine.getLastAppliedTermIndex();
+    }
+
+    boolean isCandidate() {
+        return division.getInfo().isCandidate();
     }
 
     /** Returns whether Ratis has elected this master, which may not have caught up. */
@@ -213,11 +222,12 @@ final class RaftNode implements Closeable {
                 .build();
     }
 
-    /** Passes the latest probes to the guard. The data directory must be known to belong to this cluster. */
-    void observePeers(List<Peer> peers) {
-        if (trustDisk) {
-            guard.trustDisk();
-        }
+    /**
+     * Passes the latest probes to the guard. The data directory must be known to belong to this cluster.
+     *
+     * @param knownBounds take effect once one peer has compared its history with that of this node
+     */
+    void observePeers(List<Peer> peers, Optional<RecoveryGuard.Bounds> knownBounds) {
         guard.observeResponsivePeers(peers.stream()
                 .flatMap(peer -> peer.findRecentReply().stream())
                 .map(ProbeReply::getLog)
@@ -225,6 +235,9 @@ final class RaftNode implements Closeable {
         List<ProbeReply> replies = listRepliesSinceStart(peers);
         LogState ownLog = describeLog();
         for (ProbeReply reply : replies) {
+            if (reply.getOrigin() == DirectoryOrigin.ORIGIN_VERIFIED) {
+                knownBounds.ifPresent(guard::lowerBounds);
+            }
             LogState newestLog = RecoveryGuard.isNewer(ownLog, reply.getLog()) ? ownLog : reply.getLog();
             if (Membership.holdsOnly(newestLog, masterIndex, reply.getMasterIndex())) {
                 guard.observeOnlyOtherMember(reply.getLog(), ownLog);
@@ -279,8 +292,15 @@ final class RaftNode implements Closeable {
 
     AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         guard.checkLeader(request.getLeaderTerm());
-        storage.recordTerm(request.getLeaderTerm());
-        AppendEntriesReplyProto reply = server.appendEntries(request);
+        recordTerm(request.getLeaderTerm());
+        AppendEntriesReplyProto reply;
+        leaderRequestLock.lock();
+        try {
+            reply = server.appendEntries(request);
+        } finally {
+            leaderRequestLock.unlock();
+        }
+        guard.checkAppendReply(request, reply);
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             request.getEntriesList().forEach(termRecorder::recordWriter);
         }
@@ -290,7 +310,7 @@ final class RaftNode implements Closeable {
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.checkVote(request);
         if (!request.getPreVote()) {
-            storage.recordTerm(request.getCandidateTerm());
+            recordTerm(request.getCandidateTerm());
         }
         RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         RequestVoteReplyProto reply =
@@ -299,8 +319,8 @@ final class RaftNode implements Closeable {
             storage.syncDirectories();
         }
         // Ratis ignores the vote of an empty log, without which two members could never replace a lost disk. The guard
-        // has made the stricter check, unless the disk is trusted.
-        return trustDisk ? reply : reply.toBuilder().clearLastEntry().build();
+        // has made the stricter check.
+        return reply.toBuilder().clearLastEntry().build();
     }
 
     /**
@@ -324,16 +344,38 @@ final class RaftNode implements Closeable {
 
     InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         guard.checkLeader(request.getLeaderTerm());
-        storage.recordTerm(request.getLeaderTerm());
-        synchronized (snapshotTransferLock) {
-            if (request.getSnapshotChunk().getRequestIndex() == 0) {
-                storage.deleteReceivedFiles();
+        recordTerm(request.getLeaderTerm());
+        leaderRequestLock.lock();
+        try {
+            synchronized (snapshotTransferLock) {
+                return installSnapshotChunk(request);
             }
-            InstallSnapshotReplyProto reply = server.installSnapshot(request);
-            if (request.getSnapshotChunk().getDone()) {
-                storage.syncDirectories();
-            }
-            return reply;
+        } finally {
+            leaderRequestLock.unlock();
+        }
+    }
+
+    private InstallSnapshotReplyProto installSnapshotChunk(InstallSnapshotRequestProto request) throws IOException {
+        // Ratis would reject the snapshot, but replace the members by those in the request.
+        if (request.getLeaderTerm() < getCurrentTerm()) {
+            throw new IOException("The leader of term " + request.getLeaderTerm() + " has been replaced");
+        }
+        if (request.getSnapshotChunk().getRequestIndex() == 0) {
+            storage.deleteReceivedFiles();
+        }
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        if (request.getSnapshotChunk().getDone()) {
+            storage.syncDirectories();
+        }
+        return reply;
+    }
+
+    private void recordTerm(long term) throws IOException {
+        try {
+            storage.recordTerm(term);
+        } catch (IOException e) {
+            recordFailure(e);
+            throw e;
         }
     }
 

@@ -2,6 +2,9 @@ package io.roundpack.store.replicated;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.DirectoryOrigin;
+import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +41,9 @@ final class RaftSupervisor implements Closeable {
     private long nextStartNanos = System.nanoTime();
     private OptionalLong firstLoadFailureNanos = OptionalLong.empty();
     private boolean closed;
+    private boolean hasOpenedLog;
+    /** The bounds that need no probe: those of an earlier node, or the first log if the operator trusts it. */
+    private Optional<RecoveryGuard.Bounds> knownBounds = Optional.empty();
 
     RaftSupervisor(
             ReplicaOptions options,
@@ -112,19 +119,19 @@ final class RaftSupervisor implements Closeable {
                 } else {
                     recordFailure("The storage in " + directory + " has failed: " + nodeFailure.get());
                 }
-                node = null;
-                current.close();
+                closeNode(current);
             } else if (damage.isPresent()
                     && current.getScrubber().hasLostVote()
                     && listRepliesWithLog().size() == 2) {
-                // A candidate whose write has failed starts no further election. A reload may need both peers.
+                // A reload restores the file, and the other two masters form a quorum meanwhile.
                 current.recordFailure(new IOException(damage.get().description()));
             } else if (damage.isPresent() && shouldReplaceRunningLog(damage.get())) {
+                failure = LOADING;
                 closeNode(current);
                 replaceLog(damage.get().description());
             } else {
                 if (!current.getGuard().isCaughtUp() && identity.isVerified()) {
-                    current.observePeers(peers);
+                    current.observePeers(peers, knownBounds);
                 }
                 current.enableElections(peers);
             }
@@ -136,10 +143,13 @@ final class RaftSupervisor implements Closeable {
     /** Replaces a log whose origin cannot be verified if the other masters can restore it, and returns whether it did. */
     synchronized boolean replaceUnverifiedLog() throws IOException {
         RaftNode current = node;
-        if (current == null || !canRestoreLog()) {
+        if (current == null || !canRestoreLog(listRepliesWithLog())) {
             return false;
         }
+        failure = LOADING;
         closeNode(current);
+        // A trusted log of another cluster bounds nothing in this one.
+        knownBounds = Optional.empty();
         replaceLog("The log in " + directory + " has neither an id nor a run in common with the other masters");
         return true;
     }
@@ -168,7 +178,7 @@ final class RaftSupervisor implements Closeable {
             long sinceNanos = firstLoadFailureNanos.orElse(System.nanoTime());
             firstLoadFailureNanos = OptionalLong.of(sinceNanos);
             boolean isUnusable = LogStorage.showsDamage(e) || System.nanoTime() - sinceNanos > ACCESS_TIMEOUT_NANOS;
-            if (!isUnusable || !canRestoreLog()) {
+            if (!isUnusable || !canRestoreLog(listRepliesWithLog(this::getReplyBeforeVerification))) {
                 throw e;
             }
             // A full disk can fail the loading of an intact log, and has no space for a second one.
@@ -182,11 +192,19 @@ final class RaftSupervisor implements Closeable {
         RaftNode newNode = new RaftNode(options, directory, syncer, peers, snapshotInterval);
         node = newNode;
         newNode.recordStart();
+        if (!hasOpenedLog) {
+            hasOpenedLog = true;
+            LogState log = newNode.describeLog();
+            // An empty log has forgotten everything, and two of them would create a new cluster.
+            if (options.startMode() == StartMode.TRUST_DISK && log.getLastEntryIndex() >= 0) {
+                knownBounds = Optional.of(RecoveryGuard.computeBounds(List.of(log)));
+            }
+        }
     }
 
     private void closeNode(RaftNode current) throws IOException {
-        failure = LOADING;
         node = null;
+        current.getGuard().revokeBounds().ifPresent(bounds -> knownBounds = Optional.of(bounds));
         current.close();
     }
 
@@ -195,7 +213,7 @@ final class RaftSupervisor implements Closeable {
         List<ProbeReply> replies = listRepliesWithLog();
         return damage.isConfirmed()
                 && directory.hasSpaceForLog()
-                && canRestoreLog()
+                && canRestoreLog(replies)
                 && replies.stream()
                         .map(ProbeReply::getLog)
                         .anyMatch(log -> log.getCaughtUp() && log.getLastEntryIndex() >= damage.committedIndex())
@@ -211,17 +229,28 @@ final class RaftSupervisor implements Closeable {
     }
 
     /** Returns whether every other member of the quorum has a log. */
-    private boolean canRestoreLog() {
-        List<ProbeReply> replies = listRepliesWithLog();
+    private boolean canRestoreLog(List<ProbeReply> replies) {
         return replies.size() == 2
                 || replies.stream()
                         .anyMatch(reply ->
                                 Membership.holdsOnly(reply.getLog(), options.masterIndex(), reply.getMasterIndex()));
     }
 
+    /** Keeps the log of a peer that has this cluster's id, and that may need this master's log to verify its own. */
+    private ProbeReply getReplyBeforeVerification(Peer.Probe probe) {
+        boolean awaitsVerification = probe.reply().getOrigin() == DirectoryOrigin.ORIGIN_UNVERIFIED
+                && !identity.getClusterId().isEmpty()
+                && identity.getClusterId().equals(probe.reply().getClusterId());
+        return awaitsVerification ? probe.unfilteredReply() : probe.reply();
+    }
+
     private List<ProbeReply> listRepliesWithLog() {
+        return listRepliesWithLog(Peer.Probe::reply);
+    }
+
+    private List<ProbeReply> listRepliesWithLog(Function<Peer.Probe, ProbeReply> replySelector) {
         return peers.stream()
-                .flatMap(peer -> peer.findRecentReply().stream())
+                .flatMap(peer -> peer.findRecentProbe().map(replySelector).stream())
                 .filter(reply -> reply.hasLog() && reply.getLog().getLastEntryIndex() >= 0)
                 .toList();
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -48,6 +49,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final LogStorage storage;
     private final HostAndPort address;
     private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+    private final AtomicLong voteRequestCount = new AtomicLong();
 
     /** Ratis instantiates this class by name, and passes it the transport as a parameter. */
     static final class Type implements RpcType {
@@ -71,6 +73,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        voteRequestCount.incrementAndGet();
         guard.checkCandidacy(request);
         long highestTerm =
                 peers.values().stream().mapToLong(Peer::getVerifiedTerm).max().orElse(0);
@@ -95,6 +98,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         Peer peer = getPeer(request.getServerRequest());
         AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(callFollower(
                 peer, ReplicationGrpc.getAppendEntriesMethod(), request.toByteArray(), request.getLeaderTerm()));
+        guard.checkAppendReply(request, reply);
         FollowerInfo follower = getAppender(peer).getFollower();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
                 && reply.getNextIndex() <= follower.getMatchIndex()) {
@@ -199,6 +203,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     void stepDown(long term) {
         // Ratis ignores the term of a master that is being readmitted, but not that of the other follower.
         appenders.values().forEach(appender -> appender.getLeaderState().onFollowerTerm(appender.getFollower(), term));
+    }
+
+    /** Also counts the requests that the guard has refused to send. */
+    long getVoteRequestCount() {
+        return voteRequestCount.get();
     }
 
     boolean hasRunningAppender(Peer peer) {

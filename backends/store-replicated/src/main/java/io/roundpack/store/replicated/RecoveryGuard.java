@@ -1,11 +1,15 @@
 package io.roundpack.store.replicated;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import io.roundpack.store.replicated.proto.LogState;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +24,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the newer of this master's and one peer's log ends in a configuration of only these two, both have been in
  * every quorum since that change, so their states alone give the bounds. docs/durability.md has the argument.
+ *
+ * <p>A process that reloads its log has not forgotten what it did before, so each guard passes its bounds on to the next.
+ * See journal/bug-reload-waits-for-a-lost-master.md.
  */
 final class RecoveryGuard {
     static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, -1);
 
-    private record Bounds(long term, TermIndex lastEntry) {}
+    /** At least the term of each vote of this master, and each entry whose commit has counted its log. */
+    record Bounds(long term, TermIndex lastEntry) {}
 
     private @Nullable Bounds bounds;
+    /** The highest term of a leader or a candidate that this guard has admitted. */
+    private long admittedTerm;
+
+    private TermIndex acknowledgedEntry = EMPTY_LOG;
     /** The last log entry of each responsive peer that has caught up. */
     private List<TermIndex> livePeerEntries = List.of();
 
@@ -41,13 +53,18 @@ final class RecoveryGuard {
     /** @param trustDisk whether to assume that the disk has forgotten nothing */
     RecoveryGuard(boolean trustDisk) {
         if (trustDisk) {
-            trustDisk();
+            bounds = new Bounds(0, EMPTY_LOG);
         }
     }
 
-    /** Assumes that the disk has forgotten nothing. */
-    synchronized void trustDisk() {
-        lowerBounds(new Bounds(0, EMPTY_LOG));
+    /** Ends this guard's Raft traffic for good, and returns bounds that cover all of it; empty if it admitted none. */
+    synchronized Optional<Bounds> revokeBounds() {
+        Optional<Bounds> finalBounds = Optional.ofNullable(bounds)
+                .map(initial -> new Bounds(
+                        Math.max(initial.term(), admittedTerm),
+                        Comparators.max(initial.lastEntry(), acknowledgedEntry)));
+        bounds = null;
+        return finalBounds;
     }
 
     /** Takes the states of all three masters, each observed after this master started. */
@@ -86,6 +103,19 @@ final class RecoveryGuard {
         if (bounds == null || leaderTerm < bounds.term()) {
             throw new IOException("A restarted master does not follow the leader of term " + leaderTerm);
         }
+        admittedTerm = Math.max(admittedTerm, leaderTerm);
+    }
+
+    /** Guards a reply to appended entries, on the follower and on the leader, since it can commit them on both. */
+    synchronized void checkAppendReply(AppendEntriesRequestProto request, AppendEntriesReplyProto reply)
+            throws IOException {
+        if (bounds == null) {
+            throw new IOException("The log is closed");
+        }
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && request.getEntriesCount() > 0) {
+            acknowledgedEntry =
+                    Comparators.max(acknowledgedEntry, TermIndex.valueOf(Iterables.getLast(request.getEntriesList())));
+        }
     }
 
     /** Guards a vote request that this master sends, and in which it votes for itself. */
@@ -116,6 +146,9 @@ final class RecoveryGuard {
         if (!allowed) {
             throw new IOException("A restarted master does not vote in term %d for a log that ends at %s"
                     .formatted(request.getCandidateTerm(), candidateEntry));
+        }
+        if (!request.getPreVote()) {
+            admittedTerm = Math.max(admittedTerm, request.getCandidateTerm());
         }
     }
 
@@ -148,22 +181,22 @@ final class RecoveryGuard {
         return getLastEntry(log).compareTo(getLastEntry(otherLog)) > 0;
     }
 
-    private static Bounds computeBounds(List<LogState> logs) {
+    static Bounds computeBounds(List<LogState> logs) {
         return new Bounds(
                 logs.stream().mapToLong(LogState::getTerm).max().orElseThrow(),
                 Collections.max(logs.stream().map(RecoveryGuard::getLastEntry).toList()));
     }
 
-    private static TermIndex getLastEntry(LogState log) {
-        return TermIndex.valueOf(log.getLastEntryTerm(), log.getLastEntryIndex());
-    }
-
     /** Every observation gives valid bounds. Keeping the lowest stops the target from moving under load. */
-    private void lowerBounds(Bounds observed) {
+    synchronized void lowerBounds(Bounds observed) {
         bounds = bounds == null
                 ? observed
                 : new Bounds(
                         Math.min(bounds.term(), observed.term()),
                         Comparators.min(bounds.lastEntry(), observed.lastEntry()));
+    }
+
+    private static TermIndex getLastEntry(LogState log) {
+        return TermIndex.valueOf(log.getLastEntryTerm(), log.getLastEntryIndex());
     }
 }

@@ -146,8 +146,10 @@ public final class Replica implements Closeable {
             return PROBE_INTERVAL;
         });
         LeaderWatchdog watchdog = new LeaderWatchdog(peers);
+        CandidateWatchdog candidateWatchdog = new CandidateWatchdog();
         startLoop("check the leader", () -> {
             supervisor.findNode().ifPresent(watchdog::checkLeader);
+            supervisor.findNode().ifPresent(candidateWatchdog::checkCandidate);
             return PROBE_INTERVAL;
         });
         startLoop("scrub the log", () -> {

@@ -37,17 +37,16 @@ final class VoteFile {
 
     /** Returns the recorded term if the file of Ratis is empty. */
     synchronized Optional<Long> findLostTerm() throws IOException {
-        return Files.exists(file) && Files.size(file) == 0
-                ? termFile.readEntry().map(TermIndex::getTerm)
-                : Optional.empty();
+        return isEmpty() ? termFile.readEntry().map(TermIndex::getTerm) : Optional.empty();
     }
 
     /** The restored vote names no master, so Ratis grants no further one in that term. */
-    void restoreLostTerm() throws IOException {
-        Optional<Long> term = findLostTerm();
-        if (term.isPresent()) {
-            AtomicFiles.writeFile(file, ("term=" + term.get() + "\nvotedFor=unknown\n").getBytes(ISO_8859_1));
-        }
+    void restoreTerm(long term) throws IOException {
+        AtomicFiles.writeFile(file, ("term=" + term + "\nvotedFor=unknown\n").getBytes(ISO_8859_1));
+    }
+
+    boolean isEmpty() throws IOException {
+        return Files.exists(file) && Files.size(file) == 0;
     }
 
     void checkContent() throws IOException {

@@ -269,6 +269,21 @@ class LogFaultTest extends ReplicaFixture {
         assertMembersRestartWithTheirLogs();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void singleMasterRestartsWithAnEmptyVoteFile(boolean hasSnapshot) throws IOException {
+        startCluster(1);
+        commitRounds(hasSnapshot ? 2 * SNAPSHOT_INTERVAL : 1);
+        long lastTerm = cluster.getStatus(0).term();
+        cluster.stopAll();
+        truncateFile(0, "raft-meta");
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+        assertThat(cluster.getStatus(0).term()).isGreaterThan(lastTerm);
+    }
+
     @Test
     void runningFollowerRestoresAnEmptyVoteFile() throws IOException {
         int follower = (startCluster(3) + 1) % 3;

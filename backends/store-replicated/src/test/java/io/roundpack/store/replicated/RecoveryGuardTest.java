@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roundpack.store.replicated.proto.LogState;
 import java.io.IOException;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
@@ -94,6 +98,36 @@ class RecoveryGuardTest {
 
         assertThat(guard.isLogComplete(TermIndex.valueOf(4, 19))).isFalse();
         assertThat(guard.isLogComplete(NEWEST_ENTRY)).isTrue();
+    }
+
+    @Test
+    void revokedBoundsCoverEachVoteAndAcknowledgedEntry() throws IOException {
+        observeLogs(NEWEST_ENTRY);
+        guard.checkLeader(6);
+        checkAppendReply(TermIndex.valueOf(6, 21), AppendResult.SUCCESS);
+        checkAppendReply(TermIndex.valueOf(6, 30), AppendResult.INCONSISTENCY);
+        guard.checkVote(createVoteRequest(8, NEWEST_ENTRY));
+
+        assertThat(guard.revokeBounds()).contains(new RecoveryGuard.Bounds(8, TermIndex.valueOf(6, 21)));
+
+        assertThat(allowsVote(9, TermIndex.valueOf(8, 40))).isFalse();
+        assertThatThrownBy(() -> checkAppendReply(TermIndex.valueOf(6, 22), AppendResult.SUCCESS))
+                .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void guardThatHasHeardFromNoPeerPassesOnNoBounds() {
+        assertThat(guard.revokeBounds()).isEmpty();
+    }
+
+    private void checkAppendReply(TermIndex entry, AppendResult result) throws IOException {
+        guard.checkAppendReply(
+                AppendEntriesRequestProto.newBuilder()
+                        .addEntries(LogEntryProto.newBuilder()
+                                .setTerm(entry.getTerm())
+                                .setIndex(entry.getIndex()))
+                        .build(),
+                AppendEntriesReplyProto.newBuilder().setResult(result).build());
     }
 
     private void observeLogs(TermIndex newestEntry) {

@@ -72,6 +72,41 @@ class RestoredCopyTest extends ReplicaFixture {
         assertRecoveryWithEmptyDisk(1);
     }
 
+    /** Without their files {@code committed}, only the logs of masters 0 and 2 together contradict the copy. */
+    @Test
+    void masterThatCannotOpenItsLogDoesNotVerifyACopy() throws IOException {
+        cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+        startMasters();
+        waitForOneId();
+        for (int index = 0; index < 3; index++) {
+            waitForPacks(index);
+            waitForAppliedEntries(index);
+        }
+        saveDirectories("common");
+        commitRounds(1);
+        waitForAppliedEntries(0);
+        waitForAppliedEntries(2);
+        cluster.stopAll();
+        long originalTerm = readTerm(0, "term");
+        saveDirectories("current");
+        installDirectories("common");
+        runTrialCluster(1, /* minTerm= */ originalTerm + 2, 0, 1, 2);
+        installDirectories("current");
+        installDirectory("trial", 1);
+        Damage.DELETION.applyTo(listFiles(0, "committed"));
+        Damage.DELETION.applyTo(listFiles(2, "committed"));
+        cluster.failSyncs(0);
+        cluster.startAll(StartMode.JOIN);
+        assertNeverLeader(0, 1, 2);
+
+        cluster.repairSyncs();
+
+        ReplicaCluster.waitUntil(() -> cluster.getStatus(0).role() != ReplicaStatus.Role.FAILED);
+        assertNeverLeader(1);
+        waitForProblem(1, "started from a backup");
+        assertRecoveryWithEmptyDisk(1);
+    }
+
     @Test
     void damagedRecordOfTheCommittedEntryIsRewritten() throws IOException {
         startCluster(3);

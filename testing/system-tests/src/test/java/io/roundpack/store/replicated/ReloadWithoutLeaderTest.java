@@ -13,10 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReloadWithoutLeaderTest {
-    /** A failed write reloads the log as a restart does, and the master then doubts that its disk is current. */
+    /** A new process cannot tell its disk from an old copy (journal/master-exclusion.md). */
     @Test
     @ExpectedFailure("a leader of the two remaining masters")
-    void followerThatReloadsItsLogReplacesALostLeader(@TempDir Path root) throws IOException {
+    void restartedFollowerReplacesALostLeader(@TempDir Path root) throws IOException {
         try (ReplicaCluster cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL)) {
             cluster.startAll(StartMode.CREATE);
             int leader = cluster.waitForRecovery();

@@ -30,11 +30,13 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -124,6 +126,36 @@ class ReplicaLimitTest {
                 .contains("acknowledged");
     }
 
+    /** Master 0 looks like an old disk of the copy that ends in uncommitted entries. */
+    @Test
+    @ExpectedFailure("the acknowledged runs")
+    void restoredCopyErasesNoRunOfAMasterThatCrashedBeforeItRecordedTheCommit()
+            throws IOException, InterruptedException {
+        startHealthyCluster("original");
+        stopAll();
+        copyOriginalCluster("backup");
+        copyOriginalCluster("copy");
+        createRunWithoutMaster(2, "original", "acknowledged");
+        Files.copy(
+                getLogFile("backup", 0, "committed"),
+                getLogFile("original", 0, "committed"),
+                StandardCopyOption.REPLACE_EXISTING);
+        for (int index = 0; index < 3; index++) {
+            // A term with a leader in both clusters would reveal the copy.
+            Files.writeString(getLogFile("copy", index, "current/raft-meta"), "term=1000\nvotedFor=\n");
+        }
+        createRunWithoutMaster(2, "copy", "trial");
+
+        startMaster(0, "original");
+        startMaster(1, "copy");
+        startMaster(2, "backup");
+
+        assertThat(callLeader(() -> getLeaderCatalog().listOpenRuns()))
+                .as("the acknowledged runs")
+                .extracting(RunInfo::runId)
+                .contains("acknowledged");
+    }
+
     /** An earlier release cannot name its deleted runs, so the directory looks like that of another cluster. */
     @Test
     @ExpectedFailure("the return of the upgraded master")
@@ -151,6 +183,10 @@ class ReplicaLimitTest {
         Awaitility.await("the return of the upgraded master")
                 .atMost(ELECTION_WINDOW)
                 .until(() -> replicas.get(2).getStatus().role() == Role.FOLLOWER);
+    }
+
+    private Path getLogFile(String clusterName, int index, String name) {
+        return root.resolve(clusterName + "/master-" + index + "/raft/" + new UUID(0, 1) + "/" + name);
     }
 
     private long countPackBytes(int index) {

@@ -1,0 +1,134 @@
+package io.roundpack.store.replicated;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Master 2 receives the requests of two leaders. Master 0 leads in term 1, and master 1 in term 2. */
+class FollowerRequestTest {
+    private final CountDownLatch syncStarted = new CountDownLatch(1);
+    private final CountDownLatch syncAllowed = new CountDownLatch(1);
+    private volatile boolean blocksSyncs;
+    private DataDirectory directory;
+    private RaftNode follower;
+
+    @BeforeEach
+    void startFollower(@TempDir Path root) throws IOException {
+        List<HostAndPort> addresses = IntStream.rangeClosed(1, 3)
+                .mapToObj(port -> HostAndPort.fromParts("127.0.0.1", port))
+                .toList();
+        ReplicaOptions options = new ReplicaOptions(root, addresses, 2, StartMode.JOIN);
+        directory = new DataDirectory(options, File::getUsableSpace);
+        FileSyncer syncer = path -> {
+            if (blocksSyncs) {
+                syncStarted.countDown();
+                Uninterruptibles.awaitUninterruptibly(syncAllowed);
+            }
+        };
+        follower = new RaftNode(options, directory, syncer, List.of(), RaftSettings.DEFAULT_SNAPSHOT_INTERVAL);
+    }
+
+    @AfterEach
+    void stopFollower() throws IOException {
+        syncAllowed.countDown();
+        follower.close();
+        directory.close();
+    }
+
+    @Test
+    void entriesThatArriveDuringASlowWriteAreStoredBeforeTheyAreAcknowledged()
+            throws InterruptedException, ExecutionException {
+        blocksSyncs = true;
+        var unused = startAppend(createAppendRequest(/* term= */ 1, /* entryCount= */ 1, OptionalInt.empty()));
+        ReplicaCluster.waitUntil(() -> syncStarted.getCount() == 0);
+
+        Future<AppendEntriesReplyProto> reply =
+                startAppend(createAppendRequest(/* term= */ 2, /* entryCount= */ 3, OptionalInt.empty()));
+        syncAllowed.countDown();
+
+        assertThat(reply.get().getMatchIndex()).isEqualTo(2);
+        assertThat(follower.describeLog().getLastEntryIndex()).isEqualTo(2);
+        assertThat(follower.describeLog().getLastEntryTerm()).isEqualTo(2);
+    }
+
+    @Test
+    void snapshotOfADeposedLeaderChangesNoMembers() throws IOException {
+        var unused = follower.appendEntries(createAppendRequest(/* term= */ 2, /* entryCount= */ 2, OptionalInt.of(0)));
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader(/* term= */ 1))
+                .setLeaderTerm(1)
+                .setSnapshotChunk(SnapshotChunkProto.getDefaultInstance())
+                .setLastRaftConfigurationLogEntryProto(createEntry(/* term= */ 1, /* index= */ 0, OptionalInt.empty()))
+                .build();
+
+        IOException error = catchIOException(() -> follower.installSnapshot(request));
+
+        assertThat(Membership.holdsOnly(follower.describeLog(), 1, 2))
+                .as("the exclusion of master 0")
+                .isTrue();
+        assertThat(error).hasMessageContaining("term 1");
+    }
+
+    /** Returns once the request waits for the disk or for an earlier request. */
+    private Future<AppendEntriesReplyProto> startAppend(AppendEntriesRequestProto request) {
+        FutureTask<AppendEntriesReplyProto> reply = new FutureTask<>(() -> follower.appendEntries(request));
+        Thread thread = new Thread(reply);
+        thread.start();
+        ReplicaCluster.waitUntil(() -> thread.getState() == Thread.State.WAITING);
+        return reply;
+    }
+
+    private static AppendEntriesRequestProto createAppendRequest(int term, int entryCount, OptionalInt excludedIndex) {
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(createHeader(term))
+                .setLeaderTerm(term)
+                .setLeaderCommit(-1)
+                .addAllEntries(IntStream.range(0, entryCount)
+                        .mapToObj(index -> createEntry(term, index, excludedIndex))
+                        .toList())
+                .build();
+    }
+
+    private static LogEntryProto createEntry(int term, int index, OptionalInt excludedIndex) {
+        return LogEntryProto.newBuilder()
+                .setTerm(term)
+                .setIndex(index)
+                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                        .addAllPeers(ProtoUtils.toRaftPeerProtos(
+                                RaftSettings.createMembers(3, excludedIndex, /* provisional= */ false))))
+                .build();
+    }
+
+    private static RaftRpcRequestProto createHeader(int term) {
+        return RaftRpcRequestProto.newBuilder()
+                .setRequestorId(RaftSettings.getPeerId(term - 1).toByteString())
+                .setReplyId(RaftSettings.getPeerId(2).toByteString())
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftSettings.GROUP_ID))
+                .build();
+    }
+}
