@@ -13,6 +13,7 @@ import java.util.Map;
  * @param vmCount the number of VMs that the hosts file reports; empty if it reports none
  * @param sites by header, its cells in the columns of the hosts file that name a datacenter, a zone or the like, or limit its pods
  * @param systemVmMebibytes the memory of the VM that it runs although the VM table lacks it; 0 if none is known
+ * @param uncheckedCells the cells, as HEADER=VALUE, that would be refused if it accepted VMs
  */
 public record HostRecord(
         String name,
@@ -21,7 +22,8 @@ public record HostRecord(
         List<String> capacities,
         String vmCount,
         Map<String, String> sites,
-        int systemVmMebibytes) {
+        int systemVmMebibytes,
+        String uncheckedCells) {
     public HostRecord {
         location = List.copyOf(location);
         capacities = List.copyOf(capacities);
@@ -29,6 +31,11 @@ public record HostRecord(
     }
 
     public HostRecord withSystemVmMebibytes(int mebibytes) {
-        return new HostRecord(name, state, location, capacities, vmCount, sites, mebibytes);
+        return new HostRecord(name, state, location, capacities, vmCount, sites, mebibytes, uncheckedCells);
+    }
+
+    /** Returns the record without the components that 0.4.0 did not store. */
+    public HostRecord toFirstFormat() {
+        return new HostRecord(name, state, location, capacities, vmCount, sites, 0, "");
     }
 }

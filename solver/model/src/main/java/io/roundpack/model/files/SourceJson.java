@@ -48,6 +48,7 @@ final class SourceJson {
         putUnlessDefault(fields, "vm_count", Strings.emptyToNull(record.vmCount()));
         putUnlessDefault(fields, "sites", record.sites());
         putUnlessDefault(fields, "system_vm_memory_mib", record.systemVmMebibytes());
+        putUnlessDefault(fields, "unchecked_cells", Strings.emptyToNull(record.uncheckedCells()));
         return fields;
     }
 
@@ -60,7 +61,8 @@ final class SourceJson {
                 fields.findTexts("cells"),
                 Strings.nullToEmpty(fields.findText("vm_count")),
                 fields.findTextMap("sites"),
-                fields.findCount("system_vm_memory_mib"));
+                fields.findCount("system_vm_memory_mib"),
+                Strings.nullToEmpty(fields.findText("unchecked_cells")));
     }
 
     static void putSkippedClusters(Map<String, Object> fields, List<SkippedCluster> clusters) {

@@ -3,7 +3,6 @@ package io.roundpack.model.input;
 import com.google.common.base.Ascii;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostAction;
-import io.roundpack.model.InputOptions;
 import io.roundpack.model.files.PlanCsv;
 import java.util.List;
 import java.util.Set;
@@ -16,8 +15,7 @@ final class AddedHosts {
     private AddedHosts() {}
 
     /** Refuses {@code table} if it has an added host with a provisional name and without a VM. */
-    static void checkHosts(
-            Table table, String nameHeader, InputOptions options, VmColumns vmColumns, InputErrors errors) {
+    static void checkHosts(Table table, String nameHeader, VmColumns vmColumns, InputErrors errors) {
         if (!table.hasColumn(NextHostsCsv.ACTION_HEADER)) {
             return;
         }
@@ -31,8 +29,7 @@ final class AddedHosts {
         if (names.isEmpty() || vmColumns.findHeaderRow().isEmpty()) {
             return;
         }
-        Set<String> currentHosts =
-                Set.copyOf(vmColumns.readTexts(new ColumnHeaders(options).getHeader(ColumnHeaders.CURRENT_HOST)));
+        Set<String> currentHosts = Set.copyOf(vmColumns.readCurrentHosts());
         List<String> idleNames = names.stream()
                 .filter(name -> !currentHosts.contains(name))
                 .map(BadInputException::quoteText)

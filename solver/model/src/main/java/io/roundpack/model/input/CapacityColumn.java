@@ -65,6 +65,10 @@ final class CapacityColumn {
     private final String name;
     private final InputOptions options;
     private final ReadOptions reading;
+
+    /** Whether any mark before three digits separates thousands, as in the sizes of RVTools. */
+    private final boolean hasWholeSizes;
+
     private final InputErrors errors;
     /** By the index of the host. */
     private final Map<Integer, Quantity> quantities = new LinkedHashMap<>();
@@ -95,8 +99,9 @@ final class CapacityColumn {
         List<Cell> cells = table.readColumn(header, headerText);
         DecimalMark inferredMark = NumberParser.inferDecimalMark(
                 cells.stream().filter(cell -> !cell.isNumeric()).toList(), table.getDelimiter());
-        NumberParser numbers = new NumberParser(
-                options.decimalMark() != null || reading.rvtools() ? options.decimalMark() : inferredMark);
+        hasWholeSizes = reading.rvtools() && holdsMebibytes(name, cells, columnUnit);
+        NumberParser numbers =
+                new NumberParser(options.decimalMark() != null || hasWholeSizes ? options.decimalMark() : inferredMark);
         for (int index = 0; index < cells.size(); index++) {
             Cell cell = cells.get(index);
             try {
@@ -125,9 +130,23 @@ final class CapacityColumn {
         }
     }
 
+    /** The hosts file beside a vInfo sheet need not be from RVTools, and a size in a larger unit may have three decimal places. */
+    private static boolean holdsMebibytes(String name, List<Cell> cells, Unit columnUnit) {
+        Unit assumedUnit = columnUnit.orElse(RvTools.getUnit(name));
+        return cells.stream()
+                .filter(cell -> QuantityText.isQuantity(cell.text()))
+                .map(cell -> requireNonNullElse(
+                                Unit.findUnit(
+                                        QuantityText.splitQuantity(cell.text()).unit()),
+                                Unit.NONE)
+                        .orElse(assumedUnit))
+                .allMatch(
+                        unit -> unit.kind() == Unit.Kind.SIZE && unit.factor().compareTo(Unit.MEBIBYTES.factor()) <= 0);
+    }
+
     /** --decimal-mark may be meant for the VM table alone, and must not make a host 1,000 times as large. */
     private void checkDecimalMark(Quantity quantity, @Nullable DecimalMark inferredMark) {
-        if (inferredMark != null && options.decimalMark() != null && !reading.rvtools()) {
+        if (inferredMark != null && options.decimalMark() != null && !hasWholeSizes) {
             BigDecimal amount = parseQuantity(quantity.cell, new NumberParser(inferredMark), Unit.NONE).amount;
             if (amount.compareTo(quantity.amount) < 0) {
                 throw quantity.cell.createError(
@@ -150,7 +169,7 @@ final class CapacityColumn {
 
     private Quantity parseQuantity(Cell cell, NumberParser numbers, Unit columnUnit) {
         QuantityText text = QuantityText.splitQuantity(cell.text());
-        BigDecimal amount = numbers.parseNumber(cell, text.number(), reading.rvtools() ? 1 : 0);
+        BigDecimal amount = numbers.parseNumber(cell, text.number(), hasWholeSizes ? 1 : 0);
         Unit unit = Unit.findUnit(text.unit());
         if (unit == null) {
             throw cell.createError("has an unknown unit (" + quoteText(text.unit()) + "). " + Unit.EXAMPLES);

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The other columns of --hosts. A VM table without current hosts is compared with them, since no name links the files. */
 final class HostAttributes {
@@ -120,7 +121,7 @@ final class HostAttributes {
     }
 
     /** Checks a VM table without current hosts. {@code table} has the rows to place, and {@code allRows} the others too. */
-    void checkVmColumns(Table table, Table allRows, Clusters clusters, ReadOptions options, InputErrors errors) {
+    void checkVmColumns(Table table, Table allRows, ReadOptions options, InputErrors errors) {
         Table rows = allRows.selectRows(row -> true);
         rows.copyUsedColumns(table);
         for (List<Cell> cells : rows.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
@@ -136,6 +137,18 @@ final class HostAttributes {
                             + " or, only if no VM runs on the listed hosts, --ignore-column " + quoteText(cell.column())
                             + "."));
         }
+    }
+
+    /** Checks the sites of the rows to place, in each cluster where only VMs without a current host have one. */
+    void checkNewVms(
+            Table table,
+            List<Optional<String>> currentHosts,
+            Clusters clusters,
+            ReadOptions options,
+            InputErrors errors) {
+        if (sitesByHeader.isEmpty()) {
+            return;
+        }
         for (List<Cell> cells : listSiteColumns(table)) {
             Map<Optional<String>, List<Cell>> cellsByCluster = new LinkedHashMap<>();
             for (int index = 0; index < cells.size(); index++) {
@@ -143,6 +156,11 @@ final class HostAttributes {
                         .computeIfAbsent(clusters.getRowClusters().get(index), key -> new ArrayList<>())
                         .add(cells.get(index));
             }
+            IntStream.range(0, cells.size())
+                    .filter(index -> currentHosts.get(index).isPresent()
+                            && !LabelChecker.isEmpty(cells.get(index).text(), options))
+                    .forEach(index ->
+                            cellsByCluster.remove(clusters.getRowClusters().get(index)));
             cellsByCluster.forEach((cluster, clusterCells) ->
                     checkSites(clusterCells, cluster, clusters.listHosts(cluster), options, errors));
         }

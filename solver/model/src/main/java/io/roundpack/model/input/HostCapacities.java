@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import io.roundpack.model.BadInputException;
@@ -43,6 +42,9 @@ final class HostCapacities {
 
     /** By resource, the text of its --host option or else the largest capacity in the file. */
     private final Map<String, String> largestHost = new LinkedHashMap<>();
+
+    /** The resources that have a column. */
+    private final List<String> listedResources = new ArrayList<>();
 
     private final Map<String, String> vmUnits;
     private final InputFile vmFile;
@@ -110,8 +112,36 @@ final class HostCapacities {
         UnusedCapacities unused = new UnusedCapacities(table, options.withHost(largestHost), vmColumns, errors);
         pendingChecks.forEach(check -> check.accept(unused));
         VmLimits.checkColumns(table, reading, errors);
-        HostSettings.checkColumns(table, states, this, vmColumns, options.withHost(largestHost), errors);
         unused.checkUnplannedResources(!options.host().isEmpty());
+    }
+
+    /** Refuses the notes and settings that lower a capacity of a host that is usable in {@code hostStates}. */
+    void checkLimits(
+            List<Host.State> hostStates, VmColumns vmColumns, ReadOptions hostOptions, InputErrors limitErrors) {
+        InputOptions completedOptions = options.withHost(largestHost).withReading(hostOptions);
+        HostSettings.checkColumns(table, hostStates, this, vmColumns, completedOptions, limitErrors);
+        UnusedCapacities unused = new UnusedCapacities(table, completedOptions, vmColumns, limitErrors);
+        List<String> names = List.copyOf(largestHost.keySet());
+        for (String name : listedResources) {
+            int dimension = names.indexOf(name);
+            unused.checkRestrictingNotes(
+                    name,
+                    IntStream.range(0, states.size())
+                            .filter(index -> hostStates.get(index).acceptsVms())
+                            .boxed()
+                            .collect(toMap(index -> index, index -> getUsableCapacity(index, dimension))));
+        }
+    }
+
+    /** Returns the capacity that a host has if it accepts VMs. */
+    BigDecimal getUsableCapacity(int index, int dimension) {
+        BigDecimal capacity = getCapacities(index).get(dimension);
+        BigDecimal listedCapacity =
+                NumberParser.parseOptionNumber(getCells(index).get(dimension));
+        if (states.get(index).acceptsVms() || listedCapacity == null) {
+            return capacity;
+        }
+        return capacity.signum() == 0 ? listedCapacity : capacity.min(listedCapacity);
     }
 
     /** Returns the options with a --host capacity for every resource. */
@@ -239,11 +269,7 @@ final class HostCapacities {
                                             .min(limit.amount()));
         }
         if (column != null) {
-            Map<Integer, BigDecimal> usableCapacities = IntStream.range(0, states.size())
-                    .filter(index -> states.get(index).acceptsVms())
-                    .boxed()
-                    .collect(toMap(index -> index, index -> Iterables.getLast(capacitiesByHost.get(index))));
-            pendingChecks.add(unused -> unused.checkRestrictingNotes(name, usableCapacities));
+            listedResources.add(name);
         }
         if (optionText != null) {
             largestHost.put(name, optionText);

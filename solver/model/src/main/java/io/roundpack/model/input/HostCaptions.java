@@ -4,14 +4,75 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.stream.Collectors.toSet;
 
 import io.roundpack.model.ReadOptions;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Refuses the rows of a hosts file that may be a heading, a footnote or a comment. A host that the VM table names is none. */
 final class HostCaptions {
+    private static final Pattern DECORATED_NAME = Pattern.compile("[\\[(<*=].*[\\])>*=]|--.*--|.*:");
+
+    /** These name a group of hosts, also with a number or a letter. */
+    private static final Pattern GROUP_NAME = Pattern.compile(
+            "(?i)(spares|hosts|servers|nodes|hypervisors|blades|others|production|staging|development|maintenance|decommissioned|retired"
+                    + "|rack|row|room|cluster|site|zone|datacent(er|re))([-_]?\\d+|[-_]\\p{L})?");
+
     private HostCaptions() {}
+
+    /** Refuses a host above the header, as in a table that was sorted with its header. */
+    static void checkRowsAboveHeader(
+            Table table, RowSource source, String nameHeader, List<String> names, InputErrors errors) {
+        HostStems stems = new HostStems(names.stream()
+                .filter(HostCaptions::isNumbered)
+                .map(Optional::of)
+                .toList());
+        int headerRow = table.getOriginalHeader().number();
+        source.visitRows(row -> {
+            Cell name = row.getCell(table.getColumnIndex(nameHeader), ColumnHeaders.NAME);
+            if (row.number() < headerRow && stems.mayNameHost(name.text())) {
+                errors.addError(name.createError(
+                        "may be a host, but is above the header",
+                        ". Move the header above all hosts, or remove the row."));
+            }
+            return row.number() < headerRow;
+        });
+    }
+
+    private static boolean isNumbered(String name) {
+        return name.chars().anyMatch(Character::isDigit);
+    }
+
+    /** Returns the names that are unlike those of hosts, in a list where no other cell tells them apart. */
+    private static Set<Cell> findHeadings(List<Cell> names) {
+        List<String> numberedNames =
+                names.stream().map(Cell::text).filter(HostCaptions::isNumbered).toList();
+        boolean hostsAreNumbered = numberedNames.size() > 1 && 2 * numberedNames.size() >= names.size();
+        boolean hostsAreLowerCase = numberedNames.stream().noneMatch(HostCaptions::hasUpperCase);
+        Set<Cell> headings = new HashSet<>();
+        for (int index = 0; index < names.size(); index++) {
+            String text = names.get(index).text();
+            boolean precedesOtherName = index + 1 < names.size()
+                    && !new HostStems(List.of(Optional.of(text)))
+                            .mayNameHost(names.get(index + 1).text());
+            // The first host of a series often has no number, as in pve, pve2 and pve3.
+            boolean isUnnumbered = hostsAreNumbered
+                    && text.matches("[\\p{L}_-]+")
+                    && numberedNames.stream().noneMatch(name -> name.startsWith(text));
+            if (DECORATED_NAME.matcher(text).matches()
+                    || (precedesOtherName && GROUP_NAME.matcher(text).matches())
+                    || (isUnnumbered && (precedesOtherName || (hostsAreLowerCase && hasUpperCase(text))))) {
+                headings.add(names.get(index));
+            }
+        }
+        return headings;
+    }
+
+    private static boolean hasUpperCase(String name) {
+        return name.chars().anyMatch(Character::isUpperCase);
+    }
 
     /** {@code names} has the name of each row of {@code table}. */
     static void checkRows(
@@ -33,18 +94,20 @@ final class HostCaptions {
                 .filter(name -> !bareRows.contains(name.row()))
                 .map(name -> Optional.of(name.text()))
                 .toList());
+        Set<Cell> headings = findHeadings(names);
         for (Cell name : names) {
             String text = name.text();
             boolean isCaption = bareRows.contains(name.row())
                     && !stems.mayNameHost(text)
                     && !NumberParser.isInteger(text)
-                    && (hostsHaveValues || (namesAreWords && !isWord(text)));
+                    && (hostsHaveValues || headings.contains(name) || (namesAreWords && !isWord(text)));
             if ((isCaption || (text.matches("(?s)(#|//).*") && !LabelChecker.isFailure(text)))
                     && !currentHosts.get().contains(text)
                     && !options.literalValues().contains(text)) {
                 errors.addError(name.createError(
                         "may be a caption or a comment",
-                        ". Remove the row, or pass --literal-value=" + quoteText(text) + " if it is a host."));
+                        ". Remove the row, and put what it says of the hosts into a column such as state or cluster. Pass --literal-value="
+                                + quoteText(text) + " if it is a host."));
             }
         }
     }

@@ -33,12 +33,19 @@ final class HostHints {
     private static final Pattern ADMISSION_HEADER =
             Pattern.compile("(is)?(usable|valid)|(accept|allow|nonew|deny|block).*");
 
-    private static final Pattern REASON_HEADER =
-            Pattern.compile(".*disabled?reason|reservedfor|dedicatedto|maintenanceuntil|decommissioned(on|at|date)");
+    private static final Pattern REASON_HEADER = Pattern.compile(
+            ".*disabled?reason|(reserved|dedicated|exclusive)(for|to|by|until)|(in)?maintenance(until|since|end|reason)"
+                    + "|(decommissioned|retired)(on|at|date|since)");
+
+    private static final Pattern NO_RESERVATION =
+            Pattern.compile("shared|all|any(one)?|everyone|nobody|general|public|free");
 
     /** The states of a host that a failover agent has lost. */
     private static final Pattern FAILOVER_STATE =
             Pattern.compile("fenced?|.*(isolated|partitioned|agentunreachable|hostfailed)");
+
+    /** The state in which a monitor or a failover agent sees the host. */
+    private static final Pattern OBSERVER_HEADER = Pattern.compile("(monitor(ing)?|ha)(state|status)");
 
     private static final Pattern RESERVATION = Pattern.compile("control-plane|master|(?<!Prefer)NoSchedule|NoExecute");
     /** The hardware, services and roles in which usable hosts differ. */
@@ -75,7 +82,7 @@ final class HostHints {
             cells.stream()
                     .filter(cell -> restrictsHost(key, cell.text()))
                     .findFirst()
-                    .or(() -> FEATURE_HEADER.matcher(key).matches()
+                    .or(() -> FEATURE_HEADER.matcher(key).matches() || HostPlatforms.isMigrationHeader(header)
                             ? Optional.empty()
                             : findException(key, cells, options))
                     .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": the column " + quoteText(header)
@@ -96,7 +103,11 @@ final class HostHints {
         State state = HostStates.findState(text);
         return (MAINTENANCE_HINT.matcher(headerKey).find() && (Flags.isTrue(text) || LabelChecker.isFailure(text)))
                 || (state == State.MAINTENANCE && MAINTENANCE_HINT.matcher(word).find())
-                || (REASON_HEADER.matcher(headerKey).matches() && !text.isEmpty() && !LabelChecker.isPlaceholder(text))
+                || (REASON_HEADER.matcher(headerKey).matches()
+                        && !text.isEmpty()
+                        && !LabelChecker.isPlaceholder(text)
+                        && !NO_RESERVATION.matcher(word).matches())
+                || (OBSERVER_HEADER.matcher(headerKey).matches() && word.matches("down|offline|unreachable|unknown"))
                 || word.matches("disconnected|notresponding|standby|poweredoff|reserved|broken|defective|faulty")
                 || (ADMISSION_HEADER.matcher(headerKey).matches() && LabelChecker.isFailure(text))
                 || (StateColumns.STATE_WORD.matcher(headerKey).find()
@@ -143,9 +154,13 @@ final class HostHints {
                 .min(Comparator.comparingInt(cell -> texts.count(cell.text())));
     }
 
-    /** Reads a flag, also one with a reason, a check mark or a cross. */
     private static Optional<Boolean> parseFlag(Cell cell) {
-        String word = REASON.matcher(cell.text()).replaceFirst("");
+        return parseFlag(cell.text());
+    }
+
+    /** Reads a flag, also one with a reason, a check mark or a cross. */
+    static Optional<Boolean> parseFlag(String text) {
+        String word = REASON.matcher(text).replaceFirst("");
         if (Flags.isTrue(word) || word.matches("[\\u2611\\u2705\\u2713\\u2714]")) {
             return Optional.of(true);
         }

@@ -94,8 +94,8 @@ final class HostSettings {
     private static boolean exceedsVcpuLimit(
             Cell cell, int hostIndex, String name, HostCapacities capacities, InputOptions options) {
         BigDecimal maxLoad = capacities
-                .getCapacities(hostIndex)
-                .get(List.copyOf(options.host().keySet()).indexOf(name))
+                .getUsableCapacity(
+                        hostIndex, List.copyOf(options.host().keySet()).indexOf(name))
                 .multiply(new CapacityPolicy(options).parseOvercommit(name));
         Unit unit = CapacityPolicy.parseCapacity(new OptionValues("--host", options.host()), name)
                 .unit()
@@ -166,7 +166,7 @@ final class HostSettings {
             HostCapacities capacities,
             InputOptions options) {
         int dimension = List.copyOf(options.host().keySet()).indexOf(name);
-        BigDecimal plannedCapacity = capacities.getCapacities(hostIndex).get(dimension);
+        BigDecimal plannedCapacity = capacities.getUsableCapacity(hostIndex, dimension);
         if (plannedCapacity.signum() == 0) {
             return Optional.empty();
         }

@@ -128,6 +128,9 @@ final class HostStates {
             standbyIndexes.set(index, standbyIndexes.get(index) || word.startsWith("standby"));
             if (word.equals("notresponding")) {
                 unresponsiveIndexes.set(index);
+            } else if (word.equals("alert") && table.hasColumn("resourcestate")) {
+                // CloudStack has lost such a host. In vSphere, it only has an alarm.
+                states.set(index, State.UNAVAILABLE);
             } else {
                 states.set(index, Comparators.max(states.get(index), columnStates.get(index)));
             }

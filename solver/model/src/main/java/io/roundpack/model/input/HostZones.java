@@ -12,19 +12,21 @@ import java.util.regex.Pattern;
 
 /** Refuses the usable hosts of a cluster that are in different locations, or of which only some have a zone or pool. */
 final class HostZones {
-    private static final Pattern LOCATION_HEADER = Pattern.compile("site(name|id)|location(name|id)?");
+    private static final Pattern LOCATION_HEADER = Pattern.compile(
+            "site(name|id)|(physical|host|server|geo|dc)?location(name|id)?|city|country|facility|standort|emplacement|ubicaci[o\u00F3]n");
 
     /** Every host has a site, so a few empty cells are only omissions. */
     private static final Pattern SITE_HEADER = Pattern.compile("site|location|region|datacent|vcenter");
-
-    /** The end of a location, from its rack on. VMs move freely between racks. */
-    private static final Pattern RACK_POSITION = Pattern.compile(
-            "(?isU)\\W*\\b((rack|row|slot|cabinet|shelf|chassis|enclosure)(\\b|\\d)|[ru]\\d|\\p{L}\\d+[-/ ]u?\\d).*");
 
     private HostZones() {}
 
     static boolean isLocationHeader(String header) {
         return LOCATION_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+    }
+
+    static boolean isSiteHeader(String header) {
+        return isLocationHeader(header)
+                || SITE_HEADER.matcher(RuleColumns.normalizeText(header)).find();
     }
 
     /** Checks the unused columns of a table of hosts, given the cluster and the state of each row. */
@@ -36,9 +38,7 @@ final class HostZones {
             InputErrors errors) {
         for (List<Cell> cells :
                 table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && mayDivideHosts(header))) {
-            boolean skipsEmptyCells = SITE_HEADER
-                            .matcher(RuleColumns.normalizeText(cells.get(0).column()))
-                            .find()
+            boolean skipsEmptyCells = isSiteHeader(cells.get(0).column())
                     && 2
                                     * cells.stream()
                                             .filter(cell ->
@@ -70,6 +70,7 @@ final class HostZones {
     private static boolean mayDivideHosts(String header) {
         String key = RuleColumns.normalizeText(header);
         return (RuleColumns.isClusterHeader(header)
+                        || isLocationHeader(header)
                         || HostDividers.BOUNDARY_HEADER.matcher(key).matches())
                 && !key.contains("faultdomain");
     }
@@ -80,7 +81,7 @@ final class HostZones {
             return "";
         }
         if (isLocationHeader(cell.column())) {
-            return LabelChecker.computeKey(RACK_POSITION.matcher(cell.text()).replaceFirst(""));
+            return LabelChecker.computeKey(RackPositions.removePosition(cell.text()));
         }
         return LabelChecker.isPlaceholder(cell.text()) ? "" : cell.column();
     }

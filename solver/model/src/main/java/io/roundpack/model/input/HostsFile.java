@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.HostRecord;
@@ -47,6 +48,7 @@ record HostsFile(
         List<HostRecord> records,
         HostAttributes attributes,
         ReportedLoads loads,
+        HostPlatforms platforms,
         boolean isPlanOutput) {
     static final String COLUMN_OPTION = "--hosts-column";
     static final List<String> SPECIAL_COLUMNS = List.of(
@@ -70,6 +72,8 @@ record HostsFile(
     static final List<String> CLUSTER_HEADERS = List.of("cluster", "Cluster Name", "Parent Cluster", "Parent");
 
     private static final Pattern ALL_HOSTS = Pattern.compile("(?i)all (hosts|nodes|servers|hypervisors)");
+    private static final Pattern CLOUDSTACK_SERVICE = Pattern.compile(
+            "(Local)?SecondaryStorage\\w*|ConsoleProxy|External(Firewall|LoadBalancer|Dhcp)|TrafficMonitor|L2Networking");
     private static final Pattern NO_VALUE = Pattern.compile("(?i)\\p{Pd}*|none");
     private static final BigDecimal MIN_UNIT_RATIO = BigDecimal.valueOf(1000);
     private static final BigDecimal MAX_UNIT_RATIO = BigDecimal.valueOf(1024);
@@ -127,6 +131,7 @@ record HostsFile(
                 List.of(),
                 new HostAttributes(),
                 new ReportedLoads(),
+                new HostPlatforms(),
                 /* isPlanOutput= */ false);
     }
 
@@ -162,16 +167,17 @@ record HostsFile(
         List<String> allNames = unescaper.apply(table.readFilterColumn(nameHeader)).stream()
                 .map(Cell::text)
                 .toList();
-        removeOtherRows(table, nameHeader, clusterHeader, options, vmColumns);
+        HostCaptions.checkRowsAboveHeader(table, match.source(), nameHeader, allNames, errors);
+        removeOtherRows(table, nameHeader, clusterHeader, options, vmColumns, errors);
         List<Cell> nameCells = unescaper.apply(table.readColumn(nameHeader, ColumnHeaders.NAME));
         errors.setRowNames(nameCells);
-        AddedHosts.checkHosts(table, nameHeader, vmOptions, vmColumns, errors);
+        AddedHosts.checkHosts(table, nameHeader, vmColumns, errors);
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(nameCells, names, reading, errors);
         List<Clusters.Location> listedLocations = Clusters.readLocations(
                 table,
                 Optional.ofNullable(clusterHeader)
-                        .map(header -> table.readColumn(header, ColumnHeaders.CLUSTER))
+                        .map(header -> readClusters(table, header))
                         .map(unescaper),
                 names,
                 reading,
@@ -183,25 +189,34 @@ record HostsFile(
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
         List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
         ReportedLoads loads = new ReportedLoads(table, names, reading, errors);
+        ClosedHostCells closedCells = new ClosedHostCells(table, states, reading, errors);
         capacities.checkUnusedColumns();
-        HostZones.checkColumns(
-                table, locations.stream().map(Clusters.Location::formatKey).toList(), states, reading, errors);
+        List<Optional<String>> clusters =
+                locations.stream().map(Clusters.Location::formatKey).toList();
+        ClosedHostCells.ColumnChecker checker = (hostStates, hostOptions, hostErrors) -> {
+            capacities.checkLimits(hostStates, vmColumns, hostOptions, hostErrors);
+            HostZones.checkColumns(table, clusters, hostStates, hostOptions, hostErrors);
+            HostHints.checkColumns(table, hostStates, hostOptions, hostErrors);
+        };
+        checker.checkColumns(states, reading, errors);
         HostCaptions.checkRows(
+                table, nameCells, Suppliers.memoize(() -> Set.copyOf(vmColumns.readCurrentHosts())), reading, errors);
+        RuleColumns.checkHostColumns(
                 table,
-                nameCells,
-                Suppliers.memoize(() -> Set.copyOf(
-                        vmColumns.readTexts(new ColumnHeaders(vmOptions).getHeader(ColumnHeaders.CURRENT_HOST)))),
+                clusters,
+                clusterHeader != null && !OptionValues.containsName(CLUSTER_HEADERS, clusterHeader),
                 reading,
                 errors);
-        HostHints.checkColumns(table, states, reading, errors);
-        RuleColumns.checkHostColumns(
-                table, locations.stream().map(Clusters.Location::formatKey).toList(), reading, errors);
         UnnamedColumns.checkColumns(table, List.of(), reading, errors);
         SurplusFields.checkRows(table, List.of(nameHeader), errors);
         errors.throwIfAny();
         if (names.isEmpty()) {
             throw new BadInputException("the file has no hosts.");
         }
+        closedCells.addCells(clusters, (hostStates, hostOptions, hostErrors) -> {
+            checker.checkColumns(hostStates, hostOptions, hostErrors);
+            new HostPlatforms(table, names, vmColumns, hostOptions).checkAllHosts(clusters, hostErrors);
+        });
         HostAttributes attributes = new HostAttributes(table, names, unescaper);
         List<Entry> entries = new ArrayList<>();
         List<HostRecord> records = new ArrayList<>();
@@ -219,7 +234,8 @@ record HostsFile(
                     capacities.getCells(index),
                     vmCounts.get(index).text(),
                     attributes.getSites(names.get(index).orElseThrow(), reading),
-                    0));
+                    0,
+                    closedCells.formatCells(index)));
         }
         return new HostsFile(
                 entries,
@@ -229,6 +245,7 @@ record HostsFile(
                 records,
                 attributes,
                 loads,
+                new HostPlatforms(table, names, vmColumns, reading),
                 table.hasColumn(NextHostsCsv.ACTION_HEADER));
     }
 
@@ -300,6 +317,18 @@ record HostsFile(
                 .toList();
     }
 
+    /** {@link NextHostsCsv} repeats a zone as it was read, beside the cluster that the VMs may have given a host without one. */
+    private static List<Cell> readClusters(Table table, String header) {
+        List<Cell> cells = table.readColumn(header, ColumnHeaders.CLUSTER);
+        return table.hasColumn(NextHostsCsv.ACTION_HEADER) && table.hasUnusedColumn(ColumnHeaders.CLUSTER)
+                ? Streams.zip(
+                                cells.stream(),
+                                table.readFilterColumn(ColumnHeaders.CLUSTER).stream(),
+                                (cell, cluster) -> cell.text().isEmpty() ? cluster : cell)
+                        .toList()
+                : cells;
+    }
+
     private static @Nullable String findClusterHeader(Table table, OptionValues mappedHeaders, InputOptions options) {
         String vmHeader = new OptionValues("--column", options.columns()).findValue(ColumnHeaders.CLUSTER);
         return Stream.concat(
@@ -324,9 +353,14 @@ record HostsFile(
                 .collect(toSet()));
     }
 
-    /** Applies the filters that select hosts or parts of the fleet, and removes the OpenStack services that run no VM. */
+    /** Applies the filters that select hosts or parts of the fleet, and removes the services of OpenStack and CloudStack that run no VM. */
     private static void removeOtherRows(
-            Table table, String nameHeader, @Nullable String clusterHeader, InputOptions options, VmColumns vmColumns) {
+            Table table,
+            String nameHeader,
+            @Nullable String clusterHeader,
+            InputOptions options,
+            VmColumns vmColumns,
+            InputErrors errors) {
         ColumnHeaders headers = new ColumnHeaders(options);
         for (RowFilter filter : RowFilter.parseFilters(options.reading())) {
             String key = normalizeName(filter.header());
@@ -335,13 +369,12 @@ record HostsFile(
                 header = nameHeader;
             } else if (key.equals(normalizeName(headers.getHeader(ColumnHeaders.CLUSTER))) && clusterHeader != null) {
                 header = clusterHeader;
-            } else if (HostZones.isLocationHeader(filter.header())
+            } else if ((header != null || HostZones.isLocationHeader(filter.header()))
+                    && HostZones.isSiteHeader(filter.header())
                     && table.hasColumn(filter.header())
-                    && !table.readFilterColumn(filter.header()).stream()
-                            .map(Cell::text)
-                            .allMatch(filter::marksRow)) {
-                // If no host passes, its location is of another kind, such as a rack.
-                header = filter.header();
+                    && filter.getRole() == RowRoles.Role.EXCLUDED) {
+                new HostSiteFilter(filter, table, nameHeader, clusterHeader).removeRows(vmColumns, errors);
+                continue;
             }
             if (filter.getRole() == RowRoles.Role.EXCLUDED && header != null && table.hasColumn(header)) {
                 Set<String> selectedClusters =
@@ -353,6 +386,12 @@ record HostsFile(
         }
         if (table.hasColumn("Binary")) {
             removeRows(table, "Binary", text -> text.startsWith("nova-") && !text.equals("nova-compute"));
+        }
+        for (List<Cell> types : table.listUnusedColumns("type"::equalsIgnoreCase)) {
+            table.removeRows(types.stream()
+                    .filter(cell -> CLOUDSTACK_SERVICE.matcher(cell.text()).matches())
+                    .map(Cell::row)
+                    .collect(toSet()));
         }
     }
 

@@ -128,7 +128,8 @@ public final class NextHostsCsv {
                                     record.capacities(),
                                     record.vmCount(),
                                     record.sites(),
-                                    record.systemVmMebibytes()),
+                                    record.systemVmMebibytes(),
+                                    record.uncheckedCells()),
                     action.kind(),
                     workload.getSource().cluster()));
         }
@@ -168,7 +169,7 @@ public final class NextHostsCsv {
                             >= 0;
             cells.add(isLimit ? "" : capacity.toPlainString());
         }
-        return new HostRecord(host.name(), host.state(), location, cells, "", sites, 0);
+        return new HostRecord(host.name(), host.state(), location, cells, "", sites, 0, "");
     }
 
     private static List<Column> listColumns(Workload workload, List<Entry> entries) {
@@ -229,6 +230,7 @@ public final class NextHostsCsv {
                                 ? ""
                                 : Integer.toString(entry.host.systemVmMebibytes())),
                 entries);
+        addFilledColumn(columns, new Column(ClosedHostCells.HEADER, entry -> entry.host.uncheckedCells()), entries);
         columns.add(new Column(ACTION_HEADER, entry -> Ascii.toLowerCase(entry.action.name())));
         return columns;
     }

@@ -149,15 +149,20 @@ final class RuleColumns {
                 division.firstCell());
     }
 
-    /** Checks the unused columns of a table of hosts, given the cluster of each row. */
+    /** Checks the unused columns of a table of hosts, given the cluster of each row. Beside a mapped cluster, Parent may be another. */
     static void checkHostColumns(
-            Table table, List<Optional<String>> clusters, ReadOptions options, InputErrors errors) {
+            Table table,
+            List<Optional<String>> clusters,
+            boolean hasMappedCluster,
+            ReadOptions options,
+            InputErrors errors) {
         // A filter requires its column in the VM table, and only one column can be the cluster.
         String remedy = clusters.stream().anyMatch(Optional::isPresent)
                 ? "Giving each part its own cluster name, in each file that names clusters, confines each VM"
                 : "--column 'cluster=HEADER' confines each VM";
         for (List<Cell> cells : table.listUnusedColumns(header -> !isIgnored(header, options)
                 && (isClusterHeader(header)
+                        || (hasMappedCluster && OptionValues.containsName(HostsFile.CLUSTER_HEADERS, header))
                         || normalizeText(header).contains("faultdomain")
                         || (!options.rvtools()
                                 && HOST_GROUP_HEADER

@@ -121,8 +121,9 @@ final class TableWorkloadParser {
         unplannedRows.checkHostColumns(table);
         hosts.attributes().checkNamedHosts(unplannedRows.listNamedHosts(), hosts.allNames(), errors);
         if (unplannedRows.listNamedHosts().stream().allMatch(String::isEmpty)) {
-            hosts.attributes().checkVmColumns(table, allRows, fleet, reading, errors);
+            hosts.attributes().checkVmColumns(table, allRows, reading, errors);
         }
+        hosts.attributes().checkNewVms(table, currentHosts, fleet, reading, errors);
         EmbeddedHostSizes sizes = new EmbeddedHostSizes(columns, reading, errors);
         sizes.checkColumns(table, currentHosts, Lists.transform(hosts.entries(), HostsFile.Entry::host));
         unplannedRows.checkHostSizes(table, sizes);

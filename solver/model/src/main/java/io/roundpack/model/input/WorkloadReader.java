@@ -4,6 +4,7 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
@@ -64,6 +65,7 @@ public final class WorkloadReader {
             }
             List<Workload> workloads = TableWorkloadParser.parseWorkloads(file, hosts, options);
             hosts.checkPlainCapacities(workloads);
+            workloads.forEach(hosts.platforms()::checkWorkload);
             workloads.forEach(ReportedLoads::checkWorkload);
             return workloads;
         });
@@ -121,12 +123,12 @@ public final class WorkloadReader {
                                 || listComparableRecords(other, source).equals(source.hostRecords())));
     }
 
-    /** Returns the host records as a run of {@code source} has them. Those of 0.4.0 have no system VMs. */
+    /** Returns the host records as a run of {@code source} has them. */
     private static List<HostRecord> listComparableRecords(Workload workload, InputSource source) {
-        boolean hasSystemVms = source.hostRecords().stream().anyMatch(host -> host.systemVmMebibytes() > 0);
-        return workload.getSource().hostRecords().stream()
-                .map(host -> hasSystemVms ? host : host.withSystemVmMebibytes(0))
-                .toList();
+        List<HostRecord> records = workload.getSource().hostRecords();
+        return source.hostRecords().stream().allMatch(host -> host.equals(host.toFirstFormat()))
+                ? Lists.transform(records, HostRecord::toFirstFormat)
+                : records;
     }
 
     /** Returns the VMs of {@code workload} as {@code stored} would have them. Up to 0.3.0, none has exact demands. */

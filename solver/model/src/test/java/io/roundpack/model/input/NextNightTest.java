@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -211,6 +212,41 @@ class NextNightTest {
                 .isEqualTo("cpu 16");
         fixture.writeFile("hosts.csv", text.replace("disconnected", "on"));
         assertThatThrownBy(() -> fixture.readFleet(VMS, options)).hasMessageContaining("\"unknown\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Location,Tokyo,Osaka",
+        "cpu_allocation_ratio,4,0.5",
+        "Notes,,do not use",
+        "Notes,,now 4 cores",
+        "arch,amd64,arm64"
+    })
+    void restrictionOfAClosedHostIsRefusedOnceItReturns(String header, @Nullable String usualValue, String value)
+            throws IOException {
+        InputOptions options = fixture.createOptions(
+                "name,state,cpu,Serial,%s / h1,on,8,A1,%s / h2,maintenance,8,B2,%s"
+                        .formatted(header, requireNonNullElse(usualValue, ""), value),
+                "cpu=8",
+                reading -> reading);
+        writeNextHosts(fixture.readFleet(VMS, options));
+        String text = writeNextHosts(fixture.readFleet(VMS, options)).replace("h2,maintenance", "h2,on");
+        String cell = header + "=" + value;
+
+        fixture.writeFile("hosts.csv", text);
+        assertThatThrownBy(() -> fixture.readFleet(VMS, options)).hasMessageContaining(cell);
+        fixture.writeFile("hosts.csv", text.replace(cell, ""));
+        assertThat(listStates(VMS, options)).containsOnly(Host.State.ON);
+    }
+
+    @Test
+    void hostWithAnEmptyMappedClusterKeepsThatOfItsVms() throws IOException {
+        InputOptions options = fixture.createOptions("name,Zone / h1,a / h2,", "cpu=8", reading -> reading)
+                .withColumns(Map.of("cluster", "Zone"));
+        String vms = "name,cpu,current_host,Zone / a,1,h1,a / b,2,h2,a";
+        writePlans(List.of(new Plan(fixture.readFleet(vms, options).get(0), List.of("h1", "h1"))));
+
+        assertThat(listStates(vms.replace("h2", "h1"), options)).containsExactly(Host.State.ON, Host.State.OFF);
     }
 
     @Test

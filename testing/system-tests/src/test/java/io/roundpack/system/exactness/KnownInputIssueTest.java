@@ -113,7 +113,6 @@ class KnownInputIssueTest {
 
     /** The clean twin has "Rack 1 top" and "Rack 1 bottom". */
     @Test
-    @ExpectedFailure("the file is accepted")
     void sitesAfterARackAreRefused() throws IOException {
         Path hosts = Files.writeString(
                 directory.resolve("hosts.csv"), "name,cpu,Location\nh1,16,Rack 1 Tokyo\nh2,16,Rack 1 Osaka");
@@ -125,11 +124,11 @@ class KnownInputIssueTest {
                 .isInstanceOf(BadInputException.class);
     }
 
-    /** The same file is clean if a host is called Spares. */
+    /** The same file is clean if a host is called Olymp. */
     @Test
     @ExpectedFailure("the file is accepted")
-    void captionOfOneWordAmongBareNamesIsRefused() throws IOException {
-        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name\nZeus\nSpares\nHera");
+    void captionOfAnUnknownWordAmongUnnumberedNamesIsRefused() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name\nZeus\nOlymp\nHera");
         InputOptions options = InputOptions.forHost(Map.of("cpu", "8"))
                 .withReading(
                         new ReadOptions.Builder().setHostsFile(hosts.toString()).build());

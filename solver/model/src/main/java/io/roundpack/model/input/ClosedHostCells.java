@@ -1,0 +1,102 @@
+package io.roundpack.model.input;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.files.PlanCsv;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The cells of a hosts file that pass only because their host is in maintenance or disconnected. {@link NextHostsCsv} lacks their columns,
+ * so it lists them beside the host, which is refused once it returns.
+ */
+final class ClosedHostCells {
+    static final String HEADER = "unchecked_cells";
+
+    /** Checks the unused columns of the table that {@code options} do not ignore. */
+    interface ColumnChecker {
+        void checkColumns(List<Host.State> states, ReadOptions options, InputErrors errors);
+    }
+
+    private final Table table;
+    private final List<Host.State> states;
+    private final ReadOptions options;
+    private final ListMultimap<Integer, String> textsByHostIndex = ArrayListMultimap.create();
+
+    /** Reads the cells that an earlier night has listed. */
+    ClosedHostCells(Table table, List<Host.State> states, ReadOptions options, InputErrors errors) {
+        this.table = table;
+        this.states = states;
+        this.options = options;
+        List<Cell> cells = table.hasColumn(HEADER) && !RuleColumns.isIgnored(HEADER, options)
+                ? table.readColumn(HEADER, HEADER)
+                : List.of();
+        for (int index = 0; index < cells.size(); index++) {
+            Cell cell = cells.get(index);
+            if (cell.text().isEmpty()) {
+                continue;
+            }
+            textsByHostIndex.put(index, PlanCsv.unescapeField(cell.text()));
+            if (states.get(index).acceptsVms()) {
+                errors.addError(
+                        cell.createError(
+                                "is from the inventory, and may restrict the host now that it accepts VMs",
+                                ". Pass the current inventory to --hosts, or empty the cell if the host can take any VM of its cluster at its listed size."));
+            }
+        }
+    }
+
+    /** Adds the cells that no usable host of the same cluster has, from each column that {@code checker} refuses if all hosts are on. */
+    void addCells(List<Optional<String>> clusters, ColumnChecker checker) {
+        if (states.stream().allMatch(Host.State::acceptsVms) || acceptsAllHosts(checker, List.of())) {
+            return;
+        }
+        List<List<Cell>> columns = table.listUnusedColumns(header -> true);
+        for (List<Cell> cells : columns) {
+            String header = cells.get(0).column();
+            if (acceptsAllHosts(
+                    checker,
+                    columns.stream()
+                            .map(other -> other.get(0).column())
+                            .filter(other -> !other.equals(header))
+                            .toList())) {
+                continue;
+            }
+            SetMultimap<Optional<String>, String> usableTexts = HashMultimap.create();
+            IntStream.range(0, cells.size())
+                    .filter(index -> states.get(index).acceptsVms())
+                    .forEach(index -> usableTexts.put(
+                            clusters.get(index), cells.get(index).text()));
+            IntStream.range(0, cells.size())
+                    .filter(index -> !usableTexts.containsEntry(
+                            clusters.get(index), cells.get(index).text()))
+                    .forEach(index -> textsByHostIndex.put(
+                            index, header + "=" + cells.get(index).text()));
+        }
+    }
+
+    private boolean acceptsAllHosts(ColumnChecker checker, List<String> ignoredHeaders) {
+        InputErrors errors = new InputErrors();
+        checker.checkColumns(
+                Collections.nCopies(states.size(), Host.State.ON),
+                options.toBuilder()
+                        .setIgnoredColumns(Stream.concat(options.ignoredColumns().stream(), ignoredHeaders.stream())
+                                .toList())
+                        .build(),
+                errors);
+        return errors.isEmpty();
+    }
+
+    String formatCells(int hostIndex) {
+        return BadInputException.CONTROL_CHARACTERS.replaceFrom(
+                String.join("; ", textsByHostIndex.get(hostIndex)), ' ');
+    }
+}

@@ -1,0 +1,210 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.roundpack.model.BadInputException;
+import io.roundpack.model.Host;
+import io.roundpack.model.ReadOptions;
+import io.roundpack.model.Workload;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Refuses a cluster whose usable hosts cannot all run or receive its VMs, by the unused columns of the hosts file. It checks workloads,
+ * because the VM table may give the clusters.
+ */
+final class HostPlatforms {
+    private static final Pattern MIGRATION_HEADER = Pattern.compile("(virtualmachine|vm)?" + RuleTags.MIGRATION);
+
+    /** What a VM may require of its host under the same word. */
+    private static final Pattern REQUIREMENT_HEADER = Pattern.compile(
+            "(?:has|needs|requires)?v?(gpu|accelerator|fpga|sriov|nodeclass|hostclass)s?(?:model|type|name|required)?");
+
+    private static final Pattern BOUNDARY_LABEL =
+            Pattern.compile("(?i)((?<!time)zone|region|node-?(pool|group)|agentpool)=[\\w.-]+");
+
+    /** Each group of {@code values} is one kind of host. */
+    private enum Property {
+        ARCHITECTURE(
+                ".*", "(x86.64|x86|x64|amd64)|(aarch64|arm64|arm|armv\\d\\w?)|(ppc64(?:le|el)?)|(s390x)|(riscv64)"),
+        /** It prevents only a live migration. */
+        VENDOR(
+                "(?!.*(gpu|graphic|nic|net|hba|ssd|disk)).*",
+                "((?:genuine)?intel|xeon)|((?:authentic)?amd|epyc|opteron|ryzen)|(ampere|graviton\\d?|neoverse)"),
+        HYPERVISOR(
+                ".*(hypervisor|virtuali|platform|labels).*|type|os(image|type|name)?|operatingsystem",
+                "(esxi?|vmware|vsphere)|(kvm|qemu|ahv|proxmox|linux|ubuntu|debian|rhel)|(hyper-?v|windows)|(xen|xenserver|xcp-ng)|(ironic)");
+
+        private final Pattern header;
+        private final Pattern values;
+
+        Property(String header, String values) {
+            this.header = Pattern.compile(header);
+            this.values = Pattern.compile("(?i)(?<![a-z\\d])(?:" + values + ")(?![a-z\\d])");
+        }
+
+        Optional<String> findKind(String text) {
+            return values.matcher(text)
+                    .results()
+                    .findFirst()
+                    .flatMap(match -> IntStream.rangeClosed(1, match.groupCount())
+                            .filter(group -> match.group(group) != null)
+                            .mapToObj(Integer::toString)
+                            .findFirst());
+        }
+    }
+
+    /**
+     * A column in which the hosts of a cluster must be of one kind.
+     *
+     * @param kindFinder gives nothing for a text that shows no kind, and an empty kind for one that no usable host may have
+     */
+    private record Column(List<Cell> cells, Function<String, Optional<String>> kindFinder, boolean affectsOnlyMoves) {}
+
+    private final List<Column> columns = new ArrayList<>();
+    private final Map<String, Integer> indexByHost = new HashMap<>();
+
+    /** Creates the platforms of no hosts. */
+    HostPlatforms() {}
+
+    /** {@code options} have the columns that are ignored in {@code table}. */
+    HostPlatforms(Table table, List<Optional<String>> names, VmColumns vmColumns, ReadOptions options) {
+        for (int index = 0; index < names.size(); index++) {
+            indexByHost.put(names.get(index).orElseThrow(), index);
+        }
+        for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
+            String key = RuleColumns.normalizeText(cells.get(0).column());
+            for (Property property : Property.values()) {
+                if (property.header.matcher(key).matches()) {
+                    columns.add(new Column(cells, property::findKind, property == Property.VENDOR));
+                }
+            }
+            if (key.endsWith("labels")) {
+                columns.add(new Column(cells, HostPlatforms::findBoundaries, /* affectsOnlyMoves= */ false));
+            }
+            if (isMigrationHeader(key)) {
+                columns.add(new Column(
+                        cells,
+                        text -> Optional.of("").filter(kind -> forbidsMigration(text)),
+                        /* affectsOnlyMoves= */ true));
+            }
+            findRequirement(key).ifPresent(word -> addRequirement(cells, word, vmColumns, options));
+        }
+    }
+
+    static boolean isMigrationHeader(String header) {
+        return MIGRATION_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+    }
+
+    private static boolean forbidsMigration(String text) {
+        return HostHints.parseFlag(text).equals(Optional.of(false))
+                || RuleTags.isProhibition(text)
+                || LabelChecker.isFailure(text)
+                || requireNonNullElse(HostStates.findState(text), Host.State.ON) != Host.State.ON;
+    }
+
+    private static Optional<String> findBoundaries(String labels) {
+        return Optional.of(BOUNDARY_LABEL
+                        .matcher(labels)
+                        .results()
+                        .map(MatchResult::group)
+                        .distinct()
+                        .sorted()
+                        .collect(joining(",")))
+                .filter(text -> !text.isEmpty());
+    }
+
+    private static Optional<String> findRequirement(String header) {
+        return Optional.of(REQUIREMENT_HEADER.matcher(RuleColumns.normalizeText(header)))
+                .filter(Matcher::matches)
+                .map(match -> match.group(1));
+    }
+
+    /** A VM with a flag or a number needs a host with any value, and one with a name needs the same value on all. */
+    private void addRequirement(List<Cell> cells, String word, VmColumns vmColumns, ReadOptions options) {
+        Predicate<String> isPresent = text -> HostHints.parseFlag(text)
+                .orElse(!LabelChecker.isEmpty(text, options) && !LabelChecker.isPlaceholder(text));
+        List<String> demands = vmColumns.listOtherHeaders().stream()
+                .filter(header -> findRequirement(header).equals(Optional.of(word)))
+                .flatMap(header -> vmColumns.readTexts(header).stream())
+                .distinct()
+                .filter(isPresent)
+                .toList();
+        if (!demands.isEmpty() && cells.stream().anyMatch(cell -> !cell.text().isEmpty())) {
+            boolean acceptsAny = demands.stream()
+                    .allMatch(text -> HostHints.parseFlag(text).isPresent() || QuantityText.isQuantity(text));
+            columns.add(new Column(
+                    cells,
+                    text -> Optional.of(!isPresent.test(text) ? "" : acceptsAny ? word : LabelChecker.computeKey(text)),
+                    /* affectsOnlyMoves= */ false));
+        }
+    }
+
+    /** Throws a {@link BadInputException} for the first column in which the hosts of {@code workload} conflict. */
+    void checkWorkload(Workload workload) {
+        List<Integer> indexes = workload.getInventory().stream()
+                .filter(Host::acceptsVms)
+                .flatMap(host -> Stream.ofNullable(indexByHost.get(host.name())))
+                .toList();
+        boolean mayMoveVms = workload.getInventory().size() > 1
+                && workload.getVms().stream().anyMatch(vm -> vm.currentHost() != null);
+        findConflict(indexes, mayMoveVms).ifPresent(message -> {
+            throw new BadInputException(message);
+        });
+    }
+
+    /** Checks the hosts in any state, given the cluster of each. */
+    void checkAllHosts(List<Optional<String>> clusters, InputErrors errors) {
+        Multimaps.asMap(Multimaps.index(indexByHost.values(), clusters::get))
+                .values()
+                .forEach(indexes -> findConflict(indexes, indexes.size() > 1).ifPresent(errors::addColumnError));
+    }
+
+    /** Describes the first conflict among the hosts with these indexes. */
+    private Optional<String> findConflict(List<Integer> hostIndexes, boolean mayMoveVms) {
+        for (Column column : columns) {
+            if (column.affectsOnlyMoves && !mayMoveVms) {
+                continue;
+            }
+            Map<String, Cell> cellsByKind = new LinkedHashMap<>();
+            for (Cell cell : Lists.transform(hostIndexes, column.cells::get)) {
+                column.kindFinder.apply(cell.text()).ifPresent(kind -> cellsByKind.putIfAbsent(kind, cell));
+            }
+            Cell unsuitableCell = cellsByKind.get("");
+            if (unsuitableCell != null) {
+                return Optional.of(describeCell(unsuitableCell, "may keep VMs off the host"));
+            }
+            if (cellsByKind.size() > 1) {
+                List<Cell> cells = List.copyOf(cellsByKind.values());
+                return Optional.of(describeCell(
+                        cells.get(1),
+                        "differs from " + quoteText(cells.get(0).text()) + " in row "
+                                + cells.get(0).row() + ", and VMs may be unable to move between them"));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static String describeCell(Cell cell, String problem) {
+        return "row " + cell.row() + " of --hosts: the column " + quoteText(cell.column()) + " is not used, but "
+                + quoteText(cell.text()) + " " + problem
+                + ". Give such hosts a name of their own in a column cluster, or pass " + IgnoredHostColumns.OPTION
+                + " " + quoteText(cell.column())
+                + " if each VM that is not pinned can move to every host.";
+    }
+}

@@ -1,0 +1,51 @@
+package io.roundpack.model.input;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.CharMatcher;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Separates the site in a host's location from its position. VMs move freely between racks. */
+final class RackPositions {
+    private static final String START = "(?<![\\p{L}\\d])";
+    private static final String END = "(?![\\p{L}\\d])";
+    private static final String RACK_WORD = "rack|row|slot|cabinet|shelf|chassis|enclosure";
+
+    private static final Pattern FIRST_POSITION =
+            Pattern.compile("(?iU)" + START + "((" + RACK_WORD + ")(?!\\p{L})|[ru]\\d|\\p{L}\\d+[-/ _]u?\\d)");
+
+    /** A word with its name, as in "Rack Alpha", a side of a rack, or a code such as U12. In "Rack TYO-1", the letters may be a site. */
+    private static final Pattern POSITION =
+            Pattern.compile("(?iU)(?:(?:" + RACK_WORD + "|aisle|bay|blade|sled|node|unit|pos|position|ru|he)"
+                    + "(?:\\d+\\p{L}?|[ :#]+(?:\\p{L}{1,2}\\d+|\\p{L}++(?![-_ ]?\\d)))?"
+                    + "|top|bottom|middle|upper|lower|left|right|front|rear|back|oben|unten|mitte|links|rechts"
+                    + "|(?:\\p{L}?\\d++){1,4}\\p{L}?|\\p{L})" + END);
+
+    /** Any other word keeps its number or letter, as in "DC 2" and "site B". */
+    private static final Pattern PART =
+            Pattern.compile(POSITION + "|(\\p{L}[\\p{L}\\d]*+(?:[-_ ](?:\\d+|\\p{L})" + END + ")?)");
+
+    private static final CharMatcher SEPARATORS =
+            CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
+
+    private RackPositions() {}
+
+    /** Returns "Tokyo" for both "Tokyo R1-U12" and "Rack 1, Tokyo". */
+    static String removePosition(String location) {
+        Matcher position = FIRST_POSITION.matcher(location);
+        if (!position.find()) {
+            return location;
+        }
+        return Stream.concat(
+                        Stream.of(SEPARATORS.trimTrailingFrom(location.substring(0, position.start()))),
+                        PART.matcher(location.substring(position.start()))
+                                .results()
+                                .map(part -> part.group(1))
+                                .filter(Objects::nonNull))
+                .collect(joining(" "))
+                .strip();
+    }
+}
