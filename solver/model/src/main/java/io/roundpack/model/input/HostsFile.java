@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
@@ -272,12 +273,13 @@ record HostsFile(
         List<Resource> resources = workloads.get(0).getResources();
         for (int dimension = 0; dimension < resources.size(); dimension++) {
             Resource resource = resources.get(dimension);
-            boolean isCompute = ResourceFamily.findByName(resource.name())
+            Optional<ResourceFamily> mentionedFamily = ResourceFamily.findByDemand(resource.name());
+            boolean isCompute = mentionedFamily
                     .filter(family -> family != ResourceFamily.STORAGE)
                     .isPresent();
             if (!resource.unit().isEmpty()
                     || typedHost.findValue(resource.name()) != null
-                    || !(isCompute
+                    || !(mentionedFamily.isPresent()
                             || PREFIXED_RESOURCE
                                     .matcher(normalizeName(resource.name()))
                                     .matches())) {
@@ -298,12 +300,20 @@ record HostsFile(
                     && (isCompute || capacity.compareTo(maxTotal.multiply(MAX_UNIT_RATIO)) < 0)
                     && capacity.compareTo(MIN_UNIT_RATIO) >= 0
                     && capacity.compareTo(demand.multiply(MIN_UNIT_RATIO)) >= 0) {
+                String unitOption = resource.name().contains(" ")
+                        ? quoteText(resource.name() + "=UNIT")
+                        : resource.name() + "=UNIT";
                 throw new BadInputException("the smallest host has " + Resource.formatNumber(capacity) + " of "
                         + resource.name() + " and the largest VM needs " + Resource.formatNumber(demand)
-                        + ", so the two files may have different units. State them with --hosts-unit " + resource.name()
-                        + "=UNIT and --unit " + resource.name() + "=UNIT.");
+                        + ", so the two files may have different units. State them with --hosts-unit " + unitOption
+                        + " and --unit " + unitOption + ".");
             }
         }
+    }
+
+    /** All columns of that sheet are known. Under --rvtools, the hosts file may also be any other table. */
+    static boolean isVHostSheet(Table table, ReadOptions options) {
+        return options.rvtools() && (table.hasColumn("# Cores") || table.hasColumn("# Memory"));
     }
 
     /** Returns the function that restores the names of a column, which are escaped in {@link NextHostsCsv}. */

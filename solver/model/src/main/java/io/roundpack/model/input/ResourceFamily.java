@@ -35,7 +35,7 @@ enum ResourceFamily {
             "disk",
             Unit.Kind.SIZE,
             "(max|local|ephemeral)?(disk|storage)([kmgt]i?b)?",
-            "(?!.*(iops|read|write|/s|bps|disks)).*(disk|storage|datastore|ssd|hdd|nvme|festplatte).*|local\\W?[kmgt]i?b\\W?",
+            "(?!.*(iops|read|write|/s|bps|disks(?!ize|pace)|(disk|datastore)count)).*(disk|storage|datastore|ssd|hdd|nvme|festplatte).*|local\\W?[kmgt]i?b\\W?",
             List.of());
 
     /** Normalized text has no word boundaries, and "frame" mentions no memory. */
@@ -69,6 +69,15 @@ enum ResourceFamily {
         return Stream.of(values())
                 .filter(family -> family.mentions.matcher(key).matches())
                 .findFirst();
+    }
+
+    /** As {@link #findByMention}, but also for the words that name a resource only in a table of VMs. */
+    static Optional<ResourceFamily> findByDemand(String header) {
+        String key = normalizeName(header);
+        if (key.matches("(provisioned|used|allocated)space.*")) {
+            return Optional.of(STORAGE);
+        }
+        return key.startsWith("vram") ? Optional.of(MEMORY) : findByMention(header);
     }
 
     String getResourceName() {

@@ -164,7 +164,7 @@ final class RuleColumns {
                 && (isClusterHeader(header)
                         || (hasMappedCluster && OptionValues.containsName(HostsFile.CLUSTER_HEADERS, header))
                         || normalizeText(header).contains("faultdomain")
-                        || (!options.rvtools()
+                        || (!HostsFile.isVHostSheet(table, options)
                                 && HOST_GROUP_HEADER
                                         .matcher(normalizeText(header))
                                         .matches())))) {

@@ -10,6 +10,7 @@ import com.google.common.collect.Iterables;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.CapacityPolicy.Capacity;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -267,7 +268,7 @@ final class UnusedCapacities {
     private Stream<List<Cell>> streamDescriptions(ResourceFamily family) {
         return Stream.concat(columns.stream(), textColumns.stream()).filter(cells -> {
             String header = cells.get(0).column();
-            return (!options.reading().rvtools() || CapacityNotes.isNotesHeader(header))
+            return (!HostsFile.isVHostSheet(table, options.reading()) || CapacityNotes.isNotesHeader(header))
                     && !isAttribute(header)
                     && mayDescribe(header, family);
         });
@@ -314,7 +315,7 @@ final class UnusedCapacities {
         ColumnHeaders headers = new ColumnHeaders(options);
         List<ResourceFamily> plannedFamilies = options.host().keySet().stream()
                 .flatMap(name -> Stream.of(name, headers.getHeader(name)))
-                .flatMap(text -> ResourceFamily.findByMention(text).stream())
+                .flatMap(text -> ResourceFamily.findByDemand(text).stream())
                 .toList();
         for (List<Cell> cells : columns) {
             String header = cells.get(0).column();
@@ -328,9 +329,11 @@ final class UnusedCapacities {
                     && !isAttribute(header)
                     && mentioned.filter(plannedFamilies::contains).isEmpty()
                     && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name));
-            Predicate<String> isSameFamily = vmHeader -> ResourceFamily.findByMention(vmHeader)
+            Predicate<String> isSameFamily = vmHeader -> ResourceFamily.findByDemand(vmHeader)
                     .filter(family -> !plannedFamilies.contains(family)
-                            && !USAGE.matcher(normalizeName(vmHeader)).matches()
+                            && !USAGE.matcher(DEMAND.matcher(normalizeName(vmHeader))
+                                            .replaceAll(""))
+                                    .matches()
                             && (family == ResourceFamily.STORAGE
                                     ? mentioned.isPresent()
                                             && !options.reading().rvtools()
@@ -346,7 +349,8 @@ final class UnusedCapacities {
             vmColumns.listOtherHeaders().stream()
                     .filter(isSameColumn.or(isSameFamily).or(isSameResource))
                     .filter(this::hasDemands)
-                    .findFirst()
+                    .min(Comparator.comparing(vmHeader ->
+                            !ResourceFamily.findByMention(vmHeader).equals(ResourceFamily.findByDemand(vmHeader))))
                     .ifPresent(vmHeader -> refuseResource(header, vmHeader));
         }
     }
@@ -393,8 +397,7 @@ final class UnusedCapacities {
                     && (key.endsWith("persocket")
                             || !isAttribute(RESOURCE_QUALIFIER.matcher(header).replaceAll(" ")));
         }
-        // All columns of RVTools are known.
-        return !options.reading().rvtools()
+        return !HostsFile.isVHostSheet(table, options.reading())
                 && !isAttribute(header)
                 && !key.matches(".*(gpu|vram|iops|net|bandwidth|pods).*");
     }

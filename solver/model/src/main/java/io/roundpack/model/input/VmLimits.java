@@ -55,7 +55,8 @@ final class VmLimits {
                                 .matcher(RuleColumns.normalizeText(header))
                                 .matches())
                 .stream()
-                .filter(UnusedCapacities::holdsQuantities)
+                .filter(cells -> UnusedCapacities.holdsQuantities(cells)
+                        || cells.stream().anyMatch(cell -> cell.text().matches("\\d.*")))
                 .forEach(cells ->
                         errors.addColumnError(describeColumn(cells.get(0).column())));
     }

@@ -64,6 +64,7 @@ class HostSettingsTest {
             name,cpu,cpuovercommitratio / h1,32,2 / h2,32,2.5 => cpuovercommitratio
             name,cpu,CPU overcommit limit / h1,32,2.2 => CPU overcommit limit
             name,cpu,Max vCPUs per core / h1,32,3 => Max vCPUs per core
+            name,cpu,memory,VM slots / h1,32,256,4/5 => VM slots
             name,cpu,Max vCPUs / h1,32,127 => Max vCPUs
             name,ram_allocation_ratio / h1,0.9 => ram_allocation_ratio
             name,memory,Reserved memory / h1,256,16 / h2,256,16 => Reserved memory
@@ -163,6 +164,66 @@ class HostSettingsTest {
                 .hasMessageContaining("at most --host memory=240 ");
         assertThat(HostsFixture.describeSize(fixture.readWorkload(vms, hosts, "memory=240")))
                 .isEqualTo("memory 240");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cpu,Allocated memory (GB),Installed RAM (GB)",
+        "cpu,vRAM (GB),Installed RAM (GB)",
+        "memory,vCPUs allocated,Physical cores",
+        "cpu,ProvisionedSpaceGB,Local storage (GB)",
+        "cpu,Disk size (GB),Local storage (GB)"
+    })
+    void demandAndCapacityUnderOtherHeadersAreRefused(String resource, String vmHeader, String hostHeader)
+            throws IOException {
+        String hosts = "name,%s,%s / h1,64,256".formatted(resource, hostHeader);
+
+        assertThatThrownBy(
+                        () -> fixture.readWorkload("name,%s,%s / a,4,200".formatted(resource, vmHeader), hosts, null))
+                .hasMessageContainingAll(vmHeader, hostHeader);
+        assertThat(fixture.readWorkload("name,%s,Memory usage %% / a,4,20".formatted(resource), hosts, null)
+                        .getResources())
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Server RAM (GB)", "Ausbau (GB)"})
+    void hostsFileBesideAVInfoSheetMayHaveUnknownColumns(String header) {
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        "VM,CPUs,Memory,Host / a,4,4096,h1",
+                        "Name,Cores," + header + " / h1,64,256",
+                        null,
+                        reading -> reading.setRvtools(true)))
+                .hasMessageContaining(header);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Hardware,R640 with 256 GB RAM,R650", "DC,Tokyo,Osaka"})
+    void hostsFileBesideAVInfoSheetHasTheUsualChecks(String header, String firstValue, String secondValue) {
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        "VM,CPUs,Memory,Host / a,4,4096,h1",
+                        "Name,%s / h1,%s / h2,%s".formatted(header, firstValue, secondValue),
+                        "cpu=64,memory=512GiB",
+                        reading -> reading.setRvtools(true)))
+                .hasMessageContaining(header);
+    }
+
+    @Test
+    void resourceThatOnlyMentionsMemoryIsCheckedForItsUnit() {
+        assertThatThrownBy(() -> fixture.readWorkload(
+                        "name,cpu,Memory size / a,4,400",
+                        "name,cpu,memorytotal / h1,64,524288",
+                        null,
+                        reading -> reading.setHostsColumns(Map.of("Memory size", "memorytotal"))))
+                .hasMessageContaining("may have different units");
+    }
+
+    @Test
+    void numberOfDatastoresIsNoCapacity() throws IOException {
+        assertThat(fixture.readWorkload(
+                                "name,cpu,ProvisionedSpaceGB / a,4,80", "name,cpu,DatastoreCount / h1,8,3", null)
+                        .getResources())
+                .hasSize(1);
     }
 
     @Test
