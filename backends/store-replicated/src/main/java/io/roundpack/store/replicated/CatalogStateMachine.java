@@ -88,6 +88,10 @@ final class CatalogStateMachine extends BaseStateMachine {
         return Optional.ofNullable(snapshots.getLatestSnapshot());
     }
 
+    boolean isTakingSnapshot() {
+        return pendingSnapshot != null;
+    }
+
     /** Fails if the file is damaged, and a restart could not rebuild it from the snapshot or the log. */
     void checkMembersFile() throws IOException {
         if (findSnapshot().isPresent() && appliedConfiguration.isEmpty()) {
@@ -254,7 +258,7 @@ final class CatalogStateMachine extends BaseStateMachine {
         Files.move(snapshot.file(), file.toPath(), StandardCopyOption.ATOMIC_MOVE);
         AtomicFiles.syncPath(file.getParentFile().toPath());
         MD5FileUtil.saveMD5File(file, snapshot.hash());
-        logStorage.deleteEmptyHashFiles();
+        logStorage.deleteUnreadableHashFiles();
         snapshots.updateLatestSnapshot(
                 new SingleFileSnapshotInfo(new FileInfo(file.toPath(), snapshot.hash()), lastEntry));
         return lastEntry.getIndex();

@@ -141,7 +141,7 @@ final class DataDirectory implements Closeable {
 
     /** Records an entry that the log must hold. Ratis itself reads a truncated log as a shorter one. */
     void writeAppliedEntry(TermIndex entry) throws IOException {
-        new EntryFile(root.resolve(APPLIED_FILE)).writeEntry(entry, /* sync= */ true);
+        new EntryFile(root.resolve(APPLIED_FILE)).writeEntry(entry, AtomicFiles::syncPath);
     }
 
     Optional<TermIndex> readAppliedEntry() throws IOException {

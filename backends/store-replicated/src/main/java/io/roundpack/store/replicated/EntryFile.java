@@ -17,7 +17,7 @@ record EntryFile(Path file) {
     private static final int PADDED_ENTRY_BYTES = 32;
 
     /** Only the first call needs free space: later ones overwrite a part of one sector, which a disk writes atomically. */
-    void writeEntry(TermIndex entry, boolean sync) throws IOException {
+    void writeEntry(TermIndex entry, FileSyncer syncer) throws IOException {
         AppliedEntry message = AppliedEntry.newBuilder()
                 .setTerm(entry.getTerm())
                 .setIndex(entry.getIndex())
@@ -30,9 +30,7 @@ record EntryFile(Path file) {
             return;
         }
         Files.write(file, content.toByteArray(), StandardOpenOption.WRITE);
-        if (sync) {
-            AtomicFiles.syncPath(file);
-        }
+        syncer.syncPath(file);
     }
 
     Optional<TermIndex> readEntry() throws IOException {

@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.roundpack.store.AtomicFiles;
 import io.roundpack.store.replicated.LogSegmentFile.Content;
 import io.roundpack.store.replicated.LogSegmentFile.Tail;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -96,7 +98,7 @@ final class LogStorage {
     /** Must precede each vote and each entry of {@code term}. A single master needs only the terms in its log. */
     void recordTerm(long term) throws IOException {
         if (!isSingleMaster) {
-            voteFile.recordTerm(term);
+            voteFile.recordTerm(term, syncer);
         }
     }
 
@@ -106,19 +108,20 @@ final class LogStorage {
      */
     void rebuildMetadataFiles() throws IOException {
         Optional<Long> lostTerm =
-                isSingleMaster && voteFile.isEmpty() ? Optional.of(readLastEntryTerm()) : voteFile.findLostTerm();
+                isSingleMaster && voteFile.isEmpty() ? Optional.of(readLastEntryTerm()) : voteFile.findTermToRestore();
         if (lostTerm.isPresent()) {
             voteFile.restoreTerm(lostTerm.get());
         }
-        deleteEmptyHashFiles();
+        deleteUnreadableHashFiles();
         Optional<Path> snapshot = findLatestSnapshot();
-        if (snapshot.isPresent()
-                && !MD5FileUtil.getDigestFileForFile(snapshot.get().toFile()).exists()) {
-            // Ratis would prefer an older snapshot that has one. The snapshot's own checksum still detects damage.
-            MD5FileUtil.saveMD5File(
-                    snapshot.get().toFile(),
-                    MD5FileUtil.computeMd5ForFile(snapshot.get().toFile()));
-            deleteEmptyHashFiles();
+        if (snapshot.isPresent()) {
+            File snapshotFile = snapshot.get().toFile();
+            MD5Hash hash = MD5FileUtil.computeMd5ForFile(snapshotFile);
+            if (!hash.equals(MD5FileUtil.readStoredMd5ForFile(snapshotFile))) {
+                // Ratis would prefer an older snapshot that has one. The snapshot's own checksum still detects damage.
+                MD5FileUtil.saveMD5File(snapshotFile, hash);
+                deleteUnreadableHashFiles();
+            }
         }
         if (isSingleMaster || snapshot.isEmpty()) {
             Files.deleteIfExists(membersFile.file());
@@ -134,10 +137,13 @@ final class LogStorage {
         checkMembersFile();
     }
 
-    /** A full disk leaves an empty one, for which Ratis would neither load nor prune any snapshot. */
-    void deleteEmptyHashFiles() throws IOException {
+    /** With one that is damaged, or that a full disk has left empty, Ratis would neither load nor prune any snapshot. */
+    void deleteUnreadableHashFiles() throws IOException {
         for (Path hashFile : listSnapshotFiles(SimpleStateMachineStorage.SNAPSHOT_MD5_REGEX)) {
-            if (Files.size(hashFile) == 0) {
+            try {
+                MD5FileUtil.readStoredMd5ForFile(hashFile.resolveSibling(MoreFiles.getNameWithoutExtension(hashFile))
+                        .toFile());
+            } catch (IOException e) {
                 Files.delete(hashFile);
             }
         }
@@ -225,7 +231,7 @@ final class LogStorage {
     /** A single master has no peer to compare its commits with. */
     void writeCommittedEntry(TermIndex entry, boolean sync) throws IOException {
         if (!isSingleMaster) {
-            committedEntryFile.writeEntry(entry, sync);
+            committedEntryFile.writeEntry(entry, sync ? syncer : file -> {});
         }
     }
 

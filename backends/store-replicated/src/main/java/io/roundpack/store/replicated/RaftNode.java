@@ -1,7 +1,5 @@
 package io.roundpack.store.replicated;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
@@ -61,8 +59,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One lifetime of this master's Ratis server. After a storage failure the replica closes it and starts another. */
 final class RaftNode implements Closeable {
-    static final long WRITE_TIMEOUT_SECONDS = 15;
-
     private final int masterIndex;
     private final int masterCount;
     private final RecoveryGuard guard;
@@ -169,6 +165,20 @@ final class RaftNode implements Closeable {
 
     TermIndex getLastApplied() {
         return stateMachine.getLastAppliedTermIndex();
+    }
+
+    long getCommitIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
+    }
+
+    /** Returns the index of the first entry that is not yet durable. */
+    Optional<Long> findUnflushedIndex() {
+        RaftLog log = division.getRaftLog();
+        return Optional.of(log.getFlushIndex() + 1).filter(index -> index < log.getNextIndex());
+    }
+
+    boolean isTakingSnapshot() {
+        return stateMachine.isTakingSnapshot();
     }
 
     boolean isCandidate() {
@@ -315,8 +325,9 @@ final class RaftNode implements Closeable {
         RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         RequestVoteReplyProto reply =
                 server.requestVote(isCurrentMember(candidateId) ? request : delegateVote(request));
-        if (!request.getPreVote()) {
-            storage.syncDirectories();
+        if (request.getPreVote() && reply.getServerReply().getSuccess()) {
+            // Unlike the election that follows, a pre-vote that times out is repeated for the same term.
+            recordTerm(request.getCandidateTerm() + 1);
         }
         // Ratis ignores the vote of an empty log, without which two members could never replace a lost disk. The guard
         // has made the stricter check.
@@ -418,17 +429,8 @@ final class RaftNode implements Closeable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.toByteArray())))
                 .build();
-        long firstUnusedIndex = division.getRaftLog().getNextIndex();
-        long submitNanos = System.nanoTime();
         try {
-            RaftClientReply reply = awaitReply(server.submitClientRequestAsync(request), () -> {
-                if (masterCount > 1
-                        && System.nanoTime() - submitNanos > SECONDS.toNanos(WRITE_TIMEOUT_SECONDS)
-                        && division.getRaftLog().getFlushIndex() < firstUnusedIndex) {
-                    recordFailure(new IOException("A write to the log took over " + WRITE_TIMEOUT_SECONDS + " s"));
-                }
-                check.checkCondition();
-            });
+            RaftClientReply reply = awaitReply(server.submitClientRequestAsync(request), check);
             return ((CatalogStateMachine.Reply) reply.getMessage()).outcomes();
         } catch (RejectedExecutionException e) {
             throw new NotLeaderException("The log is closed");

@@ -87,10 +87,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
         if (!request.getPreVote()) {
             storage.recordTerm(request.getCandidateTerm());
-            storage.syncDirectories();
         }
-        return RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())
+        RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())
                 .callRaft(ReplicationGrpc.getRequestVoteMethod(), request.toByteArray(), () -> {}));
+        if (request.getPreVote() && reply.getServerReply().getSuccess()) {
+            // Keeps this fsync out of the election's timeout.
+            storage.recordTerm(request.getCandidateTerm() + 1);
+        }
+        return reply;
     }
 
     @Override

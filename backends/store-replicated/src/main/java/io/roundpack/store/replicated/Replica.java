@@ -146,11 +146,14 @@ public final class Replica implements Closeable {
             return PROBE_INTERVAL;
         });
         LeaderWatchdog watchdog = new LeaderWatchdog(peers);
-        CandidateWatchdog candidateWatchdog = new CandidateWatchdog();
         startLoop("check the leader", () -> {
             supervisor.findNode().ifPresent(watchdog::checkLeader);
-            supervisor.findNode().ifPresent(candidateWatchdog::checkCandidate);
             return PROBE_INTERVAL;
+        });
+        WriteWatchdog writeWatchdog = new WriteWatchdog(peers);
+        startLoop("check the pending writes", () -> {
+            supervisor.findNode().ifPresent(writeWatchdog::checkWrites);
+            return WriteWatchdog.CHECK_INTERVAL;
         });
         startLoop("scrub the log", () -> {
             Optional<RaftNode> node = supervisor.findNode();

@@ -7,16 +7,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The file in which Ratis keeps its term and vote, and which it replaces by an empty one if the disk is full. A second
- * file, whose updates need no space, holds an upper bound of the term. Thread-safe. See
- * journal/bug-empty-vote-file.md.
+ * The file in which Ratis keeps its term and vote, and which it replaces by an empty one if the disk is full. A power
+ * loss can undo a replacement. A second file, whose updates are durable and need no space, holds an upper bound of the
+ * term. Thread-safe. See journal/bug-empty-vote-file.md and journal/bug-slow-disks-elect-no-leader.md.
  */
 final class VoteFile {
-    private static final Pattern TERM_PATTERN = Pattern.compile("^term=\\d+$", Pattern.MULTILINE);
+    private static final Logger LOGGER = LoggerFactory.getLogger(VoteFile.class);
+    private static final Pattern TERM_PATTERN = Pattern.compile("^term=(\\d{1,18})$", Pattern.MULTILINE);
     private static final Pattern VOTE_PATTERN = Pattern.compile("^votedFor=", Pattern.MULTILINE);
 
     private final Path file;
@@ -28,9 +32,9 @@ final class VoteFile {
         this.termFile = new EntryFile(termFile);
     }
 
-    synchronized void recordTerm(long term) throws IOException {
+    synchronized void recordTerm(long term, FileSyncer syncer) throws IOException {
         if (term > recordedTerm) {
-            termFile.writeEntry(TermIndex.valueOf(term, 0), /* sync= */ true);
+            termFile.writeEntry(TermIndex.valueOf(term, 0), syncer);
             recordedTerm = term;
         }
     }
@@ -38,6 +42,23 @@ final class VoteFile {
     /** Returns the recorded term if the file of Ratis is empty. */
     synchronized Optional<Long> findLostTerm() throws IOException {
         return isEmpty() ? termFile.readEntry().map(TermIndex::getTerm) : Optional.empty();
+    }
+
+    /** Returns the recorded term if the file of Ratis is empty or has a lower one. */
+    Optional<Long> findTermToRestore() throws IOException {
+        Matcher storedTerm = TERM_PATTERN.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+        if (!storedTerm.find()) {
+            return findLostTerm();
+        }
+        try {
+            return termFile.readEntry()
+                    .map(TermIndex::getTerm)
+                    .filter(term -> term > Long.parseLong(storedTerm.group(1)));
+        } catch (IOException e) {
+            // At worst the disk is then an old one.
+            LOGGER.warn("Replacing {}: {}", termFile.file(), e.toString());
+            return Optional.empty();
+        }
     }
 
     /** The restored vote names no master, so Ratis grants no further one in that term. */

@@ -45,7 +45,7 @@ class FollowerRequestTest {
         ReplicaOptions options = new ReplicaOptions(root, addresses, 2, StartMode.JOIN);
         directory = new DataDirectory(options, File::getUsableSpace);
         FileSyncer syncer = path -> {
-            if (blocksSyncs) {
+            if (blocksSyncs && path.endsWith("current")) {
                 syncStarted.countDown();
                 Uninterruptibles.awaitUninterruptibly(syncAllowed);
             }

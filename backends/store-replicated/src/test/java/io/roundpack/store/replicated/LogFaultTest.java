@@ -284,6 +284,43 @@ class LogFaultTest extends ReplicaFixture {
         assertThat(cluster.getStatus(0).term()).isGreaterThan(lastTerm);
     }
 
+    /** A power loss can undo the renames by which Ratis replaces its file. */
+    @Test
+    void outdatedVoteFileIsRestored() throws IOException {
+        int leader = startCluster(3);
+        long term = cluster.getStatus(leader).term();
+        cluster.stopAll();
+        Files.writeString(Iterables.getOnlyElement(listFiles(leader, "raft-meta")), "term=0\nvotedFor=\n");
+
+        cluster.startMaster(leader, StartMode.JOIN);
+
+        assertThat(cluster.getStatus(leader).term()).isGreaterThanOrEqualTo(term);
+    }
+
+    @Test
+    void mastersRestartWithDamagedTermFiles() throws IOException {
+        startCluster(3);
+        cluster.stopAll();
+        for (int index = 0; index < 3; index++) {
+            Damage.FLIPPED_BYTE.applyTo(listFiles(index, "term"));
+        }
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+    }
+
+    @Test
+    void mastersWithSlowFsyncsElectALeader() throws IOException {
+        int leader = startWithoutSnapshots(3);
+        IntStream.range(0, 3).forEach(this::waitForPacks);
+        cluster.setSyncListener(path -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(700)));
+
+        cluster.stopMaster(leader);
+
+        assertNoCommitIsLost();
+    }
+
     @Test
     void runningFollowerRestoresAnEmptyVoteFile() throws IOException {
         int follower = (startCluster(3) + 1) % 3;
@@ -343,13 +380,29 @@ class LogFaultTest extends ReplicaFixture {
         assertNoCommitIsLost();
     }
 
-    @Test
-    void runningMasterPrunesASnapshotWithAnEmptyHashFile() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void singleMasterRewritesDamagedSnapshotHashFiles(boolean isWellFormed) throws IOException {
+        startCluster(1);
+        stopWithoutConfigurationEntry(0);
+        for (Path file : listFiles(0, SNAPSHOTS + "\\.md5")) {
+            Files.writeString(file, (isWellFormed ? "0" : "\0").repeat(32), StandardOpenOption.WRITE);
+        }
+
+        cluster.startAll(StartMode.JOIN);
+
+        assertNoCommitIsLost();
+        cluster.waitForRecovery();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50})
+    void runningMasterPrunesASnapshotWithAnEmptyHashFile(int zeroByteCount) throws IOException {
         startCluster(1);
         commitRounds(2 * SNAPSHOT_INTERVAL);
         ReplicaCluster.waitUntilFilesMatch(() -> !listFiles(0, SNAPSHOTS).isEmpty());
         Path snapshot = listFiles(0, SNAPSHOTS).get(0).resolveSibling("snapshot.0_0");
-        Files.createFile(snapshot.resolveSibling("snapshot.0_0.md5"));
+        Files.write(snapshot.resolveSibling("snapshot.0_0.md5"), new byte[zeroByteCount]);
         Files.createFile(snapshot);
 
         ReplicaCluster.waitUntil(() -> {

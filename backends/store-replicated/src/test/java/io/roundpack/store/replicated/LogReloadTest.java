@@ -1,11 +1,17 @@
 package io.roundpack.store.replicated;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
 import io.roundpack.store.replicated.ReplicaStatus.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -110,6 +116,34 @@ class LogReloadTest extends ReplicaFixture {
         ReplicaCluster.waitUntil(() -> cluster.getStatus(candidate).term() > term);
         assertNeverLeader(candidate);
         deleteDirectory(blockingDirectory);
+        assertNoCommitIsLost();
+    }
+
+    /** The leader is the first to apply an entry of its term, for which it syncs the file {@code committed}. */
+    @Test
+    void leaderThatCannotApplyAnEntryGivesWay() throws IOException {
+        startReplicatedCluster();
+        cluster.stopAll();
+        AtomicBoolean isStalled = new AtomicBoolean();
+        CountDownLatch stallEnded = new CountDownLatch(1);
+        cluster.setSyncListener(path -> {
+            if (path.endsWith("committed") && !isStalled.getAndSet(true)) {
+                Uninterruptibles.awaitUninterruptibly(stallEnded);
+            }
+        });
+
+        try {
+            cluster.startAll(StartMode.JOIN);
+
+            // The call to the stalled leader fails.
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptionsInstanceOf(IOException.class)
+                    .untilAsserted(() -> commitRounds(1));
+            assertThat(isStalled).isTrue();
+        } finally {
+            stallEnded.countDown();
+        }
+        cluster.waitForRecovery();
         assertNoCommitIsLost();
     }
 

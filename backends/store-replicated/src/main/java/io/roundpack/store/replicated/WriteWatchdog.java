@@ -1,0 +1,66 @@
+package io.roundpack.store.replicated;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reloads the log of a leader or a candidate that a write holds up, so that another election can take place. One thread
+ * calls this class. See journal/bug-stalled-leader-keeps-leading.md.
+ */
+final class WriteWatchdog {
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(15);
+    /** For an entry that a follower has already written, while the other two masters can take over. */
+    private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
+
+    /** @param position changes when the write ends */
+    private record PendingWrite(String description, long position, Duration timeout) {}
+
+    private final List<Peer> peers;
+    private Optional<PendingWrite> lastWrite = Optional.empty();
+    /** Counts checks, since the clock also advances while this process is paused. */
+    private Duration pendingDuration = Duration.ZERO;
+
+    WriteWatchdog(List<Peer> peers) {
+        this.peers = peers;
+    }
+
+    void checkWrites(RaftNode node) {
+        Optional<PendingWrite> write = findPendingWrite(node);
+        pendingDuration = write.equals(lastWrite) ? pendingDuration.plus(CHECK_INTERVAL) : Duration.ZERO;
+        lastWrite = write;
+        if (write.isPresent() && pendingDuration.compareTo(write.get().timeout()) > 0) {
+            lastWrite = Optional.empty();
+            node.recordFailure(new IOException(write.get().description() + " took over "
+                    + write.get().timeout().toSeconds() + " s"));
+        }
+    }
+
+    private Optional<PendingWrite> findPendingWrite(RaftNode node) {
+        if (node.isCandidate()) {
+            // Ratis also stops asking for votes if the write has failed, and reports that to nobody.
+            return Optional.of(
+                    new PendingWrite("A write of the vote", node.getTransport().getVoteRequestCount(), WRITE_TIMEOUT));
+        }
+        if (peers.isEmpty() || !node.isElected()) {
+            return Optional.empty();
+        }
+        long appliedIndex = node.getLastApplied().getIndex();
+        if (appliedIndex < node.getCommitIndex()) {
+            // A snapshot takes several writes.
+            Duration timeout = areBothPeersCaughtUp() && !node.isTakingSnapshot() ? APPLY_TIMEOUT : WRITE_TIMEOUT;
+            return Optional.of(new PendingWrite("Applying a committed entry", appliedIndex, timeout));
+        }
+        return node.findUnflushedIndex().map(index -> new PendingWrite("A write to the log", index, WRITE_TIMEOUT));
+    }
+
+    private boolean areBothPeersCaughtUp() {
+        return peers.stream()
+                .allMatch(peer -> peer.findRecentReply()
+                        .filter(reply -> reply.getLog().getCaughtUp())
+                        .isPresent());
+    }
+}

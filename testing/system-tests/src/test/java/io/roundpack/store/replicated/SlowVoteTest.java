@@ -1,0 +1,28 @@
+package io.roundpack.store.replicated;
+
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import io.roundpack.store.replicated.proto.ReplicationGrpc;
+import io.roundpack.system.harness.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SlowVoteTest {
+    /** The delay stands for the voter's fsync. Ratis discards a vote that arrives after its fixed election timeout. */
+    @Test
+    @ExpectedFailure("a leader despite slow votes")
+    void votesThatTakeLongerThanTheElectionTimeoutElectALeader(@TempDir Path root) throws IOException {
+        try (ReplicaCluster cluster = new ReplicaCluster(root, 3, RaftSettings.DEFAULT_SNAPSHOT_INTERVAL)) {
+            cluster.delayReplies(ReplicationGrpc.getRequestVoteMethod(), Duration.ofSeconds(2));
+
+            cluster.startAll(StartMode.CREATE);
+
+            Awaitility.await("a leader despite slow votes")
+                    .atMost(Duration.ofSeconds(10))
+                    .until(() -> !cluster.getLeaders().isEmpty());
+        }
+    }
+}
