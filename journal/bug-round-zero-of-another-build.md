@@ -17,6 +17,7 @@ that every second one then failed, because that commit preceded the cluster's re
 
 **Tests.** `CollectedResultTest.aFetchReplacesTheRoundZeroOfAClientOfAnEarlierRelease` and `theClustersRoundZeroReplacesOneThatTheClientCommitsWhileItWaits`.
 
-**Still open.** If the command is killed before it writes its result, `result.json` names the replaced round, and `verify` rejects it until the next `resume` or `fetch`.
+**A killed command.** If the command was killed before it wrote its result, `result.json` named the replaced round, and `verify` rejected it. That round stays in the log, so such a
+result is now audited against it, and `rounds.jsonl` against either ledger. The test is `CollectedResultTest.theResultOfAReplacedRoundZeroStaysVerifiable`.
 
 **Cost.** Earlier releases cannot read a directory whose round 0 was replaced.

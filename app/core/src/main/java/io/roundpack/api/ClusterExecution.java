@@ -46,6 +46,9 @@ final class ClusterExecution implements Execution {
     private final String runId;
     private final ClusterSubmission submission;
     private final RunDeadlines deadlines;
+    /** Until then, a resume waits for its first status even after the cutoff. */
+    private final Deadline attachDeadline;
+
     private final StartMode mode;
     private final ClusterWarnings warnings;
     private final ClusterCancellation cancellation;
@@ -54,12 +57,15 @@ final class ClusterExecution implements Execution {
     private volatile boolean closed;
     private volatile Deadline responseDeadline = Deadline.after(0, TimeUnit.SECONDS);
     private volatile boolean submitted;
+    private volatile boolean hasStatus;
     private volatile BooleanSupplier isCopyingBacklog = () -> false;
     /** Whether another command has set the run's deadline beyond that of this command's result. */
     private volatile boolean extended;
 
     enum StartMode {
         CREATE,
+        /** A new run that {@link Run#submit} has started, so its cluster may hold any number of rounds. */
+        SUBMITTED,
         RESUME,
         RESUME_WITH_NEW_DEADLINE
     }
@@ -70,6 +76,7 @@ final class ClusterExecution implements Execution {
             String runId,
             ClusterSubmission submission,
             RunDeadlines deadlines,
+            Deadline attachDeadline,
             StartMode mode,
             ClusterWarnings warnings) {
         this.client = client;
@@ -77,6 +84,7 @@ final class ClusterExecution implements Execution {
         this.runId = runId;
         this.submission = submission;
         this.deadlines = deadlines;
+        this.attachDeadline = attachDeadline;
         this.mode = mode;
         this.warnings = warnings;
         cancellation = new ClusterCancellation(client, runId);
@@ -137,6 +145,7 @@ final class ClusterExecution implements Execution {
                 }
                 responseDeadline = Deadline.after(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
                 warnings.reportStatus(status);
+                hasStatus = true;
             } catch (ClusterUnreachableException e) {
                 if (deadlines.search().isExpired()) {
                     return new Stop(StopReason.CLUSTER_UNREACHABLE, String.valueOf(e.getMessage()));
@@ -175,7 +184,7 @@ final class ClusterExecution implements Execution {
         if (mode != StartMode.CREATE) {
             // Detects an outage sooner than the calls below. A deadline that has passed can no longer be missed.
             var unused = client.getLeaderStatus(
-                    deadlines.result().isExpired()
+                    deadlines.result().isExpired() || isAttaching()
                             ? createProbeDeadline()
                             : createProbeDeadline().minimum(deadlines.search()));
         }
@@ -192,6 +201,11 @@ final class ClusterExecution implements Execution {
         if (submitted) {
             cancellation.startCancellation();
         }
+    }
+
+    @Override
+    public boolean isAttaching() {
+        return mode != StartMode.CREATE && !hasStatus && !attachDeadline.isExpired() && client.isLeaderReachable();
     }
 
     @Override

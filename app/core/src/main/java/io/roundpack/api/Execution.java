@@ -15,6 +15,11 @@ interface Execution {
     /** Makes {@link #runSearch} return soon. Does not block. */
     void cancelSearch();
 
+    /** Returns whether the cutoff must wait, because a reachable cluster is about to report its rounds. Does not block. */
+    default boolean isAttaching() {
+        return false;
+    }
+
     /** Asks for round 0 at once, if there is no round yet. Does not block. */
     default void requestInitialRound() {}
 

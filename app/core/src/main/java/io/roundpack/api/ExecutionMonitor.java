@@ -1,5 +1,6 @@
 package io.roundpack.api;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class ExecutionMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExecutionMonitor.class);
     private static final long CANCEL_TIMEOUT_SECONDS = 5;
+    private static final long ATTACH_POLL_MILLIS = 100;
     /** How long to wait beyond a deadline that cannot be met. A late result is better than none. */
     static final long LATE_RESULT_TIMEOUT_SECONDS = 20;
 
@@ -71,6 +73,9 @@ final class ExecutionMonitor {
         thread.start();
 
         waitUntil(this::isStopRequested, cutoff);
+        while (stop == null && !isStopRequested() && execution.isAttaching()) {
+            waitUntil(this::isStopRequested, Deadline.after(ATTACH_POLL_MILLIS, MILLISECONDS));
+        }
         if (cancelRequested) {
             execution.cancelSearch();
             waitUntil(() -> false, cutoff.minimum(Deadline.after(CANCEL_TIMEOUT_SECONDS, SECONDS)));

@@ -110,6 +110,11 @@ final class FleetDirectory implements Closeable {
     void writeTotals(FleetResult fleet) throws IOException {
         lock.checkHeld();
         Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(path, index));
+        List<Path> runDirectories = listRunDirectories();
+        for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
+            ResultFiles.checkDelivered(
+                    runDirectories.get(cluster), fleet.clusterResults().get(cluster));
+        }
         byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
         List<Plan> plans = fleet.listPlans();
         if (plans.get(0).getWorkload().hasCurrentHosts()

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
@@ -18,6 +19,7 @@ import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
+import io.roundpack.output.ResultLedger;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.proto.RunFile;
 import java.io.Closeable;
@@ -26,17 +28,21 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** One {@link Run} for each cluster of an input, solved side by side under one deadline. See docs/fleets.md. */
@@ -123,11 +129,21 @@ public final class FleetRun implements Closeable {
     public static FleetRun open(Path outputDirectory, SolveOptions options) throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         FleetRun fleet = new FleetRun(FleetDirectory.openFleet(outputDirectory));
+        Map<Integer, RunFile> previousRunFiles = new ConcurrentHashMap<>();
         try {
-            fleet.setUpRuns(
-                    options, startNanos, (cluster, runDirectory, runOptions) -> Run.open(runDirectory, runOptions));
+            fleet.setUpRuns(options, startNanos, (cluster, runDirectory, runOptions) -> {
+                previousRunFiles.put(cluster, OutputDirectory.readRunFile(runDirectory));
+                return Run.open(runDirectory, runOptions);
+            });
         } catch (IOException | RuntimeException e) {
-            fleet.close();
+            try (fleet) {
+                // The runs that did open have stored the options.
+                for (Map.Entry<Integer, Run> run : fleet.runs.entrySet()) {
+                    run.getValue().getDirectory().writeRunFile(requireNonNull(previousRunFiles.get(run.getKey())));
+                }
+            } catch (IOException rollbackFailure) {
+                e.addSuppressed(rollbackFailure);
+            }
             throw e;
         }
         return fleet;
@@ -171,15 +187,17 @@ public final class FleetRun implements Closeable {
         }
     }
 
-    /** Returns the result in {@code path}, after writing it again if {@code maxGap} is a new limit. */
+    /** Returns the result in {@code path}, after writing it again if {@code maxGap} is a new limit or a file is damaged. */
     private static RunResult applyMaxGap(Path path, RunFile runFile, OptionalInt maxGap) throws IOException {
-        RunResult result = ResultFiles.readDeliveredResult(path);
-        if (maxGap.isEmpty() || maxGap.equals(result.maxGap())) {
-            return result;
-        }
-        try (OutputDirectory runDirectory = OutputDirectory.openRun(
-                path, runFile, runFile.toBuilder().setMaxGap(maxGap.getAsInt()).build())) {
-            return ResultFiles.deliverPlan(runDirectory, result, result.getHostCount());
+        RunFile.Builder changed = runFile.toBuilder();
+        maxGap.ifPresent(changed::setMaxGap);
+        try (OutputDirectory runDirectory = OutputDirectory.openRun(path, runFile, changed.build())) {
+            RunResult result = ResultFiles.readDeliveredResult(path);
+            return result.maxGap().equals(runDirectory.getMaxGap())
+                            && new ResultFiles(runDirectory, runFile.getDefinition())
+                                    .holdsCurrentResult(result.plan().getWorkload())
+                    ? result
+                    : ResultFiles.deliverPlan(runDirectory, result, result.getHostCount());
         }
     }
 
@@ -250,16 +268,18 @@ public final class FleetRun implements Closeable {
     /** All runs write their results at once, on the same cores and disk, and the totals follow. */
     Duration estimateOutputTime() {
         List<RunSetup> setups = runs.values().stream().map(Run::getSetup).toList();
-        LongSummaryStatistics outputMillis = setups.stream()
-                .mapToLong(setup -> RunDeadlines.estimateOutputMillis(setup.workload()))
-                .summaryStatistics();
         int resultCount = directory.getIndex().limits().equals(SiteLimits.NONE) ? 1 : 2;
+        ToLongFunction<Run> outputMillis =
+                run -> RunDeadlines.estimateOutputMillis(run.getSetup().workload());
         // Each run reserves the time of its own output.
-        long otherMillis = (resultCount * outputMillis.getSum() - outputMillis.getMax())
-                / Runtime.getRuntime().availableProcessors();
+        Duration otherOutputTime = Collections.max(runs.values(), Comparator.comparingLong(outputMillis))
+                .estimateOtherOutputs()
+                .plusMillis((resultCount - 1)
+                        * runs.values().stream().mapToLong(outputMillis).sum()
+                        / Runtime.getRuntime().availableProcessors());
         return WriteTime.computeSpan(setups.stream().map(RunSetup::writeTime).toList())
                 .estimateWrites(resultCount * WriteTime.RESULT_SYNC_COUNT + WriteTime.TOTALS_SYNC_COUNT)
-                .plusMillis(otherMillis);
+                .plus(otherOutputTime);
     }
 
     /** Runs {@code task} for all clusters, and writes the totals. After a failure, they change only if a cluster's result has. */
@@ -270,15 +290,26 @@ public final class FleetRun implements Closeable {
             results = runForEachCluster(directory, task);
         } catch (IOException | RuntimeException e) {
             boolean isInterrupted = Thread.interrupted();
+            boolean hasNewTotals = false;
             try {
                 if (directory.hasStaleTotals()) {
+                    // A damaged table also differs from the totals, and the failed task has not written it again.
+                    for (Path runDirectory : directory.listRunDirectories()) {
+                        ResultLedger.readLedger(runDirectory).auditPlanFiles();
+                    }
                     deliverTotals(directory, readDeliveredResults(directory), delivery);
+                    hasNewTotals = true;
                 }
             } catch (IOException | RuntimeException totalsFailure) {
                 e.addSuppressed(totalsFailure);
             }
             if (isInterrupted) {
                 Thread.currentThread().interrupt();
+            } else if (hasNewTotals) {
+                throw wrapFailure(
+                        e,
+                        CharMatcher.is('.').trimTrailingFrom(String.valueOf(e.getMessage()))
+                                + ". The totals have been replaced by those of each cluster's last result.");
             }
             throw e;
         }
@@ -352,10 +383,7 @@ public final class FleetRun implements Closeable {
         } catch (ExecutionException e) {
             Throwable cause = requireNonNull(e.getCause());
             Throwables.throwIfUnchecked(cause);
-            String message = "Cluster " + quoteText(names.get(results.size())) + ": " + cause.getMessage();
-            throw cause instanceof RunDeletedException deletion
-                    ? new RunDeletedException(deletion, message)
-                    : new IOException(message, cause);
+            throw wrapFailure(cause, "Cluster " + quoteText(names.get(results.size())) + ": " + cause.getMessage());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("The thread that waits for the clusters' runs was interrupted.");
@@ -364,6 +392,12 @@ public final class FleetRun implements Closeable {
             executor.shutdown();
             Uninterruptibles.awaitTerminationUninterruptibly(executor);
         }
+    }
+
+    private static IOException wrapFailure(Throwable cause, String message) {
+        return cause instanceof RunDeletedException deletion
+                ? new RunDeletedException(deletion, message)
+                : new IOException(message, cause);
     }
 
     /** Calls {@link Run#cancel} on every run. */

@@ -46,7 +46,7 @@ final class ResultWriter {
         this.directory = setup.directory();
         this.deadlines = deadlines;
         this.client = setup.client();
-        this.isCollectedLate = setup.mode() != ClusterExecution.StartMode.CREATE
+        this.isCollectedLate = setup.selectExecutionMode() != ClusterExecution.StartMode.CREATE
                 && deadlines.result().isExpired();
         List<RoundReport> rounds = directory.getRoundLog().getReports();
         this.originNanos = setup.startNanos()

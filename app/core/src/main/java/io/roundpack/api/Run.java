@@ -138,12 +138,16 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
-        Duration outputDelay = setup.writeTime()
-                .estimateWrites(WriteTime.RESULT_SYNC_COUNT)
-                .plus(pendingOutput.estimateDelay(Runtime.getRuntime().availableProcessors()));
+        Duration outputDelay =
+                setup.writeTime().estimateWrites(WriteTime.RESULT_SYNC_COUNT).plus(estimateOtherOutputs());
         RunResult result = produceResult(listener, outputDelay);
         awaitListener();
         return result;
+    }
+
+    /** Returns the time for which the outputs of the other runs of this process may occupy its cores. */
+    Duration estimateOtherOutputs() {
+        return pendingOutput.estimateDelay(Runtime.getRuntime().availableProcessors());
     }
 
     /** Waits until the listener has received every round, but only briefly beyond the deadline or a request to stop. */
@@ -195,7 +199,7 @@ public final class Run implements Closeable {
         Execution execution = launcher.startExecution(queue, deadlines);
         Supplier<Future<?>> shutdown = Suppliers.memoize(execution::shutDown);
         try {
-            listenerDeadline = selectCutoff(setup.mode(), deadlines);
+            listenerDeadline = selectCutoff(setup.selectExecutionMode(), deadlines);
             Stop stop = monitor.runExecution(
                     execution, listenerDeadline, deadlines.outputTime(), hasRound, () -> reportRounds(queue));
             boolean hasReturned = monitor.hasExecutionReturned();

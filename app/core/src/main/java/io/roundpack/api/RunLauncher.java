@@ -49,7 +49,8 @@ final class RunLauncher {
                     getDefinition().getRunId(),
                     requireNonNull(submission),
                     deadlines,
-                    setup.mode(),
+                    ClusterExecution.createProbeDeadline(),
+                    setup.selectExecutionMode(),
                     new ClusterWarnings(listener));
         }
         int vmCount = setup.workload().getVms().size();

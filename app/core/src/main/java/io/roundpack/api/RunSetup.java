@@ -196,6 +196,13 @@ record RunSetup(
         }
     }
 
+    /** Returns the mode of an execution that starts now. */
+    StartMode selectExecutionMode() {
+        return mode == StartMode.CREATE && OutputDirectory.wasSubmitted(directory.getPath())
+                ? StartMode.SUBMITTED
+                : mode;
+    }
+
     RunDeadlines createDeadlines() {
         return RunDeadlines.create(
                 runFile.getDeadlineUnixMillis(), workload, Duration.ofNanos(System.nanoTime() - startNanos));

@@ -84,6 +84,7 @@ record ResultDecoder(RunDefinition definition, Workload workload, List<RoundRepo
         // A run of release 0.1.0 has no migration phase that could be continued.
         boolean isMoveSearchMissing = moves.isPresent()
                 && moves.get().limits().maxMoves().isEmpty()
+                && record.getSearchedHostCount() != delivered.plan().getHostCount()
                 && phase.needsSearch(
                         delivered.plan().listMigrations().size() - moves.get().lowerBound(),
                         workload.getVms().size())

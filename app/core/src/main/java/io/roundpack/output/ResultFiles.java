@@ -23,6 +23,7 @@ import io.roundpack.model.files.InstanceJson;
 import io.roundpack.model.files.PlanCsv;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.proto.ResultRecord;
+import io.roundpack.planning.MigrationPhase;
 import io.roundpack.planning.PlanRisks;
 import io.roundpack.planning.RunReports;
 import io.roundpack.records.ledger.NodeCertificate;
@@ -35,6 +36,7 @@ import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.StagedFiles;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.certificate.RootPrices;
+import io.roundpack.verifier.output.ArithmeticBound;
 import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -157,8 +159,11 @@ public final class ResultFiles {
     private boolean holdsIntactFiles(Workload workload) throws IOException {
         Plan plan;
         try {
-            plan = AuditedOutput.auditPlanFiles(
-                            directory.getPath(), directory.getRoundLog().getAuditedRun())
+            plan = ResultLedger.selectLedger(
+                            directory.getPath(),
+                            directory.getStore(),
+                            directory.getRoundLog().getAuditedRun())
+                    .auditPlanFiles()
                     .plan();
         } catch (VerificationException e) {
             LOGGER.info("The result files in {} are not intact: {}", directory.getPath(), e.getMessage());
@@ -200,21 +205,34 @@ public final class ResultFiles {
                 StoredResult.readRecord(directory).orElseThrow().getPlans());
     }
 
+    /** Throws if another command has replaced {@code result}, which the caller read or wrote without keeping the lock. */
+    public static void checkDelivered(Path directory, RunResult result) throws IOException {
+        if (StoredResult.readRecord(directory)
+                .filter(record -> record.getRound() == result.lastRound().round()
+                        && StoredResult.getStop(record).equals(result.stop()))
+                .isEmpty()) {
+            throw new IOException("Another command has just changed the result in " + directory + ". Repeat this one.");
+        }
+    }
+
     /** Replaces {@code result}, which is on disk, by one that delivers its stored plan on {@code hostCount} hosts. */
     public static RunResult deliverPlan(OutputDirectory directory, RunResult result, int hostCount) throws IOException {
+        checkDelivered(directory.getPath(), result);
         // A command that failed or was killed may have committed later rounds.
         ResultFiles files = new ResultFiles(
                 directory,
                 directory.getRunFile().getDefinition(),
                 ReportHtml::formatReport,
                 result.lastRound().round());
+        Workload workload = result.plan().getWorkload();
+        boolean hasRoundedClaims = ResultDecoder.hasRoundedClaims(
+                StoredResult.readRecord(directory.getPath()).orElseThrow(), workload);
         return files.writeResult(
-                files.checkPlan(
-                        result.plan().getWorkload(),
-                        readPlans(directory.getPath()).content(),
-                        OptionalInt.of(hostCount)),
+                files.checkPlan(workload, readPlans(directory.getPath()).content(), OptionalInt.of(hostCount)),
                 result.stop(),
-                result.bound(),
+                hasRoundedClaims
+                        ? CheckedBound.createUnchecked(ArithmeticBound.limitBound(workload, result.getLowerBound()))
+                        : result.bound(),
                 result.wallTime());
     }
 
@@ -247,6 +265,7 @@ public final class ResultFiles {
                 .setWallNanos(wallTime.toNanos())
                 .setPlans(plan.content());
         directory.getMaxGap().ifPresent(record::setMaxGap);
+        findSearchedHostCount(delivered, rounds).ifPresent(record::setSearchedHostCount);
         Stop resultStop = selectStop(
                 decoder.createResult(delivered, record.build()),
                 ProblemRecord.parseFrom(definition.getSpec().getProblem()));
@@ -263,6 +282,28 @@ public final class ResultFiles {
         }
         writeFiles(result, record.build(), new CommittedRun(directory.getStore()).readRootCertificate(round.round()));
         return result;
+    }
+
+    /** A new incumbent restarts the migration phase, but {@link #preparePlan} keeps what the phase had found. */
+    private OptionalInt findSearchedHostCount(DeliveredPlan delivered, List<RoundReport> rounds) throws IOException {
+        ResultRecord earlier = StoredResult.readLastRecord(directory.getPath()).orElse(null);
+        if (earlier == null
+                || earlier.getPlans().isEmpty()
+                || MigrationPhase.fromRounds(rounds) == MigrationPhase.COMPLETE) {
+            return OptionalInt.empty();
+        }
+        if (earlier.getRound() >= rounds.size() - 1) {
+            return earlier.hasSearchedHostCount()
+                    ? OptionalInt.of(earlier.getSearchedHostCount())
+                    : OptionalInt.empty();
+        }
+        boolean isSearched = delivered.moves().stream()
+                        .flatMap(moves -> moves.tradeOffs().stream())
+                        .anyMatch(tradeOff -> tradeOff.hostCount() == earlier.getHostCount())
+                && !createDecoder(delivered.plan().getWorkload(), rounds.subList(0, earlier.getRound() + 1))
+                        .readResult(directory.getPath(), earlier)
+                        .moveSearchMissing();
+        return isSearched ? OptionalInt.of(earlier.getHostCount()) : OptionalInt.empty();
     }
 
     /** Returns the round of the result in the files, if a failure after the last of {@code rounds} would be a worse one. */

@@ -3,6 +3,7 @@ package io.roundpack.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Bytes;
 import io.roundpack.engine.CommittedRun;
 import io.roundpack.engine.RoundReport;
 import io.roundpack.records.ledger.TaskKindRecord;
@@ -81,9 +82,12 @@ public final class RoundLog {
     /** Leaves no partial line, which the next attempt would repeat. */
     private void appendLines(byte[] lines) throws IOException {
         if (!replaced) {
-            // A snapshot of the directory may share the file through a hard link.
-            AtomicFiles.writeFile(file, formatLines(reports).getBytes(UTF_8));
+            // A snapshot of the directory may share the file through a hard link, and a result may need its round 0.
+            byte[] content = Bytes.concat(formatLines(reports).getBytes(UTF_8), lines);
+            AtomicFiles.writeFile(file, content);
+            byteCount = content.length;
             replaced = true;
+            return;
         }
         try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
             try {

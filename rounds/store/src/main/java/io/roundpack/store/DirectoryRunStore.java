@@ -34,6 +34,7 @@ public final class DirectoryRunStore implements RunStore {
     private long currentEpoch;
     private final List<BlobId> manifestIds = new ArrayList<>();
     private final List<Integer> entryIndexByRound = new ArrayList<>();
+    private final List<Integer> replacedEntryIndexes = new ArrayList<>();
     private final Set<PackId> retainedPacks = new HashSet<>();
 
     private DirectoryRunStore(Path directory, CrashPoints crashPoints) {
@@ -58,6 +59,36 @@ public final class DirectoryRunStore implements RunStore {
     /** Opens an existing store without writing to it. The reader sees commits that other processes add later. */
     public static RunReader openReadOnly(Path directory) throws IOException {
         return loadStore(directory, CrashPoints.NONE);
+    }
+
+    /** Returns the earlier states of a store, each with only a round 0 that {@link #replaceInitialRound} has replaced. */
+    public static List<RunReader> openReplacedRounds(Path directory) throws IOException {
+        return loadStore(directory, CrashPoints.NONE).listReplacedRounds();
+    }
+
+    private synchronized List<RunReader> listReplacedRounds() throws IOException {
+        List<RunReader> readers = new ArrayList<>();
+        for (int index : replacedEntryIndexes) {
+            readers.add(new ReplacedRound(Commit.fromRecord(readEntry(index).getCommit()), this));
+        }
+        return readers;
+    }
+
+    private record ReplacedRound(Commit commit, BlobReader blobs) implements RunReader {
+        @Override
+        public int countCommits() {
+            return 1;
+        }
+
+        @Override
+        public Commit readCommit(int round) {
+            return List.of(commit).get(round);
+        }
+
+        @Override
+        public ByteString readBlob(BlobId id) throws IOException {
+            return blobs.readBlob(id);
+        }
     }
 
     private static DirectoryRunStore loadStore(Path directory, CrashPoints crashPoints) throws IOException {
@@ -194,6 +225,7 @@ public final class DirectoryRunStore implements RunStore {
         currentEpoch = entry.getEpoch();
         if (entry.hasCommit()) {
             if (entry.getCommit().getRound() == 0 && manifestIds.size() == 1) {
+                replacedEntryIndexes.addAll(entryIndexByRound);
                 manifestIds.clear();
                 entryIndexByRound.clear();
             }

@@ -15,13 +15,12 @@ import io.roundpack.model.files.FleetIndex;
 import io.roundpack.output.Json;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultAudit;
+import io.roundpack.output.ResultLedger;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.client.ClusterClient;
-import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunReader;
 import io.roundpack.verifier.VerificationException;
 import io.roundpack.verifier.ledger.AuditedRun;
-import io.roundpack.verifier.ledger.LedgerAudit;
 import io.roundpack.verifier.ledger.ProofChecker.ProofCounts;
 import io.roundpack.verifier.output.AuditedOutput;
 import io.roundpack.verifier.output.FleetAudit;
@@ -122,9 +121,10 @@ public final class VerifyCommand implements Callable<Integer> {
     }
 
     private AuditedOutput verifyRun(Path runDirectory) throws IOException, InterruptedException {
-        RunReader store = DirectoryRunStore.openReadOnly(runDirectory.resolve(OutputDirectory.STORE_NAME));
-        AuditedRun run = LedgerAudit.auditRun(store);
-        AuditedOutput output = AuditedOutput.auditFiles(runDirectory, run);
+        ResultLedger ledger = ResultLedger.readLedger(runDirectory);
+        RunReader store = ledger.store();
+        AuditedRun run = ledger.run();
+        AuditedOutput output = ledger.auditFiles();
         if (inputFile != null) {
             checkInputFile(output, inputFile, runDirectory);
         }

@@ -235,6 +235,11 @@ public final class ClusterClient implements AutoCloseable {
                 createDeadline().offset(watchTimeout.toMillis(), MILLISECONDS), stub -> stub.watchRun(request));
     }
 
+    /** Returns whether a leader has responded within the timeout of a probe. It makes no call. */
+    public boolean isLeaderReachable() {
+        return connection.monitor.isLeaderReachable();
+    }
+
     LeaderConnection getConnection() {
         return connection;
     }

@@ -100,7 +100,7 @@ public final class RunFollower {
 
     /** Returns whether a leader that still responds has reported rounds that the target lacks. Callable from any thread. */
     public boolean isCopyingBacklog() {
-        return hasBacklog && client.getConnection().monitor.isLeaderReachable();
+        return hasBacklog && client.isLeaderReachable();
     }
 
     /** Throws if {@code status} shows that the cluster lacks a round of {@code mirror}. Round 0 may be the client's own. */

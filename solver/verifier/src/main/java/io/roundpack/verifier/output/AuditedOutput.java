@@ -49,7 +49,12 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
      * @throws VerificationException if a file is missing, damaged or inconsistent with {@code run}
      */
     public static AuditedOutput auditFiles(Path directory, AuditedRun run) throws IOException {
-        AuditedOutput output = auditPlanFiles(directory, run);
+        return auditFiles(directory, run, run);
+    }
+
+    /** As {@link #auditFiles(Path, AuditedRun)}, but rounds.jsonl may follow {@code current}, which has replaced {@code run}. */
+    public static AuditedOutput auditFiles(Path directory, AuditedRun run, AuditedRun current) throws IOException {
+        AuditedOutput output = auditPlanFiles(directory, run, current);
         Workload workload = output.plan.getWorkload();
         if (workload.hasCurrentHosts() && workload.getSource().clusterCount() == 1) {
             PlanAudit.checkNextHosts(directory, List.of(output.plan));
@@ -57,8 +62,8 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
         return output;
     }
 
-    /** As {@link #auditFiles}, without next-hosts.csv, which users edit. */
-    public static AuditedOutput auditPlanFiles(Path directory, AuditedRun run) throws IOException {
+    /** As {@link #auditFiles(Path, AuditedRun, AuditedRun)}, without next-hosts.csv, which users edit. */
+    public static AuditedOutput auditPlanFiles(Path directory, AuditedRun run, AuditedRun current) throws IOException {
         JsonRecord result = JsonRecord.parseObject(RESULT_FILE_NAME, readText(directory, RESULT_FILE_NAME));
         result.checkField("format_version", RESULT_FORMAT_VERSION);
         int round = result.getIndex("rounds", run.manifests().size());
@@ -79,7 +84,12 @@ public record AuditedOutput(Plan plan, Manifest manifest, int lowerBound) {
                 "placement_sha256", Hashing.sha256().hashBytes(placementCsv).toString());
         output.checkResult(result, run);
         output.checkDerivedFiles(directory, run);
-        checkRoundLog(readText(directory, ROUNDS_FILE_NAME).lines().toList(), run.manifests(), round);
+        List<String> roundLines = readText(directory, ROUNDS_FILE_NAME).lines().toList();
+        try {
+            checkRoundLog(roundLines, run.manifests(), round);
+        } catch (VerificationException e) {
+            checkRoundLog(roundLines, current.manifests(), round);
+        }
         RunSpec spec = run.records().readMessage(output.manifest.getSpec(), RunSpec.parser());
         boolean requiresOrder =
                 !ProblemRecord.parseFrom(spec.getProblem()).getMigration().isEmpty();

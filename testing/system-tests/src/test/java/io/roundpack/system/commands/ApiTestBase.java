@@ -9,12 +9,8 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.ResultAudit;
+import io.roundpack.output.ResultLedger;
 import io.roundpack.output.RunResult;
-import io.roundpack.store.DirectoryRunStore;
-import io.roundpack.store.RunReader;
-import io.roundpack.verifier.ledger.AuditedRun;
-import io.roundpack.verifier.ledger.LedgerAudit;
-import io.roundpack.verifier.output.AuditedOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,9 +59,8 @@ abstract class ApiTestBase extends CommandTestBase {
 
     /** Applies the checks of {@code verify} to the run in {@code directory}. */
     static void auditDirectory(Path directory) throws IOException {
-        RunReader store = DirectoryRunStore.openReadOnly(directory.resolve("store"));
-        AuditedRun run = LedgerAudit.auditRun(store);
-        var unused = ResultAudit.auditResult(directory, store, run, AuditedOutput.auditFiles(directory, run));
+        ResultLedger ledger = ResultLedger.readLedger(directory);
+        var unused = ResultAudit.auditResult(directory, ledger.store(), ledger.run(), ledger.auditFiles());
     }
 
     /** Returns VMs on half-empty hosts of each of {@code clusterCount} clusters. Round 0 leaves a gap. */

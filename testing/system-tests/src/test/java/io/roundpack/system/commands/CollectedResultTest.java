@@ -34,7 +34,6 @@ import io.roundpack.store.Commit;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.store.RunMirror;
 import io.roundpack.store.RunReader;
-import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
 import io.roundpack.system.harness.RunServiceProxy;
 import io.roundpack.system.harness.TestCluster;
@@ -199,6 +198,22 @@ class CollectedResultTest extends ApiTestBase {
     }
 
     @Test
+    void aSubmittedRunThatIsSolvedAfterItsDeadlineHasTheStopOfItsCluster() throws Exception {
+        try (Run run = createRun(new SolveOptions()
+                .setBackend(cluster.getBackend())
+                .setMaxRounds(0)
+                .setClusterRequired(true)
+                .setDeadline(Duration.ofSeconds(15)))) {
+            run.submit();
+            long deadlineMillis =
+                    OutputDirectory.readRunFile(output.directory()).getDeadlineUnixMillis();
+            waitUntil("the deadline", () -> System.currentTimeMillis() > deadlineMillis + 100);
+
+            assertThat(run.solve(round -> {}).stop().reason()).isNotEqualTo(StopReason.CLUSTER_UNREACHABLE);
+        }
+    }
+
+    @Test
     void aLateResumeCollectsTheRoundsOfAnExtensionByAnotherClient() throws Exception {
         String runId = submitRun(new SolveOptions().setWorkerCount(1));
         extendRun(runId, Deadline.after(0, TimeUnit.SECONDS), Integer.MAX_VALUE);
@@ -341,7 +356,6 @@ class CollectedResultTest extends ApiTestBase {
     }
 
     @Test
-    @ExpectedFailure("manifest_sha256")
     void theResultOfAReplacedRoundZeroStaysVerifiable() throws Exception {
         String runId = finishRunWithOtherInitialRound();
         // As a fetch does that is killed before it writes the result.
@@ -349,6 +363,13 @@ class CollectedResultTest extends ApiTestBase {
         var unused = new RunFollower(cluster.getClient(), runId, mirror, () -> {}).copyResult();
 
         auditDirectory(output.directory());
+        // Writes the cluster's rounds to rounds.jsonl.
+        OutputDirectory.openRun(output.directory(), OutputDirectory.readRunFile(output.directory()))
+                .close();
+        harness.runCommand("verify", output.directory(), "--full");
+
+        Files.writeString(output.directory().resolve("rounds.jsonl"), "{}\n");
+        assertThatThrownBy(() -> auditDirectory(output.directory())).hasMessageContaining("rounds.jsonl");
     }
 
     /** Returns the id of a run that the cluster has solved, while the directory has the result of an earlier release's round 0. */

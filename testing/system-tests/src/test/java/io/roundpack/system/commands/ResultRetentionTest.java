@@ -1,9 +1,11 @@
 package io.roundpack.system.commands;
 
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import io.roundpack.api.Backend;
 import io.roundpack.api.FleetRun;
@@ -14,6 +16,7 @@ import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.testing.InProcessBackend;
+import io.roundpack.migration.MovePolicy;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.input.WorkloadReader;
@@ -36,6 +39,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -205,6 +209,40 @@ class ResultRetentionTest extends ApiTestBase {
         auditDirectory(path);
     }
 
+    /** At this price the plan stays the best one, although it is more than 10 moves above the counting bound. */
+    @Test
+    void anExecutablePlanStaysExecutableWhenANewIncumbentRestartsTheMigrationPhase() throws Exception {
+        RunResult first;
+        try (Run run = Run.create(
+                WorkloadReader.readWorkload(
+                        writeCurrentHosts(1, 300),
+                        InputOptions.forHost(Maps.toMap(List.of("a", "b", "c", "d", "e"), name -> "750"))),
+                output.directory(),
+                new SolveOptions()
+                        .setWorkerCount(2)
+                        .setMovePolicy(new MovePolicy(OptionalInt.of(8), false, 0))
+                        .setMaxRounds(1))) {
+            first = run.solve(round -> {});
+        }
+        assertThat(first.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+
+        try (Run run = Run.open(output.directory(), new SolveOptions().setMaxRounds(10))) {
+            RunResult second = run.solve(round -> {
+                if (round.incumbentObjective() < first.lastRound().incumbentObjective()) {
+                    run.cancel();
+                }
+            });
+
+            // On a slow machine, the cancellation may follow a further round with a better plan.
+            assumeThat(second.getHostCount()).isEqualTo(first.getHostCount());
+            assertThat(second.getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+        }
+        assertThat(resumeRun(new SolveOptions().setDeadline(Duration.ofMillis(1)))
+                        .getOutcome())
+                .isEqualTo(Outcome.EXECUTABLE);
+        auditDirectory(output.directory());
+    }
+
     /** As a command that is killed after its first round. */
     private static void commitRoundWithoutResult(Path path) throws IOException, InterruptedException {
         RunDriver driver = new InProcessBackend(TaskCode.createTaskFunction(), 1, InProcessBackend.Faults.NONE)
@@ -238,6 +276,20 @@ class ResultRetentionTest extends ApiTestBase {
                     .isEqualTo(earlier.lastRound().round());
         }
         auditDirectory(path);
+    }
+
+    @Test
+    void aResultThatIsDeliveredAgainLosesTheBoundThatAnEarlierReleaseProvedForRoundedDemands() throws IOException {
+        copyDirectory(RESOURCES.resolve("release-0.2.0/rounded"));
+        Path path = output.directory();
+        RunResult earlier = ResultFiles.readDeliveredResult(path);
+
+        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            assertThat(ResultFiles.deliverPlan(directory, earlier, earlier.getHostCount())
+                            .getLowerBound())
+                    .isLessThan(earlier.getLowerBound());
+        }
+        harness.runCommand("verify", path);
     }
 
     @Test
