@@ -272,13 +272,15 @@ public final class FleetRun implements Closeable {
         ToLongFunction<Run> outputMillis =
                 run -> RunDeadlines.estimateOutputMillis(run.getSetup().workload());
         // Each run reserves the time of its own output.
-        Duration otherOutputTime = Collections.max(runs.values(), Comparator.comparingLong(outputMillis))
-                .estimateOtherOutputs()
+        Run largest = Collections.max(runs.values(), Comparator.comparingLong(outputMillis));
+        Duration otherOutputTime = largest.estimateOtherOutputs()
                 .plusMillis((resultCount - 1)
                         * runs.values().stream().mapToLong(outputMillis).sum()
                         / Runtime.getRuntime().availableProcessors());
         return WriteTime.computeSpan(setups.stream().map(RunSetup::writeTime).toList())
-                .estimateWrites(resultCount * WriteTime.RESULT_SYNC_COUNT + WriteTime.TOTALS_SYNC_COUNT)
+                .estimateWrites(
+                        resultCount * WriteTime.RESULT_SYNC_COUNT + WriteTime.TOTALS_SYNC_COUNT,
+                        largest.estimateAllOutputs())
                 .plus(otherOutputTime);
     }
 

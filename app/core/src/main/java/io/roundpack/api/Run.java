@@ -138,8 +138,9 @@ public final class Run implements Closeable {
      * @throws IOException if no round is committed or the files cannot be written
      */
     public RunResult solve(ProgressListener listener) throws IOException, InterruptedException {
-        Duration outputDelay =
-                setup.writeTime().estimateWrites(WriteTime.RESULT_SYNC_COUNT).plus(estimateOtherOutputs());
+        Duration outputDelay = setup.writeTime()
+                .estimateWrites(WriteTime.RESULT_SYNC_COUNT, estimateAllOutputs())
+                .plus(estimateOtherOutputs());
         RunResult result = produceResult(listener, outputDelay);
         awaitListener();
         return result;
@@ -148,6 +149,11 @@ public final class Run implements Closeable {
     /** Returns the time for which the outputs of the other runs of this process may occupy its cores. */
     Duration estimateOtherOutputs() {
         return pendingOutput.estimateDelay(Runtime.getRuntime().availableProcessors());
+    }
+
+    /** As {@link #estimateOtherOutputs}, with the output of this run. */
+    Duration estimateAllOutputs() {
+        return estimateOtherOutputs().plusMillis(RunDeadlines.estimateOutputMillis(setup.workload()));
     }
 
     /** Waits until the listener has received every round, but only briefly beyond the deadline or a request to stop. */

@@ -53,7 +53,7 @@ final class RunFetcher {
                         System.nanoTime(),
                         client,
                         directory,
-                        WriteTime.measureSince(System.nanoTime()),
+                        WriteTime.fromSyncTime(0),
                         null);
                 RunDeadlines deadlines = setup.createDeadlines();
                 // The run's deadline does not apply to this command.

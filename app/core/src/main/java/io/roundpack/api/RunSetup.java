@@ -26,6 +26,7 @@ import io.roundpack.service.proto.RunStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +91,10 @@ record RunSetup(
             NewRun unconfiguredRun = client != null && runFile == null ? newRun : null;
             runFile = runFile == null ? newRun.configureWithoutLeader(backend) : runFile;
             try (CpuPermit unused = newRun.acquirePermit()) {
-                OutputDirectory directory = OutputDirectory.createRun(outputDirectory, runFile);
+                List<Long> stepEndNanos = new ArrayList<>();
+                OutputDirectory directory =
+                        OutputDirectory.createRun(outputDirectory, runFile, () -> stepEndNanos.add(System.nanoTime()));
+                stepEndNanos.add(System.nanoTime());
                 return new RunSetup(
                         workload,
                         runFile,
@@ -99,7 +103,7 @@ record RunSetup(
                         startNanos,
                         client,
                         directory,
-                        WriteTime.measureSince(writeStartNanos),
+                        new WriteTime(writeStartNanos, stepEndNanos),
                         unconfiguredRun);
             }
         });

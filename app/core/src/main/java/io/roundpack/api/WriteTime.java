@@ -7,12 +7,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * When the first files of one or more runs were formatted and written. The result needs about as many files and fsyncs, so the
  * duration measures what the disk and the load of this machine add to the output.
+ *
+ * @param stepEndNanos when each step ended, in ascending order
  */
-record WriteTime(long startNanos, long endNanos) {
+record WriteTime(long startNanos, List<Long> stepEndNanos) {
     /** The fsyncs that create a run's directory. */
     static final int SETUP_SYNC_COUNT = 12;
     /** The fsyncs between a run's cutoff and its result.json, with those of a commit that is in progress. */
@@ -21,10 +25,17 @@ record WriteTime(long startNanos, long endNanos) {
     static final int TOTALS_SYNC_COUNT = 8;
 
     private static final int PROBE_SYNC_COUNT = 2;
+    /** The first step loads classes, which takes 0.3 s with five busy threads on each core. */
+    private static final Duration COLD_START_TIME = Duration.ofMillis(500);
 
-    /** Returns the interval that ends now. */
-    static WriteTime measureSince(long startNanos) {
-        return new WriteTime(startNanos, System.nanoTime());
+    /** Returns a setup that ends now, and whose every fsync took {@code syncNanos}. */
+    static WriteTime fromSyncTime(long syncNanos) {
+        long startNanos = System.nanoTime() - syncNanos * SETUP_SYNC_COUNT;
+        return new WriteTime(
+                startNanos,
+                LongStream.rangeClosed(1, SETUP_SYNC_COUNT)
+                        .mapToObj(count -> startNanos + count * syncNanos)
+                        .toList());
     }
 
     /** Returns how long the creation of the existing run in {@code directory} would have taken. It changes no file. */
@@ -36,18 +47,36 @@ record WriteTime(long startNanos, long endNanos) {
             AtomicFiles.syncPath(directory);
             minNanos = Math.min(minNanos, stopwatch.elapsed().toNanos());
         }
-        return measureSince(System.nanoTime() - minNanos * SETUP_SYNC_COUNT);
+        return fromSyncTime(minNanos);
     }
 
     /** Returns the interval that covers all of {@code times}, whose runs share the disk and the cores. */
     static WriteTime computeSpan(Collection<WriteTime> times) {
         return new WriteTime(
                 times.stream().mapToLong(WriteTime::startNanos).min().orElseThrow(),
-                times.stream().mapToLong(WriteTime::endNanos).max().orElseThrow());
+                times.stream()
+                        .flatMap(time -> time.stepEndNanos().stream())
+                        .sorted()
+                        .toList());
     }
 
-    /** Returns the time for {@code syncCount} fsyncs of each run, with their files. */
-    Duration estimateWrites(int syncCount) {
-        return Duration.ofNanos(endNanos - startNanos).multipliedBy(syncCount).dividedBy(SETUP_SYNC_COUNT);
+    /**
+     * Returns the time for {@code syncCount} fsyncs of each run, with their files. One stall says nothing about later writes,
+     * so the longest step counts only as far as all others together, or {@code cpuTime}, explain it.
+     *
+     * @param cpuTime the estimate for the outputs of all runs that share the cores
+     */
+    Duration estimateWrites(int syncCount, Duration cpuTime) {
+        long endNanos = startNanos;
+        long maxStepNanos = 0;
+        for (long nanos : stepEndNanos) {
+            maxStepNanos = Math.max(maxStepNanos, nanos - endNanos);
+            endNanos = nanos;
+        }
+        long otherNanos = endNanos - startNanos - maxStepNanos;
+        long stepLimitNanos = Math.max(otherNanos, cpuTime.plus(COLD_START_TIME).toNanos());
+        return Duration.ofNanos(otherNanos + Math.min(maxStepNanos, stepLimitNanos))
+                .multipliedBy(syncCount)
+                .dividedBy(SETUP_SYNC_COUNT);
     }
 }

@@ -33,7 +33,8 @@ public final class OutputDirectory implements Closeable {
     private volatile RunFile runFile;
 
     /** {@code previous} is absent for a new run. */
-    private OutputDirectory(Path path, @Nullable RunFile previous, RunFile runFile) throws IOException {
+    private OutputDirectory(Path path, @Nullable RunFile previous, RunFile runFile, Runnable stepListener)
+            throws IOException {
         this.path = path;
         this.runFile = runFile;
         this.lock = DirectoryLock.acquireLock(path);
@@ -46,9 +47,12 @@ public final class OutputDirectory implements Closeable {
             } else {
                 var unused = StoredRounds.readLastRound(path);
             }
+            stepListener.run();
             store = new LockedRunStore(DirectoryRunStore.open(path.resolve(STORE_NAME)), lock);
+            stepListener.run();
             // It audits the store, so a damaged run is refused before its settings change.
             roundLog = new RoundLog(path, lock, store, StoredRounds.countReportedRounds(path));
+            stepListener.run();
             writeRunFile(runFile);
             AtomicFiles.updateFile(
                     path.resolve(InstanceJson.FILE_NAME),
@@ -62,9 +66,15 @@ public final class OutputDirectory implements Closeable {
 
     /** Creates a run in {@code path}, which may exist if it has no file that a run would overwrite. */
     public static OutputDirectory createRun(Path path, RunFile runFile) throws IOException {
+        return createRun(path, runFile, () -> {});
+    }
+
+    /** As {@link #createRun(Path, RunFile)}, and calls {@code stepListener} between its steps, each of a few fsyncs. */
+    public static OutputDirectory createRun(Path path, RunFile runFile, Runnable stepListener) throws IOException {
         checkAvailable(path);
         AtomicFiles.createDirectories(path);
-        return new OutputDirectory(path, null, runFile);
+        stepListener.run();
+        return new OutputDirectory(path, null, runFile, stepListener);
     }
 
     /** Opens the run in {@code path} and replaces its settings with those of {@code runFile}. */
@@ -74,7 +84,7 @@ public final class OutputDirectory implements Closeable {
 
     /** As {@link #openRun(Path, RunFile)}, but throws unless run.pb still is {@code previous}, the source of {@code runFile}. */
     public static OutputDirectory openRun(Path path, RunFile previous, RunFile runFile) throws IOException {
-        return new OutputDirectory(path, previous, runFile);
+        return new OutputDirectory(path, previous, runFile, () -> {});
     }
 
     /** Throws what {@link #createRun} would throw for a directory that is in use, without writing anything. */

@@ -2,6 +2,7 @@ package io.roundpack.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import io.roundpack.engine.StopReason;
@@ -21,6 +22,8 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteTimeTest {
     /** Those of a commit that is in progress, of the epoch that fences it, and of an earlier result's removal. */
@@ -91,15 +94,41 @@ class WriteTimeTest {
             }
         };
 
-        assertThat(WriteTime.probeDirectory(parent, ticker).estimateWrites(1).toHours())
+        assertThat(WriteTime.probeDirectory(parent, ticker)
+                        .estimateWrites(1, Duration.ZERO)
+                        .toHours())
                 .isOne();
     }
 
     @Test
     void theWritesOfAFleetScaleWithTheSetupOfAllItsRuns() {
-        WriteTime span = WriteTime.computeSpan(List.of(new WriteTime(300, 500), new WriteTime(100, 200)));
+        WriteTime span =
+                WriteTime.computeSpan(List.of(new WriteTime(300, List.of(500L)), new WriteTime(100, List.of(200L))));
 
-        assertThat(span.estimateWrites(2 * WriteTime.SETUP_SYNC_COUNT)).isEqualTo(Duration.ofNanos(800));
+        assertThat(span.estimateWrites(2 * WriteTime.SETUP_SYNC_COUNT, Duration.ZERO))
+                .isEqualTo(Duration.ofNanos(800));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a slow disk, 2 4 9 11 14, 0, 14",
+        "one stall, 1 101 102 103, 0, 6",
+        "two stalls, 1 101 102 202, 0, 202",
+        "a large input, 20 21 22, 30, 22"
+    })
+    void onlyAnUnexplainedSingleStepIsShortened(
+            String name, String stepEndSeconds, int cpuSeconds, int expectedSeconds) {
+        WriteTime time = new WriteTime(
+                0,
+                Splitter.on(' ')
+                        .splitToStream(stepEndSeconds)
+                        .map(seconds ->
+                                Duration.ofSeconds(Long.parseLong(seconds)).toNanos())
+                        .toList());
+
+        assertThat(time.estimateWrites(WriteTime.SETUP_SYNC_COUNT, Duration.ofSeconds(cpuSeconds)))
+                .as(name)
+                .isEqualTo(Duration.ofSeconds(expectedSeconds));
     }
 
     /** Round 0 proves no bound of 4 hosts. */

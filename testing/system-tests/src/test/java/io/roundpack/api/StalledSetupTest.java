@@ -2,16 +2,16 @@ package io.roundpack.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.roundpack.engine.StopReason;
+import com.google.common.base.Stopwatch;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
-import io.roundpack.system.harness.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,33 +19,35 @@ import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated("It holds all CPU permits of the process")
 class StalledSetupTest {
+    private static final long STALL_MILLIS = 3000;
+
     @Test
-    @ExpectedFailure("the time after a stall must be used for the search")
     void oneStallDuringTheSetupCostsOnlyItsOwnTime(@TempDir Path parent) throws Exception {
-        // Round 0 proves no bound of 4 hosts for the first cluster.
         List<Workload> workloads = WorkloadReader.readFleet(
                 Files.writeString(parent.resolve("vms.csv"), "name,cpu,cluster\na,6,x\nb,6,x\nc,7,x\nd,7,x\ne,1,y\n"),
                 InputOptions.forHost(Map.of("cpu", "10")));
         SolveOptions options =
-                new SolveOptions().setWorkerCount(1).setMaxHosts(4).setDeadline(Duration.ofSeconds(12));
-        List<CpuPermit> permits = Stream.generate(() -> CpuPermit.acquire(Duration.ZERO))
+                new SolveOptions().setWorkerCount(1).setMaxHosts(4).setDeadline(Duration.ofDays(333));
+        FutureTask<FleetRun> setup = new FutureTask<>(() -> FleetRun.create(workloads, parent.resolve("run"), options));
+        List<CpuPermit> permits = Stream.generate(() -> CpuPermit.acquire(Duration.ofHours(1)))
                 .limit(2L * Runtime.getRuntime().availableProcessors())
                 .toList();
-        FleetRun fleet;
+        Stopwatch sinceStall;
         try {
-            fleet = FleetRun.create(workloads, parent.resolve("run"), options);
+            new Thread(setup).start();
+            Thread.sleep(STALL_MILLIS);
+            sinceStall = Stopwatch.createStarted();
         } finally {
             permits.forEach(CpuPermit::close);
         }
 
-        try (fleet) {
-            assertThat(fleet.solve(cluster -> round -> {})
-                            .clusterResults()
-                            .get(0)
-                            .stop()
-                            .reason())
-                    .as("the time after a stall must be used for the search")
-                    .isNotEqualTo(StopReason.DEADLINE_WITHOUT_SEARCH);
+        try (FleetRun fleet = setup.get()) {
+            // The output has less than 4 times the fsyncs of the setup, whose stalled step counts at most like the
+            // others.
+            Duration maxOutputTime =
+                    sinceStall.elapsed().multipliedBy(2).plusSeconds(1).multipliedBy(4);
+
+            assertThat(fleet.estimateOutputTime()).isLessThan(maxOutputTime);
         }
     }
 }
