@@ -284,6 +284,10 @@ final class CatalogState {
                 if (command.getCloseRun().getNowMillis() != 0) {
                     observeCommandClock(command.getCloseRun().getNowMillis());
                 }
+                if (command.getCommitRound().hasNowMillis()) {
+                    // It changes no run, so a master that ignores it has the same catalog.
+                    observeClock(command.getCommitRound().getNowMillis());
+                }
                 return run.header();
             }
         }

@@ -30,6 +30,7 @@ final class ReplicatedRunStore implements RunStore {
     private final PackStore store;
     private final PackReplicator replicator;
     private final PackFetcher fetcher;
+    private final ClusterClock clock;
     private final CrashPoints crashPoints;
     /** Uncommitted packs that are known to be on a majority. A local file alone does not show that. */
     private final Set<PackId> replicatedPacks = ConcurrentHashMap.newKeySet();
@@ -40,12 +41,14 @@ final class ReplicatedRunStore implements RunStore {
             PackStore store,
             PackReplicator replicator,
             PackFetcher fetcher,
+            ClusterClock clock,
             CrashPoints crashPoints) {
         this.runNumber = runNumber;
         this.log = log;
         this.store = store;
         this.fetcher = fetcher;
         this.replicator = replicator;
+        this.clock = clock;
         this.crashPoints = crashPoints;
     }
 
@@ -99,6 +102,7 @@ final class ReplicatedRunStore implements RunStore {
                         .setManifestId(record.getManifestId())
                         .setCommitRecordId(recordBlob.id().bytes())
                         .addAllPackNames(Lists.transform(packIds, PackId::toString)));
+        clock.findMillis().ifPresent(command::setNowMillis);
         crashPoints.reachPoint(Point.COMMIT_BEFORE_PUBLISH);
         log.submitCommand(Command.newBuilder()
                 .setRunNumber(runNumber)

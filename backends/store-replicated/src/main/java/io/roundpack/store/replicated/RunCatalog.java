@@ -170,7 +170,8 @@ public final class RunCatalog {
     }
 
     public RunStore openStore(String runId, CrashPoints crashPoints) throws IOException {
-        return new ReplicatedRunStore(getHeader(runId).getRunNumber(), log, store, replicator, fetcher, crashPoints);
+        return new ReplicatedRunStore(
+                getHeader(runId).getRunNumber(), log, store, replicator, fetcher, clock, crashPoints);
     }
 
     /** Returns the run that has the id of {@code header} afterwards, which a concurrent call may have created. */

@@ -1,6 +1,7 @@
 package io.roundpack.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.roundpack.store.replicated.ReplicaOptions.StartMode;
@@ -92,6 +93,27 @@ class ClockFaultTest extends ReplicaFixture {
         cluster.startAll(StartMode.JOIN);
 
         assertElapsedTime(Duration.ofDays(40).plusMinutes(10), Duration.ofMinutes(10));
+    }
+
+    @Test
+    void slowClockAtARestartReturnsNoTimeBeforeTheLastRound() throws IOException {
+        int leader = startCluster(1);
+        RunCatalog catalog = cluster.getCatalog(leader);
+        Duration remainingTime = await().atMost(Duration.ofMinutes(1))
+                .until(
+                        () -> catalog.findRun(RUN_ID).orElseThrow().remainingTime(),
+                        time -> time.compareTo(TIME_LIMIT.minusSeconds(3)) < 0);
+        commitRounds(1);
+        cluster.stopAll();
+
+        cluster.setClockOffset(0, Duration.ofDays(-40));
+        cluster.startAll(StartMode.JOIN);
+
+        assertThat(cluster.getCatalog(cluster.waitForLeader())
+                        .findRun(RUN_ID)
+                        .orElseThrow()
+                        .remainingTime())
+                .isLessThanOrEqualTo(remainingTime);
     }
 
     private void createClosedRun() throws IOException {
