@@ -6,5 +6,6 @@
 - **Cause.** Both paths took the stored result without auditing its files. After a failure, the damage even counted as a new result.
 - **Fix.** A local run is locked, and written again if its files are damaged or its limit on the gap differs. After a failure, the totals change only if all clusters' files pass the audit.
   Writing a result of 0.2.0 again in this way would have stated its bound for rounded demands as one for the exact demands. It now gets the arithmetic bound.
+  A result of `--max-rounds 0` would have become `not_searched` if a killed `resume` had removed that limit, and now keeps its outcome.
 - **Tests.** `FleetRunTest.aFetchJoinsNoDamagedTable` and `aFetchAppliesTheStoredLimitOnTheGapOfALocalRun`, `ResultRetentionTest.aResultThatIsDeliveredAgainLoses...`.
 - **Cost.** `fetch DIR` fails while another command holds a local cluster's directory.

@@ -233,7 +233,9 @@ public final class ResultFiles {
                 hasRoundedClaims
                         ? CheckedBound.createUnchecked(ArithmeticBound.limitBound(workload, result.getLowerBound()))
                         : result.bound(),
-                result.wallTime());
+                result.wallTime(),
+                // A command that wrote no result may have removed the limit of 0 rounds.
+                !result.searchMissing() && RunOutcomes.isSearchMissing(files.listRounds()));
     }
 
     /**
@@ -241,6 +243,12 @@ public final class ResultFiles {
      * files hold a result of the same round, or one that may be executed. No file has changed if this method throws for lack of space.
      */
     public RunResult writeResult(CheckedPlan plan, Stop stop, CheckedBound checkedBound, Duration wallTime)
+            throws IOException {
+        return writeResult(plan, stop, checkedBound, wallTime, /* wasSearchWaived= */ false);
+    }
+
+    private RunResult writeResult(
+            CheckedPlan plan, Stop stop, CheckedBound checkedBound, Duration wallTime, boolean wasSearchWaived)
             throws IOException {
         DeliveredPlan delivered = plan.delivered();
         Workload workload = delivered.plan().getWorkload();
@@ -252,7 +260,8 @@ public final class ResultFiles {
                 .orElse(checkedBound)
                 .confirmPlacement(workload, round.lowerBound(), countFewestHosts(delivered));
         // The search for few moves may have saved the hosts above the bound.
-        boolean isSearchWaived = RunOutcomes.isSearchWaived(directory.getRunFile(), round)
+        boolean isSearchWaived = wasSearchWaived
+                || RunOutcomes.isSearchWaived(directory.getRunFile(), round)
                 || countFewestHosts(delivered) == bound.hostCount();
         ResultRecord.Builder record = ResultRecord.newBuilder()
                 .setSearchMissing(!isSearchWaived && RunOutcomes.isSearchMissing(rounds))

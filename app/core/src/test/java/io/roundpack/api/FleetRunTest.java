@@ -1,12 +1,12 @@
 package io.roundpack.api;
 
-import io.roundpack.model.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
