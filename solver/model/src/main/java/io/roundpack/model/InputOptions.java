@@ -73,7 +73,7 @@ public record InputOptions(
         return new InputOptions(host, columns, units, overcommit, headroom, newSpareHosts, decimalMark, reading);
     }
 
-    public InputOptions withDecimalMark(DecimalMark newDecimalMark) {
+    public InputOptions withDecimalMark(@Nullable DecimalMark newDecimalMark) {
         return new InputOptions(host, columns, units, overcommit, headroom, spareHosts, newDecimalMark, reading);
     }
 

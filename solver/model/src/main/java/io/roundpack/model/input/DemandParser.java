@@ -48,6 +48,10 @@ final class DemandParser {
         readsBlankAsZero = OptionValues.containsName(options.blankAsZero(), resource.name());
     }
 
+    Unit getColumnUnit() {
+        return columnUnit;
+    }
+
     BigDecimal parseDemand(Cell cell) {
         if (NumberParser.isInteger(cell.text()) && cell.text().length() <= MAX_LONG_DIGITS) {
             return convertAmount(cell, BigDecimal.valueOf(Long.parseLong(cell.text())), columnUnit);

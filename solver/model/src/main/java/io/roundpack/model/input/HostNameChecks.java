@@ -10,10 +10,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Refuses the rows that name a planned host in another spelling, or only by their position. */
 final class HostNameChecks {
+    private static final Pattern DOMAIN_START = Pattern.compile("\\.\\p{L}");
+
     private HostNameChecks() {}
 
     /** A row on esx1.corp would not keep the planned host esx1 on, nor the reverse. {@code plannedKeys} are lower case. */
@@ -28,6 +33,31 @@ final class HostNameChecks {
                 errors.addError(host.createError("may be the host " + quoteText(plannedKey) + ". Use one spelling."));
             }
         }
+    }
+
+    /** Refuses planned hosts such as esx1 and esx1.corp, unless different clusters show that they are two. */
+    static void checkPlannedNames(List<String> names, Clusters clusters, ReadOptions options, InputErrors errors) {
+        Map<String, String> namesByKey = new HashMap<>();
+        names.forEach(name -> namesByKey.put(name.toLowerCase(Locale.ROOT), name));
+        for (String name : names) {
+            DOMAIN_START
+                    .matcher(name)
+                    .results()
+                    .flatMap(match -> Stream.ofNullable(
+                            namesByKey.get(name.substring(0, match.start()).toLowerCase(Locale.ROOT))))
+                    .filter(shortName ->
+                            findSharedCluster(shortName, clusters).equals(findSharedCluster(name, clusters))
+                                    && !options.literalValues().contains(name))
+                    .findFirst()
+                    .ifPresent(shortName -> errors.addColumnError(quoteText(shortName) + " and " + quoteText(name)
+                            + " may be one host. Use one spelling, or pass --literal-value " + quoteText(name)
+                            + " if they are two hosts."));
+        }
+    }
+
+    /** The cluster of a standalone host has that host's name, in either spelling. */
+    private static Optional<String> findSharedCluster(String hostName, Clusters clusters) {
+        return clusters.getHostCluster(hostName).filter(cluster -> !cluster.equals(hostName));
     }
 
     /** An outline or a merged cell names each host only in its first row. Its other VMs would count as new, and stay behind. */

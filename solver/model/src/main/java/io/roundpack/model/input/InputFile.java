@@ -16,6 +16,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -80,6 +81,11 @@ final class InputFile {
             throw new BadInputException("--sheet applies only to a workbook, whose name must end in .xlsx.");
         }
         return CsvRows.findHeader(decodeText(), requiredColumns);
+    }
+
+    /** Returns the match of each sheet but {@code sheetName} that has the columns, by the sheet's name. */
+    Map<String, HeaderMatch> readOtherSheets(String sheetName, List<List<String>> requiredColumns) {
+        return XlsxRows.readOtherSheets(content, sheetName, requiredColumns);
     }
 
     /** Decodes the file with the encoding of its byte order mark, else that of --encoding, else UTF-8. */

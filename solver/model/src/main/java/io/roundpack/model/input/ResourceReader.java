@@ -11,8 +11,11 @@ import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.Resource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the column of each resource that --host names. */
@@ -40,23 +43,31 @@ final class ResourceReader {
         policy = new CapacityPolicy(options);
     }
 
-    List<ResourceColumn> readColumns(Table table) {
+    /**
+     * Reads the rows to place, which {@code table} has. All rows may show the notation of the file.
+     *
+     * @param hostsRequireMark whether the hosts file is refused without --decimal-mark
+     */
+    List<ResourceColumn> readColumns(
+            Table table, Table allRows, UnplannedRows unplannedRows, BooleanSupplier hostsRequireMark) {
         List<List<Cell>> cells = resourceNames.stream()
                 .map(name -> table.readColumn(headers.getHeader(name), name))
                 .toList();
-        // Only these cells can be ambiguous, or show how the others are meant.
-        List<Cell> textCells = new ArrayList<>();
-        for (List<Cell> column : cells) {
-            for (Cell cell : column) {
-                if (!cell.isNumeric() && !NumberParser.isInteger(cell.text())) {
-                    textCells.add(cell);
-                }
-            }
-        }
+        List<Cell> textCells = selectTextCells(cells.stream());
         ContainerLists lists = ContainerLists.classifyFile(textCells, table.getDelimiter(), options);
         DecimalMark mark = selectDecimalMark(textCells, table.getDelimiter(), lists);
-        boolean assumesPoint =
-                mark == DecimalMark.POINT && selectDecimalMark(textCells, RowSource.NO_DELIMITER, lists) == null;
+        List<List<Cell>> allCells = resourceNames.stream()
+                .map(name -> allRows.readColumn(headers.getHeader(name), name))
+                .toList();
+        DecimalMark shownMark = NumberParser.inferDecimalMark(textCells, RowSource.NO_DELIMITER);
+        if (shownMark == null) {
+            shownMark = NumberParser.inferDecimalMark(selectTextCells(allCells.stream()), RowSource.NO_DELIMITER);
+        }
+        // Only the delimiter suggests the mark, or an option that may be meant for the hosts file.
+        boolean assumesMark = mark != null
+                && mark != shownMark
+                && lists != ContainerLists.PRESENT
+                && (options.decimalMark() == null || hostsRequireMark.getAsBoolean());
         NumberParser numbers = new NumberParser(mark);
         List<ResourceColumn> columns = new ArrayList<>();
         for (String name : resourceNames) {
@@ -69,16 +80,52 @@ final class ResourceReader {
                             .orElse(Header.parseHeader(table.getHeaderText(header))
                                     .unit()),
                     errors);
-            columns.add(readColumn(
-                    name,
-                    table.getHeaderText(headers.getHeader(name)),
-                    cells.get(columns.size()),
-                    numbers,
-                    lists,
-                    assumesPoint));
+            List<Cell> placedCells = cells.get(columns.size());
+            ResourceColumn column = readColumn(name, table.getHeaderText(header), placedCells, numbers, lists);
+            if (assumesMark) {
+                checkSeparators(
+                        column, allCells.get(columns.size()), unplannedRows.createDemandTest(name), shownMark != null);
+            }
+            columns.add(column);
         }
         policy.checkResources(columns.stream().map(ResourceColumn::resource).toList());
         return columns;
+    }
+
+    /** Only these cells can be ambiguous, or show how the others are meant. */
+    private static List<Cell> selectTextCells(Stream<List<Cell>> columns) {
+        return columns.flatMap(List::stream)
+                .filter(cell -> !cell.isNumeric() && !NumberParser.isInteger(cell.text()))
+                .toList();
+    }
+
+    /**
+     * Refuses a demand whose assumed decimal mark may separate thousands.
+     *
+     * @param hasUnplannedDemand whether a row that is not placed has a demand in this column
+     * @param showsOtherMark whether a number of the file has the other decimal mark
+     */
+    private void checkSeparators(
+            ResourceColumn column, List<Cell> allCells, IntPredicate hasUnplannedDemand, boolean showsOtherMark) {
+        ThousandsPoints separators = new ThousandsPoints(
+                column.parser(),
+                options.decimalMark() == DecimalMark.COMMA ? "," : ".",
+                column.parser().getColumnUnit(),
+                column.resource().hostCapacity().max(column.resource().computeUsableQuantity()));
+        List<Cell> unplannedCells = allCells.stream()
+                .filter(cell -> hasUnplannedDemand.test(cell.row()))
+                .toList();
+        List<Cell> readCells =
+                Stream.concat(column.cells().stream(), unplannedCells.stream()).toList();
+        separators.listAmbiguousCells(readCells).stream()
+                .findFirst()
+                .filter(cell -> showsOtherMark
+                        || Stream.of(column.cells(), readCells, allCells).anyMatch(separators::suggestsThousands))
+                .ifPresent(cell -> errors.addError(cell.createError(
+                        options.decimalMark() == null
+                                ? "is ambiguous. Pass --decimal-mark comma if its point separates thousands, or else --decimal-mark point."
+                                : "is ambiguous: --decimal-mark may describe --hosts alone. Remove the separators of thousands from this file, or"
+                                        + " append a 0 to this number if it is a fraction.")));
     }
 
     private @Nullable DecimalMark selectDecimalMark(Iterable<Cell> cells, char delimiter, ContainerLists lists) {
@@ -91,14 +138,8 @@ final class ResourceReader {
                 : NumberParser.inferDecimalMark(cells, delimiter);
     }
 
-    /** {@code assumesPoint} is true if only the delimiter suggests the decimal mark. */
     private ResourceColumn readColumn(
-            String name,
-            String headerText,
-            List<Cell> cells,
-            NumberParser numbers,
-            ContainerLists lists,
-            boolean assumesPoint) {
+            String name, String headerText, List<Cell> cells, NumberParser numbers, ContainerLists lists) {
         CapacityPolicy.Capacity capacity = CapacityPolicy.parseCapacity(host, name);
         Unit hostUnit = capacity.unit();
         Unit declaredUnit = Unit.findUnit(Strings.nullToEmpty(units.findValue(name)));
@@ -137,10 +178,6 @@ final class ResourceReader {
         }
         Resource resource = policy.createResource(name, hostUnit, capacity.amount());
         DemandParser parser = new DemandParser(resource, hostUnit, columnUnit, numbers, lists, options.reading());
-        if (assumesPoint) {
-            new ThousandsPoints(parser, columnUnit, resource.hostCapacity().max(resource.computeUsableQuantity()))
-                    .checkColumn(cells, errors);
-        }
         return ResourceColumn.parseColumn(resource, cells, parser, errors);
     }
 }

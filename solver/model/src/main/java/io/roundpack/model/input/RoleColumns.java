@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 
+import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.input.RowRoles.Role;
@@ -45,6 +46,15 @@ final class RoleColumns {
     /** The states of a VM that is off only for a moment. */
     private static final Pattern STARTING =
             Pattern.compile("(hard)?reboot(ing|inprogress)?|(re)?build|powering(up|on)|(re)?starting|resuming");
+
+    /** SCVMM and Kubernetes show these in place of the state of a VM, which may still run. */
+    private static final Pattern LOST_HOST = Pattern.compile("(host|node)(notresponding|unreachable|lost|down)");
+
+    private static final Pattern UNKNOWN_STATE = Pattern.compile("unknown|notresponding|unreachable|disconnected");
+
+    /** The headers that show a list of pods or jobs. */
+    private static final Pattern JOB_HEADER = Pattern.compile(StateColumns.PHASE_HEADER + "|" + OWNER_KIND_HEADER
+            + "|.*namespace|restarts|(pod|job|alloc)(name|id|type)?");
 
     /** The failures that being powered off does not explain. */
     private static final Pattern DEFECT = Pattern.compile("(?i)failed|error|non.?operational|decommissioned|retired");
@@ -260,10 +270,58 @@ final class RoleColumns {
                 break;
             }
         }
-        // SCVMM shows this in place of the state of a VM, which may still run.
         listColumns(StateColumns.STATE_HEADER)
-                .forEach(cells -> selectCells(cells, text -> text.equalsIgnoreCase("Host Not Responding"))
+                .forEach(cells -> selectCells(
+                                cells,
+                                text -> LOST_HOST
+                                        .matcher(RuleColumns.normalizeText(text))
+                                        .matches())
                         .forEach(cell -> markCell(cell, Role.DISCONNECTED)));
+        markUnreachableHosts(listStateColumns(StateColumns.STATE_HEADER), hosts);
+    }
+
+    /** A manager that has lost a host knows the state of none of its VMs, and shows those of other hosts as running. */
+    private void markUnreachableHosts(List<List<Cell>> columns, List<Optional<String>> hosts) {
+        Set<String> reachableHosts = new HashSet<>();
+        Map<Cell, String> hostByUnknownCell = new HashMap<>();
+        for (List<Cell> cells : columns) {
+            Set<Cell> runningCells = new HashSet<>(
+                    selectCells(cells, text -> VmState.parseState(text).isRunning()));
+            Set<Cell> unknownCells = new HashSet<>(selectCells(
+                    cells,
+                    text -> !runningCells.isEmpty()
+                            && !isEmpty(text)
+                            && UNKNOWN_STATE
+                                    .matcher(RuleColumns.normalizeText(text))
+                                    .matches()));
+            Streams.forEachPair(
+                    cells.stream(),
+                    hosts.stream(),
+                    (cell, host) -> host.ifPresent(name -> {
+                        if (runningCells.contains(cell)) {
+                            reachableHosts.add(name);
+                        } else if (unknownCells.contains(cell)) {
+                            hostByUnknownCell.put(cell, name);
+                        }
+                    }));
+        }
+        hostByUnknownCell.values().removeIf(reachableHosts::contains);
+        hostByUnknownCell.keySet().forEach(cell -> markCell(cell, Role.DISCONNECTED));
+    }
+
+    /** Returns whether the rows are pods or jobs, given the states in a column by their text. No job is ever off. */
+    private boolean holdsJobs(Map<String, VmState> states) {
+        return !states.containsValue(VmState.STOPPED)
+                && !states.containsValue(VmState.OFF)
+                && (states.entrySet().stream()
+                                .anyMatch(state -> state.getValue() == VmState.FINISHED && !isFailure(state.getKey()))
+                        || table.getOriginalHeader().fields().stream()
+                                .map(RuleColumns::normalizeText)
+                                .anyMatch(JOB_HEADER.asMatchPredicate()));
+    }
+
+    private static boolean isFailure(String text) {
+        return Set.of("failed", "dead").contains(RuleColumns.normalizeText(text));
     }
 
     private void markStates(List<Cell> cells, List<Optional<String>> hosts) {
@@ -271,6 +329,7 @@ final class RoleColumns {
         cells.forEach(cell -> states.computeIfAbsent(cell.text(), VmState::parseState));
         boolean requiresHosts =
                 !options.emptyValues().contains("") && hosts.stream().anyMatch(Optional::isPresent);
+        boolean holdsJobs = holdsJobs(states);
         boolean holdsPowerStates = isPowerState(cells.get(0));
         boolean holdsVmStates = holdsPowerStates || states.values().stream().anyMatch(VmState::isRunning);
         for (int index = 0; index < cells.size(); index++) {
@@ -294,7 +353,9 @@ final class RoleColumns {
                                 + " Fill in the host, or pass --empty-value= if the VM is new."));
             }
             if (isStopped || (state.isInactive() && roles.isExcluded(cell.row()))) {
-                markCell(cell, state == VmState.FINISHED ? Role.FINISHED : Role.STOPPED);
+                // A VM that has failed keeps its storage.
+                boolean isFinished = state == VmState.FINISHED && (holdsJobs || !isFailure(cell.text()));
+                markCell(cell, isFinished ? Role.FINISHED : Role.STOPPED);
             }
         }
     }

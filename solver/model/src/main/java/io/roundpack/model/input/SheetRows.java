@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** The non-empty rows of a sheet, in memory. */
-record SheetRows(List<Row> rows) implements RowSource {
+record SheetRows(String name, List<Row> rows) implements RowSource {
     @Override
     public char getDelimiter() {
         return NO_DELIMITER;

@@ -16,6 +16,7 @@ import io.roundpack.model.Workload;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,8 @@ final class TableWorkloadParser {
         errors.setRowNames(nameCells);
         SizeLimits.checkWorkloadSize(
                 /* row= */ 1, /* vmCount= */ 0, options.host().size());
-        List<ResourceColumn> columns = resourceReader.readColumns(table);
+        List<ResourceColumn> columns = resourceReader.readColumns(
+                table, allRows.selectRows(row -> true), unplannedRows, () -> requiresMarkForHosts(file, typedOptions));
         List<Optional<String>> currentHosts = headers.readOptionalColumn(table, ColumnHeaders.CURRENT_HOST)
                 .map(new LabelReader(reading, errors)::parseNames)
                 .orElse(Collections.nCopies(nameCells.size(), Optional.empty()));
@@ -119,6 +121,9 @@ final class TableWorkloadParser {
                 errors);
         unplannedRows.checkUnusedColumns(table, fleet, closedHosts);
         unplannedRows.checkHostColumns(table);
+        List<String> plannedHosts = unplannedRows.listPlannedHosts();
+        HostNameChecks.checkPlannedNames(plannedHosts, fleet, reading, errors);
+        new OtherSheets(file, headers, reading, errors).checkSheets(match.source(), allRows, plannedHosts);
         hosts.attributes().checkNamedHosts(unplannedRows.listNamedHosts(), hosts.allNames(), errors);
         if (unplannedRows.listNamedHosts().stream().allMatch(String::isEmpty)) {
             hosts.attributes().checkVmColumns(table, allRows, reading, errors);
@@ -148,6 +153,7 @@ final class TableWorkloadParser {
                         .toList(),
                 errors);
         List<UnplannedVm> unplannedVms = unplannedRows.readVms(columns, nameCells, rules);
+        checkUnreadDemands(table, allRows, rules, unplannedVms, roles, hosts);
         if (!errors.isEmpty()) {
             // Alone, such a row refuses only its cluster.
             columns.forEach(column -> column.reportOversizeDemands(errors));
@@ -200,6 +206,44 @@ final class TableWorkloadParser {
                         Stream.concat(unplannedRows.listNamedHosts().stream(), hosts.allNames().stream()),
                         hosts.loads()
                                 .addSystemVms(hosts.records(), columns, vmsByCluster.values(), unplannedVms, options));
+    }
+
+    private static boolean requiresMarkForHosts(InputFile file, InputOptions typedOptions) {
+        try {
+            HostsFile.readFile(typedOptions.withDecimalMark(null), file);
+            return false;
+        } catch (BadInputException e) {
+            return true;
+        }
+    }
+
+    /** Checks the unused columns for further disks and devices. {@code rules} has an entry for each row of {@code table}. */
+    private void checkUnreadDemands(
+            Table table,
+            Table allRows,
+            List<RuleReader.RowRules> rules,
+            List<UnplannedVm> unplannedVms,
+            RowRoles roles,
+            HostsFile hosts) {
+        Map<Integer, Boolean> isMovableByRow = new HashMap<>();
+        for (int index = 0; index < rules.size(); index++) {
+            int row = table.getRows().get(index).number();
+            RuleReader.RowRules rule = rules.get(index);
+            isMovableByRow.put(
+                    row,
+                    !rule.pinned()
+                            && !roles.isPinned(row)
+                            && (rule.currentHost() != null || reading.hostsFile() != null));
+        }
+        unplannedVms.stream()
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                .forEach(vm -> isMovableByRow.put(vm.row(), !vm.pinned()));
+        Table countedRows = allRows.selectRows(isMovableByRow::containsKey);
+        countedRows.copyUsedColumns(table);
+        DiskColumns.checkColumns(countedRows, headers, reading, errors);
+        Table movableRows = allRows.selectRows(row -> isMovableByRow.getOrDefault(row, false));
+        movableRows.copyUsedColumns(table);
+        new DeviceColumns(headers, hosts.unusedColumns(), reading, errors).checkColumns(movableRows);
     }
 
     /** Returns those of {@code values}, one for each of {@code names}, whose row is running. */

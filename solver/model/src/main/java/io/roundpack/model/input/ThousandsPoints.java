@@ -4,45 +4,54 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** Refuses a column of demands whose points may separate thousands. {@code capacity} is in the unit of {@code parser}'s results. */
-record ThousandsPoints(DemandParser parser, Unit columnUnit, BigDecimal capacity) {
-    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[1-9]\\d{0,2}\\.\\d{3}");
+/**
+ * Finds the demands whose {@code mark}, which {@code parser} reads as the decimal mark, may separate thousands. {@code capacity} is in
+ * the unit of the parser's results.
+ */
+record ThousandsPoints(DemandParser parser, String mark, Unit columnUnit, BigDecimal capacity) {
+    private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern SHORT_INTEGER = Pattern.compile("[1-9]\\d{0,2}");
 
-    void checkColumn(List<Cell> cells, InputErrors errors) {
-        List<Cell> ambiguousCells = cells.stream()
+    /** Returns the cells that have two readings. */
+    List<Cell> listAmbiguousCells(List<Cell> cells) {
+        return cells.stream()
                 .filter(cell -> !cell.isNumeric()
-                        && cell.text().contains(".")
+                        && cell.text().contains(mark)
                         && AMBIGUOUS_NUMBER.matcher(splitCell(cell).number()).matches())
                 .toList();
-        findUsualSize(ambiguousCells)
-                .or(() -> findTrailingZero(ambiguousCells, cells))
-                .ifPresent(cell -> errors.addError(cell.createError("is ambiguous. Pass --decimal-mark comma if its"
-                        + " point separates thousands, or else --decimal-mark point.")));
     }
 
-    /** Returns a cell if most fractions are usual sizes without their point. Only megabytes may exceed the capacity. */
-    private Optional<Cell> findUsualSize(List<Cell> ambiguousCells) {
+    /** Returns whether the cells that have two readings are plausible as thousands. */
+    boolean suggestsThousands(List<Cell> cells) {
+        List<Cell> ambiguousCells = listAmbiguousCells(cells);
+        return !ambiguousCells.isEmpty()
+                && (hasUsualSizes(ambiguousCells) || hasNegligibleFractions(ambiguousCells, cells));
+    }
+
+    /** Returns whether most fractions are usual sizes without their mark. Only megabytes may exceed the capacity. */
+    private boolean hasUsualSizes(List<Cell> ambiguousCells) {
         List<Cell> fractions = ambiguousCells.stream()
                 .filter(cell -> parseDigits(cell) % 1000 != 0)
                 .toList();
-        List<Cell> usualSizes = fractions.stream()
+        long usualSizeCount = fractions.stream()
                 .filter(cell ->
                         parseDigits(cell) % DemandParser.MEBIBYTE_STEP == 0 && (isMegabyte(cell) || fitsHost(cell)))
-                .toList();
-        return 2 * usualSizes.size() > fractions.size() ? Optional.of(usualSizes.get(0)) : Optional.empty();
+                .count();
+        return 2 * usualSizeCount > fractions.size();
     }
 
-    /** Returns a cell such as 1.500 beside one such as 500. A decimal format would write either 1.5 or 500.000. */
-    private Optional<Cell> findTrailingZero(List<Cell> ambiguousCells, List<Cell> cells) {
-        return ambiguousCells.stream()
-                .filter(cell -> parseDigits(cell) % 10 == 0)
-                .findFirst()
-                .filter(cell -> hasShortInteger(cells, splitCell(cell).unit())
-                        && ambiguousCells.stream().allMatch(this::fitsHost));
+    /**
+     * Returns whether all fractions are at most 1/1,000 of a host. Most suffice beside a number such as 500, which a format with
+     * three decimals does not write.
+     */
+    private boolean hasNegligibleFractions(List<Cell> ambiguousCells, List<Cell> cells) {
+        long fittingCount = ambiguousCells.stream().filter(this::fitsHost).count();
+        return fittingCount == ambiguousCells.size()
+                || (2 * fittingCount > ambiguousCells.size()
+                        && hasShortInteger(
+                                cells, splitCell(ambiguousCells.get(0)).unit()));
     }
 
     private static boolean hasShortInteger(List<Cell> cells, String unit) {
@@ -58,10 +67,10 @@ record ThousandsPoints(DemandParser parser, Unit columnUnit, BigDecimal capacity
                 .isMegabyte();
     }
 
-    /** Returns whether the demand without its point is at most the capacity. */
+    /** Returns whether the demand without its mark is at most the capacity. */
     private boolean fitsHost(Cell cell) {
         try {
-            return parser.parseDemand(cell.withText(cell.text().replace(".", "")))
+            return parser.parseDemand(cell.withText(cell.text().replace(mark, "")))
                             .compareTo(capacity)
                     <= 0;
         } catch (RowException exception) {
@@ -71,7 +80,7 @@ record ThousandsPoints(DemandParser parser, Unit columnUnit, BigDecimal capacity
     }
 
     private static int parseDigits(Cell cell) {
-        return Integer.parseInt(splitCell(cell).number().replace(".", ""));
+        return Integer.parseInt(splitCell(cell).number().replace(".", "").replace(",", ""));
     }
 
     private static QuantityText splitCell(Cell cell) {

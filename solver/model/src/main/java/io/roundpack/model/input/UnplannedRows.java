@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -247,6 +248,20 @@ final class UnplannedRows {
         return clusterRows;
     }
 
+    /** Returns the names of the planned hosts, sorted. */
+    List<String> listPlannedHosts() {
+        return plannedHosts.values().stream().map(Host::name).sorted().toList();
+    }
+
+    /** Returns whether the demand of a removed row for {@code resource} counts on its host. */
+    IntPredicate createDemandTest(String resource) {
+        boolean isStorage = headers.mayBeStorage(resource);
+        return row -> {
+            UnplannedVm vm = vms.get(row);
+            return vm != null && (vm.kind() == Kind.AGENT || (vm.kind() == Kind.STOPPED && isStorage));
+        };
+    }
+
     /** Returns the text of every row's host, also of those that are not planned. */
     List<String> listNamedHosts() {
         return hostKeys;
@@ -319,12 +334,12 @@ final class UnplannedRows {
         for (int dimension = 0; dimension < columns.size(); dimension++) {
             ResourceColumn column = columns.get(dimension);
             String name = column.resource().name();
-            boolean isStorage = headers.mayBeStorage(name);
+            IntPredicate hasDemand = createDemandTest(name);
             List<Cell> cells = rows.readColumn(headers.getHeader(name), name);
             for (int index = 0; index < cells.size(); index++) {
                 Kind kind = rowVms.get(index).kind();
                 try {
-                    if (kind == Kind.AGENT || (kind == Kind.STOPPED && isStorage)) {
+                    if (hasDemand.test(cells.get(index).row())) {
                         demands.get(index).set(dimension, column.parser().parseDemand(cells.get(index)));
                     }
                 } catch (RowException e) {

@@ -4,13 +4,16 @@ import static io.roundpack.model.BadInputException.joinEntries;
 import static io.roundpack.model.BadInputException.quoteText;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import io.roundpack.model.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,13 +27,43 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
     /** Returns the match of the sheet {@code sheetName} or, if that is null, of the only sheet with the columns. If any name matches {@code preferredSheets}, only those sheets are candidates. */
     static HeaderMatch findHeader(
             byte[] content, @Nullable String sheetName, Pattern preferredSheets, List<List<String>> requiredColumns) {
+        return readWorkbook(content, parts -> selectSheet(parts, sheetName, preferredSheets, requiredColumns));
+    }
+
+    /** Returns the match of each sheet but {@code sheetName} that has the columns, by the sheet's name. */
+    static Map<String, HeaderMatch> readOtherSheets(
+            byte[] content, String sheetName, List<List<String>> requiredColumns) {
+        return readWorkbook(content, parts -> {
+            Map<String, HeaderMatch> matches = new LinkedHashMap<>();
+            XlsxCells cells = new XlsxCells(parts.classifySavedValues());
+            for (Sheet sheet : Iterables.filter(
+                    parts.listSheets(), other -> !other.getName().equals(sheetName))) {
+                HeaderMatch.findHeader(new XlsxRows(sheet, cells), requiredColumns)
+                        .filter(HeaderMatch::isComplete)
+                        .ifPresent(match -> {
+                            List<Row> rows = new ArrayList<>();
+                            match.source().visitRows(rows::add);
+                            matches.put(
+                                    sheet.getName(),
+                                    new HeaderMatch(new SheetRows(sheet.getName(), rows), match.header(), List.of()));
+                        });
+            }
+            return matches;
+        });
+    }
+
+    private interface WorkbookReader<T> {
+        T readParts(WorkbookParts parts) throws IOException, XMLStreamException;
+    }
+
+    private static <T> T readWorkbook(byte[] content, WorkbookReader<T> reader) {
         try {
             WorkbookParts parts = new WorkbookParts(content);
             try {
-                return selectSheet(parts, sheetName, preferredSheets, requiredColumns);
+                return reader.readParts(parts);
             } catch (ExcelReaderException | IllegalStateException e) {
                 // The conversion rewrites every sheet, so only a workbook that the library rejects pays for it.
-                return selectSheet(parts.convertToTransitional(), sheetName, preferredSheets, requiredColumns);
+                return reader.readParts(parts.convertToTransitional());
             }
         } catch (BadInputException e) {
             throw e;
@@ -85,10 +118,10 @@ record XlsxRows(Sheet sheet, XlsxCells cells) implements RowSource {
         MergedCells mergedCells = new MergedCells(settings.mergedRanges());
         List<Row> rows = new ArrayList<>();
         source.visitRows(row -> rows.add(mergedCells.fillRow(row)));
-        HeaderMatch match =
-                HeaderMatch.findHeader(new SheetRows(rows), requiredColumns).orElseThrow();
+        HeaderMatch match = HeaderMatch.findHeader(new SheetRows(bestSheet.getName(), rows), requiredColumns)
+                .orElseThrow();
         return new HeaderMatch(
-                new SheetRows(mergedCells.markCoveredCells(rows, match.header())),
+                new SheetRows(bestSheet.getName(), mergedCells.markCoveredCells(rows, match.header())),
                 match.header(),
                 match.missingColumns());
     }

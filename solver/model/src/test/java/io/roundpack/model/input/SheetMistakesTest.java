@@ -38,6 +38,9 @@ class SheetMistakesTest {
             cpu=8         | db,4/name,cpu/web,2                                           | above the header
             memory=262144 | name,memory/a,131.072/b,196.608/c,512                         | --decimal-mark
             disk=4000GB   | name,Disk (GB)/a,2.048/b,3.072/c,512                          | --decimal-mark
+            memory=256GiB | name,Memory (MiB)/a,131.072/b,97.251/c,12.345                 | --decimal-mark
+            disk=4000     | name,disk/a,2.317/b,1.024/c,3.141/d,40                        | --decimal-mark
+            disk=4000     | name,disk/a,2.317/b,3.141/c,512                               | --decimal-mark
             disk=4TiB     | name,disk/a,2.048 GiB/b,3.072 GiB                             | --decimal-mark
             disk=4000     | name,disk/a,2.000/b,1.500/c,500                               | --decimal-mark
             cpu=8,disk=9  | Mail server,4,TBD,zeus/name,cpu,disk,current_host/web,2,1,h1  | above the header
@@ -52,7 +55,7 @@ class SheetMistakesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             memory=256GiB | name,Memory (MiB)/a,131.072/b,1048.576
-            memory=256GiB | name,Memory (MiB)/a,131.072/b,97.251/c,12.345
+            memory=256GiB | name,Memory (MiB)/a,131.072/b,971.251/c,12.345
             memory=256GiB | name,Memory (MiB)/a,512.000/b,256.000
             memory=256GiB | name,Memory (GiB)/a,131.072/b,4.096
             cpu=8         | name,cpu,anti_affinity_group/db,1,db/db2,1,db
@@ -68,7 +71,7 @@ class SheetMistakesTest {
             memory=256    | name,memory/a,4.096/b,8.192/c,2
             cpu=64        | name,cpu/a,1.024/b,1.500/c,2
             disk=4000     | name,disk/a,2.000/b,1.500/c,500.000/d,0
-            disk=4000     | name,disk/a,2.317/b,1.024/c,3.141/d,40
+            disk=4000     | name,disk/a,23.317/b,1.024/c,31.141/d,40
             disk=4000     | name,disk/a,40.960/b,81.920/c,2.048
             cpu=8,disk=9  | Number of VMs:,4,Exported by,admin/name,cpu,disk,current_host/my vm,2,1,h1
             cpu=8,disk=9  | Number of VMs,4,Exported by,admin/name,cpu,disk,current_host/my vm,2,1,h1

@@ -1,0 +1,53 @@
+package io.roundpack.model.input;
+
+import static io.roundpack.model.WorkloadFixture.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.roundpack.model.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The VMs of a sheet that is not read may run on the planned hosts. */
+class OtherSheetsTest {
+    @TempDir
+    private Path directory;
+
+    private Workload readLinuxSheet(String otherRows, String... emptyValues) throws IOException {
+        return WorkloadReader.readWorkload(
+                WorkbookFixture.writeWorkbook(
+                        directory,
+                        Map.of(
+                                "Linux",
+                                "name;cpu;memory;current_host\na;1;2;h1\nb;2;3;h2",
+                                "Other",
+                                otherRows.replace('/', '\n'))),
+                createOptions(
+                        "cpu=8,memory=8", reading -> reading.setSheet("Linux").setEmptyValues(List.of(emptyValues))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"name;cpu;memory;current_host/c;1;1;H1/d;1;1;h3", "Title/name;cpu;RAM;current_host/c;1;1;h2"})
+    void otherVmsOnAPlannedHostAreRefused(String otherRows) throws IOException {
+        assertThatThrownBy(() -> readLinuxSheet(otherRows)).hasMessageContaining("--empty-value \"sheet Other\"");
+        assertThat(readLinuxSheet(otherRows, "sheet Other").getVms()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name;cpu;memory;current_host/c;1;1;h3",
+                "name;cpu;memory;current_host/a;1;1;h2/b;1;1;h2/deleted;1;1;h1",
+                "name;cpu;memory;current_host/h1;8;8;h1/h2;8;8;h2",
+                "name;size;current_host/datastore1;100;h1"
+            })
+    void otherHostsSnapshotsAndObjectsAreAccepted(String otherRows) throws IOException {
+        assertThat(readLinuxSheet(otherRows).getVms()).hasSize(2);
+    }
+}
