@@ -43,6 +43,11 @@ final class CapacityNotes {
     private static final Pattern EXPLAINING_PREFIX = Pattern.compile(
             "(?i)(\\b(was|had|war|from|von|previously|formerly|originally|add(ed)?|another|ordered|plus|free|used|peak|boot|swap)(\\W+only)?\\W*|\\+ ?)$");
 
+    /** A device, and at most its model or slot, before its size, as in "Tesla T4 16 GB" and "DIMM B3 (32 GB)". */
+    private static final Pattern DEVICE_PREFIX = Pattern.compile(
+            "(?i)\\b((gpus?|tesla|nvidia|rtx|[ahv][12]00|boss|ssds?|nvme|hdds?|disks?|datastore|partition|volume|cache)( \\p{L}*\\d\\w*)?[ :(]+"
+                    + "|dimm( \\p{L}?\\d+)? \\()$");
+
     /** The cores after a processor's model are those of one socket. */
     private static final Pattern PROCESSOR_MODEL =
             Pattern.compile("(?i)\\b(xeon|epyc|ryzen|opteron)\\b[^,;.]{0,24}\\d\\w*(\\W+(with|v\\d))*\\W*$");
@@ -90,6 +95,7 @@ final class CapacityNotes {
         return matchesAt(EXPLAINING_SUFFIX, text, startIndex)
                 || matchesAt(STORAGE_SIZE, text, startIndex)
                 || EXPLAINING_PREFIX.matcher(prefix).find()
+                || DEVICE_PREFIX.matcher(prefix).find()
                 || (family == ResourceFamily.CPU
                         && PROCESSOR_MODEL.matcher(prefix).find());
     }

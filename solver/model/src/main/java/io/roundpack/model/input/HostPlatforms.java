@@ -3,12 +3,15 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
+import io.roundpack.model.SkippedCluster;
+import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -73,8 +77,22 @@ final class HostPlatforms {
      * A column in which the hosts of a cluster must be of one kind.
      *
      * @param kindFinder gives nothing for a text that shows no kind, and an empty kind for one that no usable host may have
+     * @param demandRows the rows of the VM table that require the kind; empty if all do
      */
-    private record Column(List<Cell> cells, Function<String, Optional<String>> kindFinder, boolean affectsOnlyMoves) {}
+    private record Column(
+            List<Cell> cells,
+            Function<String, Optional<String>> kindFinder,
+            boolean affectsOnlyMoves,
+            Set<Integer> demandRows) {
+        Column(List<Cell> cells, Function<String, Optional<String>> kindFinder, boolean affectsOnlyMoves) {
+            this(cells, kindFinder, affectsOnlyMoves, Set.of());
+        }
+
+        boolean restrictsVm(Vm vm) {
+            return (!affectsOnlyMoves || vm.currentHost() != null)
+                    && (demandRows.isEmpty() || (demandRows.contains(vm.row()) && !vm.pinned()));
+        }
+    }
 
     private final List<Column> columns = new ArrayList<>();
     private final Map<String, Integer> indexByHost = new HashMap<>();
@@ -139,31 +157,43 @@ final class HostPlatforms {
     private void addRequirement(List<Cell> cells, String word, VmColumns vmColumns, ReadOptions options) {
         Predicate<String> isPresent = text -> HostHints.parseFlag(text)
                 .orElse(!LabelChecker.isEmpty(text, options) && !LabelChecker.isPlaceholder(text));
-        List<String> demands = vmColumns.listOtherHeaders().stream()
+        List<Cell> demands = vmColumns.listOtherHeaders().stream()
                 .filter(header -> findRequirement(header).equals(Optional.of(word)))
-                .flatMap(header -> vmColumns.readTexts(header).stream())
-                .distinct()
-                .filter(isPresent)
+                .flatMap(header -> vmColumns.readCells(header).stream())
+                .filter(cell -> isPresent.test(cell.text()))
                 .toList();
         if (!demands.isEmpty() && cells.stream().anyMatch(cell -> !cell.text().isEmpty())) {
             boolean acceptsAny = demands.stream()
+                    .map(Cell::text)
                     .allMatch(text -> HostHints.parseFlag(text).isPresent() || QuantityText.isQuantity(text));
             columns.add(new Column(
                     cells,
                     text -> Optional.of(!isPresent.test(text) ? "" : acceptsAny ? word : LabelChecker.computeKey(text)),
-                    /* affectsOnlyMoves= */ false));
+                    /* affectsOnlyMoves= */ false,
+                    demands.stream().map(Cell::row).collect(toSet())));
         }
     }
 
-    /** Throws a {@link BadInputException} for the first column in which the hosts of {@code workload} conflict. */
-    void checkWorkload(Workload workload) {
-        List<Integer> indexes = workload.getInventory().stream()
+    /** Throws a {@link BadInputException} for the first conflict. A cluster without a plan counts too, because next-hosts.csv lacks the columns. */
+    void checkWorkloads(List<Workload> workloads) {
+        for (Workload workload : workloads) {
+            checkCluster(
+                    workload.getInventory(),
+                    column -> workload.getVms().stream().anyMatch(column::restrictsVm));
+        }
+        for (SkippedCluster cluster : workloads.get(0).getSource().skippedClusters()) {
+            checkCluster(
+                    cluster.inventory(),
+                    column -> column.demandRows.isEmpty() && (!column.affectsOnlyMoves || cluster.error() != null));
+        }
+    }
+
+    private void checkCluster(List<Host> hosts, Predicate<Column> isRelevant) {
+        List<Integer> indexes = hosts.stream()
                 .filter(Host::acceptsVms)
                 .flatMap(host -> Stream.ofNullable(indexByHost.get(host.name())))
                 .toList();
-        boolean mayMoveVms = workload.getInventory().size() > 1
-                && workload.getVms().stream().anyMatch(vm -> vm.currentHost() != null);
-        findConflict(indexes, mayMoveVms).ifPresent(message -> {
+        findConflict(indexes, hosts.size() > 1, isRelevant).ifPresent(message -> {
             throw new BadInputException(message);
         });
     }
@@ -172,13 +202,14 @@ final class HostPlatforms {
     void checkAllHosts(List<Optional<String>> clusters, InputErrors errors) {
         Multimaps.asMap(Multimaps.index(indexByHost.values(), clusters::get))
                 .values()
-                .forEach(indexes -> findConflict(indexes, indexes.size() > 1).ifPresent(errors::addColumnError));
+                .forEach(indexes -> findConflict(indexes, indexes.size() > 1, column -> true)
+                        .ifPresent(errors::addColumnError));
     }
 
     /** Describes the first conflict among the hosts with these indexes. */
-    private Optional<String> findConflict(List<Integer> hostIndexes, boolean mayMoveVms) {
+    private Optional<String> findConflict(List<Integer> hostIndexes, boolean mayMoveVms, Predicate<Column> isRelevant) {
         for (Column column : columns) {
-            if (column.affectsOnlyMoves && !mayMoveVms) {
+            if ((column.affectsOnlyMoves && !mayMoveVms) || !isRelevant.test(column)) {
                 continue;
             }
             Map<String, Cell> cellsByKind = new LinkedHashMap<>();

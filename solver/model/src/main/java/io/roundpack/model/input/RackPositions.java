@@ -18,9 +18,9 @@ final class RackPositions {
             Pattern.compile("(?iU)" + START + "((" + RACK_WORD + ")(?!\\p{L})|[ru]\\d|\\p{L}\\d+[-/ _]u?\\d)");
 
     /** A word with its name, as in "Rack Alpha", a side of a rack, or a code such as U12. In "Rack TYO-1", the letters may be a site. */
-    private static final Pattern POSITION =
-            Pattern.compile("(?iU)(?:(?:" + RACK_WORD + "|aisle|bay|blade|sled|node|unit|pos|position|ru|he)"
-                    + "(?:\\d+\\p{L}?|[ :#]+(?:\\p{L}{1,2}\\d+|\\p{L}++(?![-_ ]?\\d)))?"
+    private static final Pattern POSITION = Pattern.compile(
+            "(?iU)(?:(?:" + RACK_WORD + "|aisle|bay|blade|sled|node|enc|(?:rack)?unit|pos|position|ru|he)"
+                    + "(?:\\d+\\p{L}?|[ :#]+(?:\\p{L}{1,2}-?\\d+|\\p{L}++(?![-_ ]?\\d)))?"
                     + "|top|bottom|middle|upper|lower|left|right|front|rear|back|oben|unten|mitte|links|rechts"
                     + "|(?:\\p{L}?\\d++){1,4}\\p{L}?|\\p{L})" + END);
 

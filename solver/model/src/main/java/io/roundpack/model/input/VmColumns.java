@@ -73,10 +73,16 @@ final class VmColumns {
 
     /** Returns the text of each row in the first column that matches {@code name}, or empty texts if none does. */
     List<String> readTexts(String name) {
+        return readCells(name).stream().map(Cell::text).toList();
+    }
+
+    /** As {@link #readTexts}, but with the number of each row. */
+    List<Cell> readCells(String name) {
         Optional<Integer> index =
                 header.get().flatMap(row -> row.findColumns(name).stream().findFirst());
         return rows.get().stream()
-                .map(row -> index.map(row::getField).orElse(""))
+                .map(row ->
+                        new Cell(row.number(), name, index.map(row::getField).orElse(""), /* isNumeric= */ false))
                 .toList();
     }
 

@@ -65,7 +65,7 @@ public final class WorkloadReader {
             }
             List<Workload> workloads = TableWorkloadParser.parseWorkloads(file, hosts, options);
             hosts.checkPlainCapacities(workloads);
-            workloads.forEach(hosts.platforms()::checkWorkload);
+            hosts.platforms().checkWorkloads(workloads);
             workloads.forEach(ReportedLoads::checkWorkload);
             return workloads;
         });

@@ -94,6 +94,7 @@ class HostSettingsTest {
                 "name,cpu,Description / h1,32,R640 with 16 cores / h2,32,R650 with 16 cores",
                 "name,memory,Notes / h1,256,upgraded from 128 GB / h2,256,added 64 GB in May / h3,256,100 GB free",
                 "name,memory,Notes / h1,256,uses the 16 TB NAS / h2,256,32 GB SD card / h3,256,25 Gb uplinks",
+                "name,memory,Notes / h1,256,Tesla T4 16 GB / h2,256,DIMM B3 (32 GB) replaced / h3,256,local datastore 200 GB",
                 "name,cpu,Boot device / h1,32,32 GB SD card",
                 "name,cpu,memory,Frame,Program / h1,32,256,4,7",
                 "name,cpu,Max vCPUs,Max vCPUs per VM / h1,32,128,16",

@@ -98,6 +98,7 @@ class HostSheetsTest {
             Location => Rack 1 top => Rack 1 bottom
             Location => Tokyo Rack 1 => Rack B2 U3-4 (Tokyo)
             Location => Rack Alpha => Rack Beta blade 3
+            Location => Rack AB-12 Enclosure ENC01 => Rack AC-14 Enclosure ENC02
             Location => DC1_R01_U10 => DC1_R02_U12
             Dedicated to => shared => shared
             Maintenance window => Sun 02:00 => Sat 02:00
@@ -230,6 +231,22 @@ class HostSheetsTest {
         assertThat(fixture.readFleet("name,cpu,current_host,cluster / a,1,h1,A / b,2,h2,A / c,4,h3,B", options))
                 .hasSize(2);
         assertThat(fixture.readFleet("name,cpu / a,1", options)).hasSize(1);
+    }
+
+    @Test
+    void requirementAppliesOnlyToTheClusterOfItsVm() throws IOException {
+        InputOptions options = fixture.createOptions(
+                "name,cluster,Node Class / h1,A,fast / h2,B, / h3,B,batch", "cpu=8", reading -> reading);
+
+        assertThat(fixture.readFleet("name,cpu,current_host,Node Class / a,1,h1,fast / b,2,h2,", options))
+                .hasSize(2);
+    }
+
+    /** next-hosts.csv lacks the column, so the night that plans the cluster could not check it. */
+    @Test
+    void platformsOfAClusterWithoutAPlanAreChecked() {
+        assertThatThrownBy(() -> readHosts("name,cluster,arch / h1,A,amd64 / h2,B,amd64 / h3,B,arm64"))
+                .hasMessageContaining("arm64");
     }
 
     @Test
