@@ -83,6 +83,12 @@ final class LogStorage {
                         || cause instanceof Error);
     }
 
+    /** Returns whether a system call has failed. The JDK gives a failed read, write or fsync no exception type of its own. */
+    static boolean isSystemError(Throwable error) {
+        StackTraceElement[] frames = Throwables.getRootCause(error).getStackTrace();
+        return frames.length > 0 && frames[0].isNativeMethod();
+    }
+
     Path getLogDirectory() {
         return logDirectory;
     }
@@ -115,6 +121,8 @@ final class LogStorage {
         deleteUnreadableHashFiles();
         Optional<Path> snapshot = findLatestSnapshot();
         if (snapshot.isPresent()) {
+            // Without this file Ratis would format the storage, and so delete the snapshots.
+            voteFile.checkContent();
             File snapshotFile = snapshot.get().toFile();
             MD5Hash hash = MD5FileUtil.computeMd5ForFile(snapshotFile);
             if (!hash.equals(MD5FileUtil.readStoredMd5ForFile(snapshotFile))) {

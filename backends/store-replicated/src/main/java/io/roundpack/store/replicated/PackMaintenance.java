@@ -180,6 +180,7 @@ final class PackMaintenance {
     private void restoreMissingPacks(RaftNode node) throws IOException {
         if (System.nanoTime() - retryNanos >= 0) {
             deferredPacks.forEach(pack -> store.checkPack(pack.runNumber(), pack.id()));
+            store.retryUnreadableSegments(deferredPacks);
             retryNanos = System.nanoTime() + MIN_RETRY_NANOS + deferredPacks.size() * RETRY_NANOS_PER_PACK;
             deferredPacks.clear();
         }

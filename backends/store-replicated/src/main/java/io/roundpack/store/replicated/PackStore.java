@@ -182,6 +182,29 @@ final class PackStore {
         return Set.copyOf(unreadableSegments);
     }
 
+    /** Lists those of {@code missingPacks} that are intact in an unreadable segment. The error may have been transient. */
+    void retryUnreadableSegments(Set<PackKey> missingPacks) {
+        for (Path segment : listUnreadableSegments()) {
+            List<StoredEntry> entries = new ArrayList<>();
+            try {
+                SegmentFile.readEntries(segment, entries::add);
+                AtomicFiles.syncPath(segment);
+            } catch (IOException e) {
+                LOGGER.debug("Cannot read {}: {}", segment, e.toString());
+                continue;
+            }
+            for (StoredEntry entry : entries) {
+                synchronized (this) {
+                    if (missingPacks.contains(new PackKey(entry.runNumber(), entry.id()))
+                            && table.findLocation(entry.runNumber(), entry.id()).isEmpty()
+                            && isIntact(entry.id(), entry.location())) {
+                        table.putEntry(entry);
+                    }
+                }
+            }
+        }
+    }
+
     /** Lets compaction delete them. The caller has checked that no pack is missing. */
     void releaseUnreadableSegments() {
         for (Path segment : listUnreadableSegments()) {

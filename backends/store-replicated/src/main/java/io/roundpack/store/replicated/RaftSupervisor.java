@@ -24,7 +24,7 @@ final class RaftSupervisor implements Closeable {
     /** Long enough for the other masters to elect a leader with a healthy disk. */
     private static final long RESTART_DELAY_NANOS = SECONDS.toNanos(3);
 
-    /** A log that cannot even be opened may be intact, as when the process has no file descriptor left. */
+    /** A log that cannot be opened, read or written may be intact, as when the process has no file descriptor left. */
     private static final long ACCESS_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
     private static final String LOADING = "Loading the log";
@@ -177,7 +177,8 @@ final class RaftSupervisor implements Closeable {
         } catch (IOException e) {
             long sinceNanos = firstLoadFailureNanos.orElse(System.nanoTime());
             firstLoadFailureNanos = OptionalLong.of(sinceNanos);
-            boolean isUnusable = LogStorage.showsDamage(e) || System.nanoTime() - sinceNanos > ACCESS_TIMEOUT_NANOS;
+            boolean isUnusable = (LogStorage.showsDamage(e) && !LogStorage.isSystemError(e))
+                    || System.nanoTime() - sinceNanos > ACCESS_TIMEOUT_NANOS;
             if (!isUnusable || !canRestoreLog(listRepliesWithLog(this::getReplyBeforeVerification))) {
                 throw e;
             }

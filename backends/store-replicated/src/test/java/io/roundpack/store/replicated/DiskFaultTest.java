@@ -16,6 +16,7 @@ import io.roundpack.store.replicated.proto.ReplicationGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -138,6 +139,23 @@ class DiskFaultTest extends ReplicaFixture {
         cluster.getCatalog(cluster.waitForLeader())
                 .createRun("other", ByteString.EMPTY, List.of(createBlob("input")), TIME_LIMIT);
         assertThat(segment).exists();
+    }
+
+    @Test
+    void singleMasterReadsASegmentAgainAfterATransientError() throws IOException {
+        startCluster(1);
+        cluster.stopAll();
+        Path copy = Files.copy(listPacks(0).get(0).file(), root.resolve("copy"));
+        Path segment = makeSegmentUnreadable(0);
+        cluster.startAll(StartMode.JOIN);
+        waitForProblem(0, "no master has an intact copy");
+
+        Files.move(copy, segment, StandardCopyOption.REPLACE_EXISTING);
+
+        cluster.waitForRecovery();
+        // Compaction moves the packs to a new segment.
+        ReplicaCluster.waitUntil(() -> Files.notExists(segment));
+        assertNoCommitIsLost();
     }
 
     @Test

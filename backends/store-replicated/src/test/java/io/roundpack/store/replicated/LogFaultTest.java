@@ -20,6 +20,7 @@ import java.io.StringReader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
@@ -140,6 +141,38 @@ class LogFaultTest extends ReplicaFixture {
 
         cluster.waitForRecovery();
         assertThat(cluster.getDirectory(follower)).isDirectoryNotContaining("glob:**/raft-damaged-*");
+    }
+
+    /** A directory can be opened, and the operating system fails every read of it. */
+    @Test
+    void systemErrorDuringALoadDiscardsNoLog() throws IOException {
+        int follower = (startCluster(3) + 1) % 3;
+        cluster.stopMaster(follower);
+        Path file = Iterables.getOnlyElement(listFiles(follower, "raft-meta"));
+        Path original = Files.move(file, root.resolve("original"));
+        Files.createDirectory(file);
+
+        cluster.startMaster(follower, StartMode.JOIN);
+
+        assertNeverLeader(follower);
+        assertThat(listFiles(follower, DAMAGED_LOGS)).isEmpty();
+        cluster.stopMaster(follower);
+        Files.move(original, file, StandardCopyOption.REPLACE_EXISTING);
+        cluster.startMaster(follower, StartMode.JOIN);
+        cluster.waitForRecovery();
+    }
+
+    @Test
+    void singleMasterKeepsItsSnapshotsIfTheDirectoryOfItsLogIsMissing() throws IOException {
+        startCluster(1);
+        stopWithoutConfigurationEntry(0);
+        List<Path> snapshots = listFiles(0, SNAPSHOTS);
+        Path logDirectory = Iterables.getOnlyElement(listFiles(0, "current"));
+        deleteDirectory(logDirectory);
+
+        assertThatThrownBy(() -> cluster.startAll(StartMode.JOIN)).hasMessageContaining(logDirectory.toString());
+
+        assertThat(snapshots).isNotEmpty().allMatch(Files::exists);
     }
 
     @Test
