@@ -14,8 +14,15 @@ public final class TaskCode {
     private static final int VERSION_LENGTH = 16;
     private static final String VERSION = computeVersion();
 
-    private static final Map<String, String> RELEASE_BY_VERSION =
-            Map.of("0992e84f2885584b", "0.1.0", "4f0dca1e6b68c584", "0.2.0", "076dabd43a53bd21", "0.3.0", "e30491eb69bd6d78", "0.4.0");
+    private static final Map<String, String> RELEASE_BY_VERSION = Map.of(
+            "0992e84f2885584b",
+            "0.1.0",
+            "4f0dca1e6b68c584",
+            "0.2.0",
+            "076dabd43a53bd21",
+            "0.3.0",
+            "e30491eb69bd6d78",
+            "0.4.0");
 
     private TaskCode() {}
 

@@ -3,21 +3,30 @@ package io.roundpack.store;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * Replaces a set of files in a directory that the caller has locked. No file changes before all new content is on the
  * disk, and while the marker file exists, all files belong to the same set. Not thread-safe.
  */
 public final class StagedFiles implements Closeable {
+    /** Shared by the publications of this process, and exclusive once it exits. */
+    private static final ReadWriteLock PUBLICATION_LOCK = new ReentrantReadWriteLock(/* fair= */ true);
+    /** A hung disk must not prevent the exit. */
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+
     private final Path directory;
     private final Path markerFile;
     private final byte[] markerContent;
@@ -31,6 +40,13 @@ public final class StagedFiles implements Closeable {
         this.directory = directory;
         this.markerFile = directory.resolve(markerName);
         this.markerContent = markerContent;
+    }
+
+    /** Makes an exit of this process wait for each {@link #publishFiles} that has changed a file, and block all later ones. */
+    public static void registerShutdownHook() {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            var unused = Uninterruptibles.tryLockUninterruptibly(PUBLICATION_LOCK.writeLock(), EXIT_TIMEOUT);
+        }));
     }
 
     /** Writes {@code content} to a temporary file, unless the file {@code name} already holds it. */
@@ -57,6 +73,15 @@ public final class StagedFiles implements Closeable {
             return;
         }
         stageMarker();
+        PUBLICATION_LOCK.readLock().lock();
+        try {
+            replaceFiles();
+        } finally {
+            PUBLICATION_LOCK.readLock().unlock();
+        }
+    }
+
+    private void replaceFiles() throws IOException {
         if (Files.deleteIfExists(markerFile)) {
             AtomicFiles.syncPath(directory);
         }

@@ -16,6 +16,7 @@ import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Outcome;
 import io.roundpack.model.Workload;
+import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.files.InstanceJson;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
@@ -41,8 +42,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -210,6 +214,32 @@ class CollectedResultTest extends ApiTestBase {
             waitUntil("the deadline", () -> System.currentTimeMillis() > deadlineMillis + 100);
 
             assertThat(run.solve(round -> {}).stop().reason()).isNotEqualTo(StopReason.CLUSTER_UNREACHABLE);
+        }
+    }
+
+    /** With many clusters, the signal is likely to arrive while one of them has no result.json. */
+    @Test
+    void aSignalEndsAFetchOnlyBetweenTheReplacementsOfResults() throws Exception {
+        Path input = Files.writeString(
+                harness.resolvePath("vms.csv"),
+                IntStream.range(0, 40)
+                        .mapToObj("vm%1$d,1,c%1$d\n"::formatted)
+                        .collect(Collectors.joining("", "name,cpu,cluster\n", "")));
+        harness.runCommand("solve", input, "--host=cpu=4", "-o", output, "--max-rounds=0", cluster.getClusterOption());
+        List<Path> resultFiles = FleetIndex.findRunDirectories(output.directory()).stream()
+                .map(directory -> directory.resolve("result.json"))
+                .toList();
+
+        for (int maxGap = 1; maxGap <= 3; maxGap++) {
+            ProcessHandle fetch =
+                    harness.startCommand("fetch", output, "--max-gap=" + maxGap).getHandle();
+            while (fetch.isAlive() && resultFiles.stream().allMatch(Files::exists)) {
+                Thread.onSpinWait();
+            }
+            fetch.destroy();
+            waitUntil("the end of the fetch", () -> !fetch.isAlive());
+
+            assertThat(resultFiles).allMatch(Files::exists);
         }
     }
 
