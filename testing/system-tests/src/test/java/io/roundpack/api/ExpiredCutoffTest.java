@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,10 +37,8 @@ class ExpiredCutoffTest {
                 MasterNode unused = InProcessMaster.startMaster(cluster);
                 RunServiceProxy proxy = new RunServiceProxy(cluster.getBackend())) {
             Path path = harness.resolvePath("run");
-            try (Run run = Run.create(
-                    WorkloadReader.readWorkload(
-                            TestInstance.createEasyInstance().writeVbp(harness.resolvePath("easy.vbp")),
-                            InputOptions.NONE),
+            try (Run run = createRun(
+                    harness,
                     path,
                     new SolveOptions().setBackend(proxy.getBackend()).setMaxRounds(maxRounds))) {
                 run.submit();
@@ -58,6 +57,33 @@ class ExpiredCutoffTest {
                 assertThat(attachRun(run, client).reason()).isEqualTo(expectedReason);
             }
         }
+    }
+
+    @Test
+    void aDeadlineThatTheResumeSetsEndsTheWaitForTheFirstStatus(@TempDir Path directory) throws Exception {
+        try (ProcessHarness harness = new ProcessHarness(directory);
+                TestCluster cluster = new TestCluster(harness, 1);
+                MasterNode unused = InProcessMaster.startMaster(cluster)) {
+            Path path = harness.resolvePath("run");
+            createRun(harness, path, new SolveOptions().setBackend(cluster.getBackend()))
+                    .close();
+            try (Run run = Run.open(path, new SolveOptions().setDeadline(Duration.ofMillis(1)))) {
+                waitUntil("the leader", Objects.requireNonNull(run.getSetup().client())::isLeaderReachable);
+
+                assertThat(new RunLauncher(run.getSetup())
+                                .startExecution(round -> {}, run.getSetup().createDeadlines())
+                                .isAttaching())
+                        .isFalse();
+            }
+        }
+    }
+
+    private static Run createRun(ProcessHarness harness, Path path, SolveOptions options) throws Exception {
+        return Run.create(
+                WorkloadReader.readWorkload(
+                        TestInstance.createEasyInstance().writeVbp(harness.resolvePath("easy.vbp")), InputOptions.NONE),
+                path,
+                options);
     }
 
     private static Stop attachRun(Run run, ClusterClient client) throws Exception {
