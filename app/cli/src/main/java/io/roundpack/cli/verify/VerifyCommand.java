@@ -213,7 +213,8 @@ public final class VerifyCommand implements Callable<Integer> {
                 difference.get());
         printFormatted("Checked only the hash of the input: the run has %s.", TaskCode.describeVersion(codeVersion));
         Console.printWarning(
-                "The plan may not fit the real VMs. Solve the file again, since this release reads it differently. "
+                "The plan may not fit the real VMs. Solve the file again, since this release reads it differently"
+                        + " or its hosts file has changed. "
                         + difference.get());
     }
 
