@@ -128,6 +128,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - ["No other host has storage for it" beside an empty spare](bug-spare-not-a-relocation-target.md)
 - [`--ignore-column` for a VM column dropped the hosts' states](bug-ignore-column-in-both-files.md)
 - [`--retention 90` and `--older-than 6M` deleted fresh runs](bug-ambiguous-deletion-age.md)
+- [`--rvtools` disabled the checks of any hosts file](bug-rvtools-disabled-host-checks.md)
+- [`--sheet` dropped the VMs of another sheet](bug-vms-of-another-sheet.md)
+- [`--trust-disk` also trusted each log that the process loaded later](bug-trust-disk-outlives-the-start.md)
 - [A `.vbp` item after a comment was dropped](bug-vbp-item-after-comment.md)
 - [A backlog of rounds was reported as an outage](bug-backlog-reported-as-outage.md)
 - [A backup of a running single master was refused without a remedy](bug-backup-of-a-running-single-master.md)
@@ -136,9 +139,11 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A burst of large runs failed behind the trials, and `fetch` blocked](bug-runs-fail-behind-trials.md)
 - [A capacity in an unknown unit or named as a speed was ignored](bug-capacity-in-unknown-unit-ignored.md)
 - [A caption became a host](bug-caption-became-a-host.md)
+- [A caption of one word became a host](bug-one-word-caption.md)
 - [A catch-up fetched 64 packs at once whatever their size](bug-unbounded-pack-fetch.md)
 - [A certificate that every user could write was trusted](bug-writable-certificate.md)
 - [A class archive under a strict umask stopped other users' commands](bug-class-archive-under-strict-umask.md)
+- [A clock that went back during an outage returned time that a run had used](bug-slow-clock-returns-search-time.md)
 - [A column `host` was not read, and hosts that ran VMs were powered off](bug-host-column-not-read.md)
 - [A column that marked only one host was ignored](bug-exceptional-host-beside-empty-cells.md)
 - [A column with the UUIDs of the hosts was not read, nor a site that the files disagree on](bug-host-identifier-column-not-read.md)
@@ -146,6 +151,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A controller restart at a driver's start failed the run](bug-slurm-controller-outage.md)
 - [A count prover proposed a tree that it had given up as too deep](bug-deep-count-tree-proposed.md)
 - [A count tree's node ignored its budget and its interrupt](bug-count-node-without-a-limit.md)
+- [A damaged hash file of a snapshot stopped a single master](bug-damaged-hash-file.md)
 - [A damaged list of members was trusted](bug-damaged-members-file.md)
 - [A deadline given to `resume` during an outage never reached the cluster](bug-new-deadline-lost-in-outage.md)
 - [A defect or a size of a host was missed, and a usage refused](bug-host-defect-or-size-missed.md)
@@ -158,37 +164,48 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A failed `fetch` of several clusters deleted `next-hosts.csv` and `report.html`](bug-failed-fetch-deletes-totals.md)
 - [A failed or small host was filled if only stopped rows named it](bug-host-facts-of-stopped-rows.md)
 - [A failed `resume` replaced an executable result](bug-failed-resume-replaces-executable-result.md)
+- [A failed VM counted as a finished job](bug-failed-vm-lost-its-storage.md)
+- [A failed write of a term or a vote stopped a master](bug-failed-vote-write.md)
 - [A `fetch` just after the deadline derived a worse plan](bug-fetch-after-deadline-worse-plan.md)
 - [A filter missed its row without a message](bug-filter-matches-nothing.md)
+- [A filter on a site selected the wrong hosts](bug-site-filter-and-empty-cells.md)
 - [A final result of 0.3.0 could not be corrected without its cluster](bug-old-result-needs-its-cluster.md)
 - [A flag of one character split a group](bug-short-tag-flag-splits-group.md)
+- [A fleet's reserve ignored the other runs of its process](bug-fleet-ignores-other-runs.md)
 - [A follower that was cut off from the leader was reported as healthy](bug-cut-off-follower-reported-healthy.md)
 - [A follower whose fsync kept failing discarded its intact log](bug-failing-fsync-discards-the-log.md)
 - [A full master that won an election blocked reads and failed open runs](bug-full-leader-blocks-reads.md)
 - [A higher uptime deleted new runs on a single master](bug-uptime-of-another-container.md)
+- [A host returned from maintenance without its restrictions](bug-closed-host-lost-its-restriction.md)
 - [A host that reported VMs was powered off](bug-host-vm-count.md)
 - [A host with one unlisted VM was powered off or filled](bug-one-unlisted-vm.md)
 - [A host's capacity came from a column of another quantity](bug-capacity-from-another-column.md)
 - [A host's cell was read in the wrong unit and capped](bug-host-capacity-unit.md)
 - [A host's counts of VMs and of containers were not added](bug-vm-and-container-counts-not-added.md)
 - [A host's failed health check was ignored](bug-host-health-ignored.md)
+- [A host's totals showed a missing VM, and were not read](bug-totals-show-an-unlisted-vm.md)
 - [A huge text in a workbook exhausted the heap](bug-huge-workbook-text.md)
 - [A late `resume` returned the result of an earlier deadline](bug-resume-returns-earlier-deadline.md)
+- [A leader whose file system stalled kept leading](bug-stalled-leader-keeps-leading.md)
 - [A limit on the VMs of a host was exceeded](bug-vm-limit-exceeded.md)
 - [A log that had consumed the reserve blocked the next restart](bug-log-consumes-the-reserve.md)
 - [A master discarded its intact log](bug-intact-log-discarded.md)
+- [A master that could not open its log verified a restored copy](bug-master-without-a-log-verifies-a-copy.md)
+- [A master that reloaded its log waited for a lost one](bug-reload-waits-for-a-lost-master.md)
 - [A master with a higher term was never readmitted](bug-higher-term-blocks-readmission.md)
 - [A merged caption was refused although it was excluded](bug-excluded-merged-caption.md)
 - [A migration phase whose rounds were all shortened could not be resumed](bug-shortened-phase-is-final.md)
 - [A name above the length limit ended in `StackOverflowError`](bug-long-name-overflows-stack.md)
 - [A name could reorder a line of the terminal](bug-bidi-controls-in-messages.md)
 - [A node got more pods than its limit](bug-pod-limit-exceeded.md)
+- [A note lowered a host's capacity in unknown words](bug-note-lowers-capacity-in-any-words.md)
 - [A partial count replaced a host's number of VMs](bug-host-count-overwritten.md)
 - [A plain `resume` ended a healthy run](bug-expired-deadline-sent-later.md)
 - [A plain `resume` replaced a run's limits and deadline with those of its directory](bug-resume-replaces-limits.md)
 - [A point for thousands was read as a decimal point](bug-thousands-point-in-comma-csv.md)
 - [A rebooting VM counted as stopped](bug-rebooting-vm-counted-as-stopped.md)
 - [A refusal advised the filter that was given](bug-filter-advised-again.md)
+- [A refused `resume` of several clusters stored its options in some of them](bug-refused-resume-changes-other-clusters.md)
 - [A rejected `resume --cluster` was stored in the directory](bug-rejected-cluster-is-stored.md)
 - [A repeated list of groups was read as one name](bug-repeated-group-list-read-as-name.md)
 - [A repeated `resume` undid an acknowledged `cancel`](bug-repeated-resume-undoes-cancel.md)
@@ -197,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A `resume` could lower the proven bound of rounded demands](bug-rounded-bound-falls.md)
 - [A `resume` could reopen a run that had just closed](bug-resume-races-with-closing.md)
 - [A `resume` just before the deadline wrote round 0, although the cluster had the optimum](bug-resume-near-deadline-ignores-cluster.md)
+- [A `resume` near the deadline reported a healthy cluster as unreachable](bug-reserve-precedes-first-response.md)
 - [A `resume` without time replaced a plan with a worse one](bug-resume-without-time-worsens-plan.md)
 - [A round that the cluster had lost made its earlier rounds unreadable](bug-lost-round-blocks-earlier-rounds.md)
 - [A row with too many fields was accepted](bug-shifted-csv-fields.md)
@@ -209,11 +227,15 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A run that was created during the outage of an upgrade could not be resumed](bug-unsubmitted-run-after-upgrade.md)
 - [A run that was submitted to two clusters made their directories match](bug-run-in-two-clusters.md)
 - [A run wrote to a directory that it no longer owned](bug-moved-directory-receives-rounds.md)
+- [A short and a qualified name were two hosts](bug-short-and-qualified-host-name.md)
 - [A single master on a full disk refused `fetch`, `list` and `delete`](bug-full-disk-stops-a-single-master.md)
+- [A site after the rack was ignored](bug-site-after-the-rack.md)
 - [A size column under an unknown header was ignored](bug-host-size-not-planned.md)
+- [A slow follower acknowledged entries that it had not stored](bug-slow-follower-acknowledges-unwritten-entries.md)
 - [A slow listener made a cluster's result stale](bug-slow-listener-stale-result.md)
 - [A smaller host size in the VM table was accepted](bug-smaller-host-size-accepted.md)
 - [A starting master reported the role `failed`](bug-starting-master-reported-failed.md)
+- [A stopped `resume` turned an executable plan into `moves_not_searched`](bug-same-plan-loses-its-outcome.md)
 - [A stopped VM overfilled a resource with an unknown name](bug-unknown-storage-not-charged.md)
 - [A stopped VM was charged its disk speed](bug-disk-speed-read-as-storage.md)
 - [A stopped VM's `root_gb` was not counted](bug-stopped-storage-under-other-names.md)
@@ -224,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A value that forbade a move was neither a pin nor refused](bug-pin-in-other-words.md)
 - [A VM moved onto a host that the VM table showed as down](bug-failed-host-in-vm-table.md)
 - [A VM moved to another location](bug-host-location-ignored.md)
+- [A VM on one added host confirmed all of them](bug-one-added-host-confirmed-all.md)
 - [A worker that kept crashing used up the retries of tasks](bug-crashing-worker-abandons-tasks.md)
 - [An added host took the name of a loaded one](bug-added-host-name-in-use.md)
 - [An attempt that waited for the root's pool ignored its interrupt](bug-pool-root-wait-ignores-interrupt.md)
@@ -237,29 +260,38 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [An upgraded master waits beside masters of 0.3.0 if all its runs were deleted](bug-upgraded-master-waits-after-deletion.md)
 - [Another host's agents closed a host, and the bounds had no caveat](bug-closed-host-without-caveat.md)
 - [Clients and workers never learned the new address of a replaced master](bug-moved-master-not-found.md)
+- [CloudStack's lost hosts and system VMs received VMs](bug-rows-that-are-no-usable-hosts.md)
 - [`cluster start` killed a cluster whose disk was nearly full](bug-cluster-start-with-full-disk.md)
 - [Concurrent `credentials` commands overwrote each other](bug-concurrent-credentials.md)
 - [Copying the output directory released its lock](bug-copy-releases-lock.md)
+- [Ctrl-C during `fetch` left no `result.json`](bug-signal-during-fetch-deletes-result.md)
 - [Damage to the log of a running master went unnoticed](bug-log-damaged-under-a-running-master.md)
 - [`delete --older-than` deleted a run that had just been resumed](bug-deletion-of-resumed-run.md)
 - [`delete DIR` reported runs as deleted that the cluster never had](bug-delete-reports-missing-runs.md)
 - [Different groups were merged](bug-different-groups-merged.md)
 - [Elements that started suspended failed the run](bug-slurm-suspended-elements.md)
+- [Errors during a load cost data that was intact](bug-load-errors-cost-intact-data.md)
 - [`fetch --max-gap` ignored a cluster whose run had continued locally](bug-fetch-ignores-gap-of-local-run.md)
 - [`fetch --max-gap` replaced the placement of an earlier release](bug-new-gap-limit-replaces-plan.md)
 - [`fetch` and `resume` exited with 0 although plan files were missing or truncated](bug-damaged-plan-files-accepted.md)
 - [`fetch` had no result for a run that failed before round 0](bug-failed-run-without-placement.md)
+- [`fetch` joined a cluster's damaged table into the totals](bug-fetch-joins-damaged-table.md)
 - [`fetch` kept an unchecked bound although the deadline had room](bug-fetch-keeps-owed-bound.md)
 - [`fetch` moved the stored deadline, and dropped unsent settings](bug-fetch-moves-deadline.md)
 - [`fetch` of several clusters asked the first run's masters for all](bug-fetch-uses-first-cluster.md)
+- [`fetch` of several clusters used a result that another command had replaced](bug-fetch-uses-replaced-result.md)
 - [Full masters that lacked packs had no leader after a restart](bug-full-members-elect-no-leader.md)
+- [Further disks and devices of a VM were ignored](bug-further-disks-and-devices.md)
 - [Further spellings of capacities, counts and rules were misread](bug-further-host-and-rule-misreads.md)
 - [Host sizes, totals, merged groups and rules in the VM table were misread](bug-misplaced-sizes-totals-and-rules.md)
 - [Hosts were overfilled despite a note, a ratio or a reservation](bug-capacity-lowered-by-another-column.md)
 - [In a rolling upgrade, a foreign directory without runs erased all runs](bug-foreign-directory-without-runs.md)
 - [Large runs that expired in the queue exhausted the leader's heap](bug-expiring-queue-exhausts-leader.md)
+- [Limits, reservations and counts passed under other headers](bug-host-limits-under-other-headers.md)
 - [Lost packs stayed unrepaired while the cluster was healthy](bug-lost-packs-stay-unrepaired.md)
+- [Masters whose fsyncs took 200 ms elected no leader](bug-slow-disks-elect-no-leader.md)
 - [Memory and traffic of a stopped VM counted as storage](bug-memory-counted-as-storage.md)
+- [Memory was not planned although both files had it](bug-demand-header-taken-for-usage.md)
 - [Merged group cells passed beside a count column](bug-merged-groups-beside-count.md)
 - [Names of partners were read as groups](bug-partners-read-as-groups.md)
 - [New VMs went to hosts of another datacenter](bug-site-check-bypassed.md)
@@ -293,6 +325,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Runs of release 0.1.0 aged from their deadline](bug-age-of-old-runs.md)
 - [Runs that needed no search ended as `not_searched`](bug-not-searched-without-need.md)
 - [Shifted rows passed if they were the majority](bug-shifted-majority-accepted.md)
+- [`solve()` of a submitted run returned round 0 after its deadline](bug-solve-after-submit-returns-round-zero.md)
 - [Standalone hosts formed one cluster](bug-standalone-hosts-joined.md)
 - [Standard host exports were refused](bug-proxmox-and-hyper-v-hosts-refused.md)
 - [`status` and `list` said optimal for a plan that was not the delivered one](bug-status-claims-unselected-plan.md)
@@ -304,6 +337,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`submit()` and then `solve()` overwrote `run.pb` after an outage](bug-submit-then-solve-overwrites-run.md)
 - [Text after the items of a .vbp file was ignored](bug-vbp-lower-case-setting.md)
 - [The advice for a dividing column of the hosts file was refused](bug-advice-for-hosts-zone-refused.md)
+- [The advised headroom let moves use a host's reservation](bug-moves-used-a-host-reservation.md)
 - [The cell `disabled` under the header `Disabled` left a host on](bug-disabled-flag-read-inverted.md)
 - [The cluster was healthy while a follower could store no pack](bug-healthy-with-failing-pack-writes.md)
 - [The count, pin and groups of rows that are not placed were ignored](bug-rules-of-unplanned-rows.md)
@@ -311,28 +345,37 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [The headroom balancer's sum could depend on the JDK](bug-risk-sum-depends-on-jdk.md)
 - [The host of a running VM could be powered off](bug-running-vm-on-an-unknown-host.md)
 - [The leader kept any number of unanswered calls](bug-unbounded-pending-calls.md)
+- [The manual misstated the totals after a failure, and a later `--max-gap`](bug-manual-misstates-totals-and-gap.md)
 - [The next night used a host that no one had added](bug-added-host-of-unexecuted-plan.md)
 - [The option beside a trade-off did not select it](bug-trade-off-option-under-a-price.md)
 - [The pool root was solved again in every round](bug-pool-root-repeats.md)
 - [The reserve ignored large inputs, many clusters, slow disks and a busy client](bug-reserve-ignores-size-disk-and-load.md)
 - [The search of a certificate with cuts was not charged](bug-cut-proof-not-charged.md)
+- [The second night overloaded a host with a system VM](bug-system-vm-on-the-second-night.md)
 - [The Slurm backend deleted a user's files and cancelled jobs of their names](bug-slurm-deletes-user-files.md)
+- [The snapshot of a deposed leader reverted a follower's members](bug-deposed-leader-reverts-members.md)
 - [The system tests ignored uncaught exceptions](bug-system-tests-ignored-uncaught-exceptions.md)
 - [The time for a fleet's output was reserved twice](bug-fleet-reserve-counted-twice.md)
 - [The total of a host's VMs was read as its capacity](bug-demand-total-read-as-capacity.md)
 - [The upgrade of a single master takes its idle time off the age of its runs](bug-upgrade-of-a-single-master-lowers-ages.md)
 - [The upper row of a header was dropped with its rule](bug-upper-header-row-dropped.md)
 - [The VM table kept a standalone host's folder as its cluster](bug-standalone-parent-in-vm-table.md)
+- [Thousands were still read as fractions](bug-irregular-thousands.md)
 - [Titles and descriptions were refused](bug-titles-and-descriptions-refused.md)
 - [Two kinds of output directory made every Slurm element fail](bug-slurm-output-paths.md)
 - [Two old directories outvoted the current one after an upgrade](bug-old-directories-outvote-the-current-one.md)
 - [Uncalculated formulas were read as 0, or as no pin](bug-uncalculated-formulas.md)
+- [Under `--rvtools`, a host of 255.631 GiB had 255,631 GiB](bug-rvtools-enlarged-other-hosts-files.md)
 - [Unedited exports were refused](bug-standard-exports-refused.md)
 - [Units in number formats were dropped](bug-unit-in-number-format.md)
+- [`verify --input` blamed the release for a missing hosts file](bug-verify-blames-the-release.md)
 - [`verify --input` rejected a correct run of 0.3.0](bug-release-missing-from-known-versions.md)
 - [`verify` rejected the result of a 0.2.0 client whose leader had been upgraded](bug-verify-rejects-earlier-client.md)
 - [VMs above the header were dropped](bug-vms-above-header-dropped.md)
 - [VMs moved into another cluster or onto a standalone host](bug-host-joins-the-only-cluster.md)
+- [VMs moved onto a host whose VMs were all in an unknown state](bug-unknown-states-of-a-lost-host.md)
+- [VMs moved to hosts that cannot run or receive them](bug-moves-between-platforms.md)
+- [VMs moved to reserved, retired and unreachable hosts](bug-further-host-restrictions.md)
 - [With dense groups, tasks ran for many times their budget and ignored their interrupt](bug-dense-groups-overrun-tasks.md)
 - [With unequal hosts, commands claimed proofs that the input refuted](bug-claims-for-unequal-hosts.md)
 - [Worker logs and Slurm jobs were written to a moved directory's former path](bug-logs-and-jobs-follow-the-path.md)
