@@ -55,7 +55,7 @@ final class HostAttributes {
             }
         }
         for (List<Cell> column :
-                Iterables.concat(listSiteColumns(table), table.listUnusedColumns(VmLimits::isPodLimitHeader))) {
+                Iterables.concat(listSiteColumns(table), table.listUnusedColumns(VmLimits::isLimitHeader))) {
             List<Cell> cells = unescaper.apply(column);
             sitesByHeader.putAll(RuleColumns.normalizeText(cells.get(0).column()), listKeys(cells));
             for (int index = 0; index < cells.size(); index++) {

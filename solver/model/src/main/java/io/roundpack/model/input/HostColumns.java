@@ -98,7 +98,16 @@ final class HostColumns {
                         .allMatch(index -> hosts.get(index)
                                 .map(host -> isSameHost(host, cells.get(index).text()))
                                 .orElseGet(() -> !isHost.test(cells.get(index).text())));
-        return holdsHosts ? hostCells.stream().findFirst() : Optional.empty();
+        // An agent stays on its host in any case.
+        return IntStream.range(0, holdsHosts ? cells.size() : 0)
+                .filter(index -> !roles.hasRole(cells.get(index).row(), RowRoles.Role.AGENT)
+                        || hosts.get(index)
+                                .filter(host ->
+                                        isSameHost(host, cells.get(index).text()))
+                                .isEmpty())
+                .mapToObj(cells::get)
+                .filter(cell -> results.getOrDefault(cell.text(), false))
+                .findFirst();
     }
 
     /** One of the names may lack its domain. */

@@ -110,7 +110,10 @@ final class HostDividers {
             Cell first = values.get(0).cell;
             for (HostValue value : values) {
                 if (!value.cell.text().equals(first.text())) {
-                    if (namesBoundary || isUnlikelyCoincidence(values, deployments)) {
+                    boolean repeatsHosts = values.stream()
+                            .allMatch(other -> repeatsHost(
+                                    other.cell, hosts.get(other.indexes.get(0)).orElseThrow()));
+                    if (namesBoundary || (!repeatsHosts && isUnlikelyCoincidence(values, deployments))) {
                         return Optional.of(new Division(first, value.cell));
                     }
                     break;
@@ -156,6 +159,11 @@ final class HostDividers {
                     .add(value);
         }
         return valuesByCluster.values();
+    }
+
+    /** Returns whether the text is {@code host}, possibly after the header, as in "CimSession: hv1". */
+    private static boolean repeatsHost(Cell cell, String host) {
+        return cell.text().equalsIgnoreCase(host) || cell.text().equalsIgnoreCase(cell.column() + ": " + host);
     }
 
     private static boolean isUnlikelyCoincidence(

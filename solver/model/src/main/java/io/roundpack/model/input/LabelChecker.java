@@ -23,6 +23,8 @@ final class LabelChecker {
     private static final Pattern TYPE_NAME = Pattern.compile(
             "[A-Z]\\w*\\.[\\w.+]+(\\[]|`\\d.*)|System\\.Collections\\.[\\w.+]+|\\[object Object].*|\\[L[\\w.]+;@\\w+|ARRAY\\(0x\\w+\\)");
 
+    private static final Pattern DITTO =
+            Pattern.compile("(?i)((same )?as|see) above|same|ditt?o|idem|s\\. ?o\\.|(siehe|wie) oben");
     private static final Pattern UNKNOWN = Pattern.compile("(?i)\\?+|[(\\[]?(unknown|tbd|pending)[)\\]]?");
     private static final Pattern INVISIBLE_CHARACTERS = Pattern.compile("[\\p{Cf}\\uFE00-\\uFE0F]");
 
@@ -121,11 +123,19 @@ final class LabelChecker {
         if (TYPE_NAME.matcher(label).matches() && !options.literalValues().contains(label)) {
             throw createUnknownError(cell.withText(label));
         }
+        if (DITTO.matcher(label).matches() && !options.literalValues().contains(label)) {
+            throw cell.createError(
+                    "may stand for the value of the row above. Write that value, or pass --literal-value="
+                            + quoteText(label) + " if it is a name.");
+        }
         if (isPlaceholder(label) && !options.literalValues().contains(label) && !(acceptsZero && label.equals("0"))) {
             throw cell.createError("is ambiguous: " + quoteText(label)
                     + " may be a name or a placeholder, as a spreadsheet"
                     + " shows for a failed lookup. Pass --empty-value=" + quoteText(label) + " if it means no value, or"
-                    + " --literal-value=" + quoteText(label) + " if it is a name.");
+                    + " --literal-value=" + quoteText(label) + " if it is a name."
+                    + (cell.column().equals(ColumnHeaders.CURRENT_HOST) && isUnknown(label)
+                            ? " A VM without a host counts as new, so fill in the host of one that runs."
+                            : ""));
         }
         Cell firstUse = firstUses.putIfAbsent(computeKey(label), cell.withText(label));
         if (firstUse == null) {

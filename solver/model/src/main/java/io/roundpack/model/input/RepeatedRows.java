@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.input.RowRoles.Role;
 import java.util.HashMap;
@@ -32,9 +33,15 @@ final class RepeatedRows {
 
     /** Returns the numbers of such rows. {@code hostKeys} has the host of each row of {@code table}. */
     static Set<Integer> findRows(
-            Table table, ColumnHeaders headers, List<String> hostKeys, RowRoles roles, ReadOptions options) {
+            Table table,
+            ColumnHeaders headers,
+            List<String> hostKeys,
+            RowRoles roles,
+            ReadOptions options,
+            InputErrors errors) {
         Set<Integer> candidateRows = new HashSet<>();
         Set<Integer> deviceRows = new HashSet<>();
+        Set<Integer> diskRows = new HashSet<>();
         for (RowFilter filter : RowFilter.parseFilters(options)) {
             List<Cell> cells = table.readFilterColumn(filter.header());
             String key = RuleColumns.normalizeText(filter.header());
@@ -48,6 +55,7 @@ final class RepeatedRows {
                         .toList();
                 candidateRows.addAll(rows);
                 deviceRows.addAll(namesDevice ? rows : List.of());
+                diskRows.addAll(namesDevice && key.matches("(disk|partition).*") ? rows : List.of());
             }
         }
         if (candidateRows.isEmpty()) {
@@ -77,9 +85,27 @@ final class RepeatedRows {
             if (repeatsMostVms
                     || (deviceRows.contains(row.number()) && repeatsSize(row, selectedRow, table, headers))) {
                 repeatedRows.add(row.number());
+                if (diskRows.contains(row.number()) && !roles.isExcluded(selectedRow.number())) {
+                    checkDiskSizes(row, selectedRow, table, headers, errors);
+                }
             }
         });
         return repeatedRows;
+    }
+
+    /** A size that the VM's rows do not share is that of one disk, and would be lost with {@code row}. */
+    private static void checkDiskSizes(
+            Row row, Row selectedRow, Table table, ColumnHeaders headers, InputErrors errors) {
+        for (String resource : Iterables.filter(headers.listResources(), headers::isStorage)) {
+            int column = table.getColumnIndex(headers.getHeader(resource));
+            Cell size = row.getCell(column, resource);
+            if (!size.text().equals(selectedRow.getField(column)) && size.text().matches(".*[1-9].*")) {
+                errors.addError(size.createError(
+                        "would be dropped by the filter",
+                        ", as another disk of row " + selectedRow.number()
+                                + ". Add it to that row if it uses the same storage, and delete this row."));
+            }
+        }
     }
 
     /** Storage and traffic belong to the device. */

@@ -329,6 +329,9 @@ final class RoleColumns {
         cells.forEach(cell -> states.computeIfAbsent(cell.text(), VmState::parseState));
         boolean requiresHosts =
                 !options.emptyValues().contains("") && hosts.stream().anyMatch(Optional::isPresent);
+        boolean isFiltered = OptionValues.containsName(
+                RowFilter.parseFilters(options).stream().map(RowFilter::header).toList(),
+                cells.get(0).column());
         boolean holdsJobs = holdsJobs(states);
         boolean holdsPowerStates = isPowerState(cells.get(0));
         boolean holdsVmStates = holdsPowerStates || states.values().stream().anyMatch(VmState::isRunning);
@@ -352,7 +355,9 @@ final class RoleColumns {
                         "says that the VM runs, but it has no current_host, so its host could be powered off."
                                 + " Fill in the host, or pass --empty-value= if the VM is new."));
             }
-            if (isStopped || (state.isInactive() && roles.isExcluded(cell.row()))) {
+            // A filter on another column does not confirm that such a VM has left its host.
+            boolean mayRun = (state == VmState.UNREACHABLE || state == VmState.RETIRED) && !isFiltered;
+            if (isStopped || (state.isInactive() && roles.isExcluded(cell.row()) && !mayRun)) {
                 // A VM that has failed keeps its storage.
                 boolean isFinished = state == VmState.FINISHED && (holdsJobs || !isFailure(cell.text()));
                 markCell(cell, isFinished ? Role.FINISHED : Role.STOPPED);

@@ -47,7 +47,7 @@ final class RuleColumns {
                 "A column named pinned keeps a VM on its current host"),
         GROUP(
                 "(?!cpu|numa|core).*affinit.*|(cluster|drs|placement)?rules?(name|type)?s?|colocat.*|conflicts?(with|groups?)?"
-                        + "|(server|placement|ha|spread|replica|failover)groups?(name|id)?|availabilityset(name)?|.*schedulerhints?"
+                        + "|(server|placement|ha|spread|replica|failover|separation)groups?(names?|ids?)?|(ha|failover)pair|availabilitysets?(names?)?|.*schedulerhints?"
                         + "|(keep)?(apart|separate|together)(from|with)?",
                 "may be a placement rule",
                 "--column 'anti_affinity_group=HEADER' separates the VMs with one value, --column"
@@ -292,7 +292,9 @@ final class RuleColumns {
                         cell));
             }
             if (texts.add(cell.text())
-                    && (RuleTags.mentionsRule(cell.text()) || RuleTags.requiresHost(cell.text(), hostStems))
+                    && (RuleTags.mentionsRule(cell.text())
+                            || RuleTags.requiresHost(cell.text(), hostStems)
+                            || (key.equals("blockedoperations") && cell.text().contains("migrate")))
                     && !LabelChecker.isEmpty(cell.text(), options)) {
                 return Optional.of(describeColumn(
                         Kind.GROUP.problem,

@@ -133,6 +133,7 @@ final class TableWorkloadParser {
         sizes.checkColumns(table, currentHosts, Lists.transform(hosts.entries(), HostsFile.Entry::host));
         unplannedRows.checkHostSizes(table, sizes);
         sizes.checkRows(nameCells, nameHeader);
+        ClusterCaptions.checkRows(allRows, clusters, reading, errors);
         MergedGroups.checkColumns(allRows, headers, reading, errors);
         UnnamedColumns.checkColumns(
                 table,

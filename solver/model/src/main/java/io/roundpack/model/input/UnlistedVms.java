@@ -117,8 +117,8 @@ final class UnlistedVms {
         List<String> hostKeys = hostNames.stream()
                 .map(name -> name.orElse("").toLowerCase(Locale.ROOT))
                 .toList();
-        Set<Integer> repeatedRows =
-                RepeatedRows.findRows(table.selectRows(row -> true), headers, hostKeys, roles, options);
+        Set<Integer> repeatedRows = RepeatedRows.findRows(
+                table.selectRows(row -> true), headers, hostKeys, roles, options, new InputErrors());
         Optional<Integer> countColumn = findColumn(table, headers.getHeader(ColumnHeaders.COUNT), options);
         Optional<Integer> clusterColumn = findColumn(table, headers.getHeader(ColumnHeaders.CLUSTER), options);
         Optional<Integer> cpuColumn = headers.listResources().stream()

@@ -73,7 +73,7 @@ final class UnplannedRows {
         names = allRows.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME);
         Optional<List<Cell>> hostCells = headers.readOptionalColumn(allRows, ColumnHeaders.CURRENT_HOST);
         findPlannedHosts(hostCells, inventory);
-        Set<Integer> repeatedRows = RepeatedRows.findRows(allRows, headers, hostKeys, roles, options);
+        Set<Integer> repeatedRows = RepeatedRows.findRows(allRows, headers, hostKeys, roles, options, errors);
         Set<Integer> removedRows = new HashSet<>(repeatedRows);
         Set<Integer> relevantNumbers = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {

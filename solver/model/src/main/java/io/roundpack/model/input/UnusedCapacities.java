@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,13 +35,13 @@ final class UnusedCapacities {
     static final Pattern IDENTIFIER = Pattern.compile("(?i:.*[ _]id|id|row|index)|.*[a-z]I[dD]");
 
     private static final Pattern USAGE = Pattern.compile(
-            ".*(us(ed|age)|free|availability|alloc(?!atable|ationlimit)|active(?!cores|cpus)|consumed|(?<!un)reserv|util|commit"
+            ".*(us(ed|age)|free|availability|availableleast|alloc(?!atable|ationlimit)|active(?!cores|cpus)|consumed|(?<!un)reserv|util|commit"
                     + "|provision(?!able)|swap|balloon|(?<!nic|link|net|network)speed|slots|%).*");
     /** The numbers that describe a host, and are no amount of a resource. */
     private static final Pattern ATTRIBUTE = Pattern.compile(
             "(rack|slot|position|chassis|room|floor|serial|asset|year|version|build|release|model|generation|uptime|date|time"
                     + "|cost|price|watt|power|weight|priority|rank|clock|temperature|vlan|port|nics|hbas|socket|numa|vms|vmcount"
-                    + "|address|ratio|load|percent|pct|firmware|bios|boot|patch|enclosure|aisle|ticket|phone|height|alarm|warranty|days|inventory)s?");
+                    + "|address|ratio|load|percent|pct|firmware|bios|boot|patch|enclosure|aisle|ticket|phone|height|alarm|alert|incident|criticality|severity|warranty|days|inventory)s?");
 
     /** The attributes that VMs have too, and whose sum has no meaning. Matches normalized names. */
     static final Pattern NON_ADDITIVE_ATTRIBUTE = Pattern.compile("uptime|age|year|version|build|vlan|rack");
@@ -84,6 +85,8 @@ final class UnusedCapacities {
     /** A quantity in a description, such as "64 GB DDR4" or "2 x 16". */
     private static final Pattern DESCRIBED_QUANTITY =
             Pattern.compile("(?:\\d+ ?[x*\u00D7] ?)?(\\d[\\d.,]*+ ?\\p{L}*)(?:[,;]? .*)?");
+
+    private static final Pattern RATING = Pattern.compile("\\d");
 
     /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
     private static final double MAX_SIZE_RATIO = 16;
@@ -328,7 +331,8 @@ final class UnusedCapacities {
             Predicate<String> isSameColumn = vmHeader -> !options.reading().rvtools()
                     && !isAttribute(header)
                     && mentioned.filter(plannedFamilies::contains).isEmpty()
-                    && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name));
+                    && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name))
+                    && (isNamed || !isRating(cells, vmHeader));
             Predicate<String> isSameFamily = vmHeader -> ResourceFamily.findByDemand(vmHeader)
                     .filter(family -> !plannedFamilies.contains(family)
                             && !USAGE.matcher(DEMAND.matcher(normalizeName(vmHeader))
@@ -361,6 +365,20 @@ final class UnusedCapacities {
                         .anyMatch(pattern ->
                                 pattern.matcher(normalizeName(header)).matches()
                                         && pattern.matcher(normalizeName(name)).matches());
+    }
+
+    /** Returns whether all hosts have one small number that is no capacity, because it is 0 or a single VM that has a host exceeds it. */
+    private boolean isRating(List<Cell> cells, String vmHeader) {
+        String hostValue = cells.get(0).text();
+        List<String> vmValues = vmColumns.readTexts(vmHeader);
+        List<String> hosts = vmColumns.readTexts(new ColumnHeaders(options).getHeader(ColumnHeaders.CURRENT_HOST));
+        return RATING.matcher(hostValue).matches()
+                && cells.stream().allMatch(cell -> cell.text().equals(hostValue))
+                && vmValues.stream().allMatch(RATING.asMatchPredicate().or(String::isEmpty))
+                && (Stream.concat(Stream.of(hostValue), vmValues.stream()).allMatch(value -> value.matches("0?"))
+                        || IntStream.range(0, hosts.size())
+                                .anyMatch(index -> !hosts.get(index).isEmpty()
+                                        && vmValues.get(index).compareTo(hostValue) > 0));
     }
 
     /** Demands of 0 count too: next-hosts.csv has only the planned resources, and a later VM may need this one. */

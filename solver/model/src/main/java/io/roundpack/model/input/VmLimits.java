@@ -42,21 +42,25 @@ final class VmLimits {
 
     private VmLimits() {}
 
-    /** Every list of Kubernetes nodes has this column, so it is planned only if it matters. next-hosts.csv repeats it. */
-    static boolean isPodLimitHeader(String header) {
+    /** Such a column is planned or refused only if a host can exceed it, so next-hosts.csv repeats it. */
+    static boolean isLimitHeader(String header) {
+        return isPodLimitHeader(header) || isVmLimitHeader(header);
+    }
+
+    private static boolean isVmLimitHeader(String header) {
+        return VM_LIMIT_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+    }
+
+    private static boolean isPodLimitHeader(String header) {
         return POD_LIMIT_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
     }
 
-    /** Refuses the other limits also if they are not reached, because next-hosts.csv would drop them. */
+    /** Refuses the limits on VMs that are no plain numbers, which {@link #addPodResource} cannot compare. */
     static void checkColumns(Table table, ReadOptions options, InputErrors errors) {
-        table
-                .listUnusedColumns(header -> !RuleColumns.isIgnored(header, options)
-                        && VM_LIMIT_HEADER
-                                .matcher(RuleColumns.normalizeText(header))
-                                .matches())
-                .stream()
+        table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && isVmLimitHeader(header)).stream()
                 .filter(cells -> UnusedCapacities.holdsQuantities(cells)
                         || cells.stream().anyMatch(cell -> cell.text().matches("\\d.*")))
+                .filter(cells -> !cells.stream().allMatch(cell -> cell.text().matches("\\d{0,9}")))
                 .forEach(cells ->
                         errors.addColumnError(describeColumn(cells.get(0).column())));
     }
@@ -81,7 +85,7 @@ final class VmLimits {
      * Returns {@code options} with the resource pods, of which each VM needs 1, if a plan could otherwise exceed a host's limit.
      *
      * @param isRequested whether an option names the resource, so that any limit is planned
-     * @throws BadInputException if the numbers may as well be those of the current pods
+     * @throws BadInputException if the numbers may as well be those of the current pods, or a host can exceed a limit on VMs
      */
     static Optional<InputOptions> addPodResource(
             InputOptions options, HostsFile hosts, List<Workload> workloads, boolean isRequested) {
@@ -117,6 +121,9 @@ final class VmLimits {
                 .mapToInt(Multiset.Entry::getCount)
                 .max()
                 .orElse(0);
+        long stoppedCount = workload.getUnplannedVms().stream()
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED)
+                .count();
         Map<List<Resource>, Integer> maxCountsBySize = new HashMap<>();
         Set<String> headers = new TreeSet<>();
         ListMultimap<String, Integer> limitsByHeader = ArrayListMultimap.create();
@@ -124,12 +131,14 @@ final class VmLimits {
             host.sites().forEach((header, cellText) -> {
                 // "4/10" is the current number and the limit.
                 String text = cellText.replaceFirst("^\\d+ ?/ ?", "");
-                if (isPodLimitHeader(header) && QuantityText.isQuantity(text) && usableHosts.contains(host.name())) {
+                if (isLimitHeader(header) && QuantityText.isQuantity(text) && usableHosts.contains(host.name())) {
                     int limit = HostVmCounts.parseCount(text);
                     limitsByHeader.put(header, limit);
-                    if (isRequested
+                    // A limit on VMs may count the stopped ones.
+                    if ((isRequested && isPodLimitHeader(header))
                             || limit
-                                    < agentCount
+                                    < (isPodLimitHeader(header) ? 0 : stoppedCount)
+                                            + agentCount
                                             + maxCountsBySize.computeIfAbsent(
                                                     workload.getHostResources(host.name()),
                                                     size -> boundVmCount(workload, size))) {
@@ -145,9 +154,10 @@ final class VmLimits {
                     || (limits.get(0) - agentCount) * limits.size()
                             == workload.getVms().size();
             // The numbers of next-hosts.csv have passed as limits on the night before.
-            if (AMBIGUOUS_POD_HEADERS.contains(RuleColumns.normalizeText(header))
-                    && mayBeCurrent
-                    && !hosts.isPlanOutput()) {
+            if (!isPodLimitHeader(header)
+                    || (AMBIGUOUS_POD_HEADERS.contains(RuleColumns.normalizeText(header))
+                            && mayBeCurrent
+                            && !hosts.isPlanOutput())) {
                 throw new BadInputException("in --hosts, " + describeColumn(header));
             }
         }

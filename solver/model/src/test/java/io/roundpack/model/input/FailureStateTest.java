@@ -2,12 +2,15 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.WorkloadFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.Host;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +44,20 @@ class FailureStateTest {
             })
     void unknownStateOnAHostThatRunsAVmHasNoEffect(String rows) {
         assertThat(new SiteFixture(directory).readRows(rows).getVms()).hasSize(2);
+    }
+
+    @Test
+    void onlyAFilterOnItsStateConfirmsThatAVmIsDown() {
+        SiteFixture site = new SiteFixture(directory);
+        String rows = "name,cpu,current_host,Owner,Status/a,1,h1,ops,Up/b,8,h1,lab,Down";
+
+        assertThatThrownBy(() -> site.withReading(reading -> reading.setInclude(List.of("Owner=ops")))
+                        .readRows(rows))
+                .hasMessageContaining("--stopped 'Status=Down'");
+        assertThat(site.withReading(reading -> reading.setInclude(List.of("Status=Up")))
+                        .readRows(rows)
+                        .getVms())
+                .hasSize(1);
     }
 
     @ParameterizedTest

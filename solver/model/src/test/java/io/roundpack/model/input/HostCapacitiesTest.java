@@ -60,7 +60,7 @@ class HostCapacitiesTest {
             name,memory / a,40 => name,Memory allocation limit / h1,64 => memory=256 => memory=Memory allocation limit
             name,cpu / a,1 / b,2 => name,Max VMs / h1,1 => cpu=32 => slots=Max VMs
             name,cpu,count / a,1,30 => name,Max VMs / h1,10 => cpu=32 => slots=Max VMs
-            name,cpu / a,1 => name,Max VMs / h1,50 => cpu=32 => slots=Max VMs
+            name,cpu / a,1 => name,Max VMs / h1,50 VMs => cpu=32 => slots=Max VMs
             name,memory / a,40 => name,Installed RAM / h1,System.Object[] => memory=256 => memory=Installed RAM
             name,cpu,gpu / a,4,System.Object[] => name,gpu / h1,0 => cpu=32 => gpu=gpu
             name,cpu,disk / a,4,0 => name,maxdisk / h1,100 => cpu=32 => disk=maxdisk

@@ -74,10 +74,10 @@ class HostSheetsTest {
             Health => '' => down
             Reserved for => '' => Acme
             Decommissioned on => '' => 2026-05-01
-            Max VMs per host => 50 => 50
-            Max. VMs => 50 => 50
+            Max VMs per host => 50 => 0
+            Max. VMs => 50 => 0
             max_instances_per_host => 50 => 50
-            VM slots => 50 => 50
+            VM slots => 50 => 0
             VM capacity => 50 => 50
             Max running VPS => 50 => 50
             Installed memory => 128 Gb => 128 Go

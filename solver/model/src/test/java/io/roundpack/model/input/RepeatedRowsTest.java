@@ -1,5 +1,6 @@
 package io.roundpack.model.input;
 
+import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.WorkloadFixture.listVmNames;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roundpack.model.Workload;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +17,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RepeatedRowsTest {
     @TempDir
     private Path directory;
+
+    @Test
+    void furtherDiskIsNotDroppedWithItsSize() {
+        SiteFixture site = new SiteFixture(
+                directory, createOptions("disk=1000", reading -> reading.setInclude(List.of("Disk label=1"))));
+        String rows = "name,disk,current_host,Disk label/a,100,h1,1/a,%s,h1,2";
+
+        assertThatThrownBy(() -> site.readRows(rows.formatted("700"))).hasMessageContaining("another disk of row 2");
+        for (String size : List.of("100", "0", "")) {
+            assertThat(listVmNames(site.readRows(rows.formatted(size)))).containsExactly("a");
+        }
+    }
 
     private Workload readRows(String header, String otherRows) {
         return new SiteFixture(directory)

@@ -41,6 +41,12 @@ class SheetMistakesTest {
             memory=256GiB | name,Memory (MiB)/a,131.072/b,97.251/c,12.345                 | --decimal-mark
             disk=4000     | name,disk/a,2.317/b,1.024/c,3.141/d,40                        | --decimal-mark
             disk=4000     | name,disk/a,2.317/b,3.141/c,512                               | --decimal-mark
+            cpu=8         | name,cpu,anti_affinity_group/a,1,db/b,1,same as above         | row above
+            cpu=8         | name,cpu,current_host/a,1,h1/b,1,Ditto                        | row above
+            cpu=8         | name,cpu,current_host/a,1,h1/b,1,#REF!                        | counts as new
+            cpu=8         | name,cpu,AvailabilitySetNames/a,1,sql/b,1,sql                 | placement rule
+            cpu=8         | name,cpu,HA pair/a,1,sql/b,1,sql                              | placement rule
+            cpu=8         | name,cpu,current_host,blocked-operations/a,1,h1,pool_migrate: true | placement rule
             disk=4TiB     | name,disk/a,2.048 GiB/b,3.072 GiB                             | --decimal-mark
             disk=4000     | name,disk/a,2.000/b,1.500/c,500                               | --decimal-mark
             cpu=8,disk=9  | Mail server,4,TBD,zeus/name,cpu,disk,current_host/web,2,1,h1  | above the header
@@ -69,6 +75,7 @@ class SheetMistakesTest {
             cpu=8         | Exported,2026-01-05,admin/name,cpu,current_host/web,2,h1/db,4,h1
             cpu=8,disk=9  | Version,3/name,cpu,disk/web,2,1/db,4,1
             memory=256    | name,memory/a,4.096/b,8.192/c,2
+            cpu=8         | name,cpu,current_host,blocked-operations/a,1,h1,destroy: true
             cpu=64        | name,cpu/a,1.024/b,1.500/c,2
             disk=4000     | name,disk/a,2.000/b,1.500/c,500.000/d,0
             disk=4000     | name,disk/a,23.317/b,1.024/c,31.141/d,40
@@ -83,6 +90,20 @@ class SheetMistakesTest {
                         .readRows(rows)
                         .getVms())
                 .isNotEmpty();
+    }
+
+    @Test
+    void captionsOfClustersAreRefusedAlsoIfExcluded() {
+        SiteFixture site = new SiteFixture(directory).withReading(reading -> reading.setExclude(List.of("cpu=")));
+        String rows = "name,cpu,current_host/Cluster prod,,/a,1,h1/Cluster lab,,/b,1,h2";
+
+        assertThatThrownBy(() -> site.readRows(rows)).hasMessageContaining("may be the caption");
+        assertThat(site.withReading(reading -> reading.setIgnoredColumns(List.of("cluster")))
+                        .readRows(rows)
+                        .getVms())
+                .hasSize(2);
+        assertThat(site.withHosts("name,cluster/h1,prod/h2,lab").readRows(rows).getVms())
+                .hasSize(1);
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
+import io.roundpack.model.files.InstanceJson;
+import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.RoundpackProcess;
 import io.roundpack.system.harness.RunOutput;
 import io.roundpack.system.harness.TestCluster;
@@ -77,6 +79,24 @@ class StoredRelease030Test extends CommandTestBase {
 
         assertThat(verify.readStdout()).contains("Checked only the hash", "release 0.3.0");
         assertThat(verify.readStderr()).contains("Solve the file again");
+    }
+
+    /** The directory has only the hash of the input, and a demand of 0 for the stopped VM's 10 GB. */
+    @Test
+    @ExpectedFailure("the storage of the stopped VM")
+    void resumeCorrectsAnInputThatWasMisread() throws IOException {
+        copyDirectory(DIRECTORY.resolve("stopped-storage"));
+
+        harness.runCommand("resume", output);
+
+        assertThat(InstanceJson.parseWorkload(
+                                Files.readAllBytes(output.directory().resolve(InstanceJson.FILE_NAME)))
+                        .getUnplannedVms()
+                        .get(0)
+                        .demands()
+                        .get(1))
+                .as("the storage of the stopped VM")
+                .isEqualByComparingTo("10");
     }
 
     @Test
