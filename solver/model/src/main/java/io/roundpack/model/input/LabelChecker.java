@@ -26,7 +26,11 @@ final class LabelChecker {
     private static final Pattern DITTO =
             Pattern.compile("(?i)((same )?as|see) above|same|ditt?o|idem|s\\. ?o\\.|(siehe|wie) oben");
     private static final Pattern UNKNOWN = Pattern.compile("(?i)\\?+|[(\\[]?(unknown|tbd|pending)[)\\]]?");
-    private static final Pattern INVISIBLE_CHARACTERS = Pattern.compile("[\\p{Cf}\\uFE00-\\uFE0F]");
+
+    /** The escape sequence with which a command colors its output. */
+    static final Pattern COLOR_CODE = Pattern.compile("\\e\\[[\\d;]*m");
+
+    private static final Pattern INVISIBLE_CHARACTERS = Pattern.compile(COLOR_CODE + "|[\\x00\\p{Cf}\\uFE00-\\uFE0F]");
 
     /** A spreadsheet drops the leading zeros of the cells that it takes for numbers. */
     private static final Pattern FORMATTED_INTEGER = Pattern.compile("^0*(\\d++)(\\.0)?$");

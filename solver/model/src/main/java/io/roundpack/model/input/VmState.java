@@ -44,7 +44,8 @@ enum VmState {
     }
 
     static VmState parseState(String text) {
-        String key = RuleColumns.normalizeText(text);
+        String key =
+                RuleColumns.normalizeText(LabelChecker.COLOR_CODE.matcher(text).replaceAll(""));
         for (VmState state : values()) {
             if (state.words.matcher(key).matches()) {
                 return state;

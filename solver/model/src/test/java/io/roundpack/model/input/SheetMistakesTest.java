@@ -107,6 +107,19 @@ class SheetMistakesTest {
     }
 
     @Test
+    void terminalCharactersHideNoGroupOrState() {
+        SiteFixture site = new SiteFixture(directory);
+
+        for (String group : List.of("db\0", "\033[32mdb\033[0m")) {
+            assertThatThrownBy(() -> site.readRows("name,cpu,anti_affinity_group/a,1,db/b,1," + group))
+                    .hasMessageContaining("Use one spelling");
+        }
+        assertThat(site.readRows("name,cpu,state/a,1,\033[32mrunning\033[0m/b,1,\033[31mstopped\033[0m")
+                        .getVms())
+                .hasSize(1);
+    }
+
+    @Test
     void commonPartnerIsRefusedUnderAHeaderOfPartners() {
         InputOptions options = createOptions("cpu=8").withColumns(Map.of("anti_affinity_group", "Keep apart from"));
 
