@@ -29,9 +29,8 @@ record OtherSheets(InputFile file, ColumnHeaders headers, ReadOptions options, I
                 headers.listResources().stream().map(headers::getHeader).toList();
         file.readOtherSheets(sheet.name(), List.of(List.of(nameHeader), List.of(hostHeader), resourceHeaders))
                 .forEach((sheetName, match) -> {
-                    Table table = new Table(match, new InputErrors());
-                    List<Cell> hosts = table.readFilterColumn(hostHeader);
-                    List<Cell> allNames = table.readFilterColumn(nameHeader);
+                    List<Cell> hosts = readFirstColumn(match, hostHeader);
+                    List<Cell> allNames = readFirstColumn(match, nameHeader);
                     checkNames(
                             sheetName,
                             IntStream.range(0, hosts.size())
@@ -41,6 +40,13 @@ record OtherSheets(InputFile file, ColumnHeaders headers, ReadOptions options, I
                                     .toList(),
                             knownKeys);
                 });
+    }
+
+    /** A header may repeat in a sheet that is not planned. */
+    private static List<Cell> readFirstColumn(HeaderMatch match, String header) {
+        int column = match.header().findColumns(header).get(0);
+        return new Table(match, new InputErrors())
+                .getRows().stream().map(row -> row.getCell(column, header)).toList();
     }
 
     /** A sheet that mostly repeats the known names is another snapshot of the same VMs. */
