@@ -1,5 +1,6 @@
 package io.roundpack.store.replicated;
 
+import io.roundpack.store.replicated.proto.Command;
 import io.roundpack.store.replicated.proto.LogState;
 import io.roundpack.store.replicated.proto.ProbeReply;
 import java.io.IOException;
@@ -19,6 +20,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+    /** No run has this number. Earlier releases stop at an empty command and at a new kind of command. */
+    private static final Command NO_OP_COMMAND = Command.newBuilder()
+            .setRunNumber(-1)
+            .setDeleteRun(Command.DeleteRun.getDefaultInstance())
+            .build();
 
     private final List<Peer> peers;
     private volatile boolean preparingExclusion;
@@ -79,6 +85,8 @@ final class Membership {
                 .isEmpty()) {
             return;
         }
+        // The exclusion makes every commit depend on the disk of otherPeer, which a probe does not test.
+        var unused = leader.appendEntry(NO_OP_COMMAND, leader::checkLeadership);
         preparingExclusion = true;
         try {
             if (!requestReply(absentPeer).hasLog()

@@ -203,6 +203,12 @@ final class RaftNode implements Closeable {
         return leading && findFailure().isEmpty() ? OptionalLong.of(term) : OptionalLong.empty();
     }
 
+    void checkLeadership() throws NotLeaderException {
+        if (findLeaderTerm().isEmpty()) {
+            throw new NotLeaderException("This master is not the leader");
+        }
+    }
+
     /** Also waits for a step-down that Ratis has already decided on, which holds this lock. */
     boolean isStillLeading() {
         synchronized (division) {
@@ -319,7 +325,9 @@ final class RaftNode implements Closeable {
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         guard.checkVote(request);
-        if (!request.getPreVote()) {
+        if (request.getPreVote()) {
+            storage.getVoteFile().checkNoPendingWrite();
+        } else {
             recordTerm(request.getCandidateTerm());
         }
         RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
@@ -409,11 +417,7 @@ final class RaftNode implements Closeable {
                 RaftSettings.createMembers(masterCount, excludedIndex, provisional));
         readmitting = excludedIndex.isEmpty();
         try {
-            awaitReply(server.setConfigurationAsync(request), () -> {
-                if (findLeaderTerm().isEmpty()) {
-                    throw new NotLeaderException("This master is not the leader");
-                }
-            });
+            awaitReply(server.setConfigurationAsync(request), this::checkLeadership);
         } finally {
             readmitting = false;
         }

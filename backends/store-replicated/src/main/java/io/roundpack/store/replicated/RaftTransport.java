@@ -85,7 +85,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                     .setTerm(highestTerm)
                     .build();
         }
-        if (!request.getPreVote()) {
+        if (request.getPreVote()) {
+            storage.getVoteFile().checkNoPendingWrite();
+        } else {
             storage.recordTerm(request.getCandidateTerm());
         }
         RequestVoteReplyProto reply = RequestVoteReplyProto.parseFrom(getPeer(request.getServerRequest())

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Every vote that this master ever cast, and every entry that it ever acknowledged, is known to another master. So
  * the highest term and the newest log among all three bound what it may have forgotten. Until it has these bounds it
  * takes no part in Raft. Then it follows no leader below that term, and supports no candidate below that log. While the
- * other two form a quorum it does not vote at all before it has caught up. See journal/master-recovery.md.
+ * other two form a quorum it leaves elections to them until it has caught up, unless they elect nobody. See journal/master-recovery.md.
  *
  * <p>If the newer of this master's and one peer's log ends in a configuration of only these two, both have been in
  * every quorum since that change, so their states alone give the bounds. docs/durability.md has the argument.
@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecoveryGuard {
     static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, -1);
+
+    /** The vote requests of several elections. See journal/bug-stalled-follower-stops-the-cluster.md. */
+    private static final int MAX_ABSTENTION_COUNT = 6;
 
     /** At least the term of each vote of this master, and each entry whose commit has counted its log. */
     record Bounds(long term, TermIndex lastEntry) {}
@@ -44,6 +47,9 @@ final class RecoveryGuard {
 
     private boolean peersFormQuorum;
     private boolean caughtUp;
+
+    /** The vote requests that this master has left to the other two since it last heard from a leader. */
+    private long abstentionCount;
 
     /** The highest term in which this master may have given its own vote to a candidate outside its configuration. */
     private long delegatedTerm;
@@ -104,6 +110,7 @@ final class RecoveryGuard {
             throw new IOException("A restarted master does not follow the leader of term " + leaderTerm);
         }
         admittedTerm = Math.max(admittedTerm, leaderTerm);
+        abstentionCount = 0;
     }
 
     /** Guards a reply to appended entries, on the follower and on the leader, since it can commit them on both. */
@@ -125,7 +132,7 @@ final class RecoveryGuard {
             throw new IOException("This master has reserved its vote in term " + delegatedTerm + " for another");
         }
         TermIndex ownEntry = TermIndex.valueOf(request.getCandidateLastEntry());
-        if (!caughtUp && livePeerEntries.stream().anyMatch(entry -> entry.compareTo(ownEntry) >= 0)) {
+        if (!caughtUp && livePeerEntries.stream().anyMatch(entry -> entry.compareTo(ownEntry) >= 0) && tryAbstain()) {
             throw new IOException("A restarted master leaves the election to one that already holds the blobs");
         }
     }
@@ -142,7 +149,8 @@ final class RecoveryGuard {
         TermIndex candidateEntry = TermIndex.valueOf(request.getCandidateLastEntry());
         boolean allowed = bounds != null
                 && (request.getPreVote() || request.getCandidateTerm() > bounds.term())
-                && (caughtUp || (!peersFormQuorum && candidateEntry.compareTo(bounds.lastEntry()) >= 0));
+                && (caughtUp
+                        || (candidateEntry.compareTo(bounds.lastEntry()) >= 0 && !(peersFormQuorum && tryAbstain())));
         if (!allowed) {
             throw new IOException("A restarted master does not vote in term %d for a log that ends at %s"
                     .formatted(request.getCandidateTerm(), candidateEntry));
@@ -194,6 +202,11 @@ final class RecoveryGuard {
                 : new Bounds(
                         Math.min(bounds.term(), observed.term()),
                         Comparators.min(bounds.lastEntry(), observed.lastEntry()));
+    }
+
+    /** Returns false once the other two have failed to elect a leader, as they do if the disk of one has stalled. */
+    private boolean tryAbstain() {
+        return ++abstentionCount <= MAX_ABSTENTION_COUNT;
     }
 
     private static TermIndex getLastEntry(LogState log) {

@@ -26,6 +26,7 @@ final class VoteFile {
     private final Path file;
     private final EntryFile termFile;
     private long recordedTerm = -1;
+    private volatile boolean hasPendingWrite;
 
     VoteFile(Path file, Path termFile) {
         this.file = file;
@@ -34,8 +35,20 @@ final class VoteFile {
 
     synchronized void recordTerm(long term, FileSyncer syncer) throws IOException {
         if (term > recordedTerm) {
-            termFile.writeEntry(TermIndex.valueOf(term, 0), syncer);
+            hasPendingWrite = true;
+            try {
+                termFile.writeEntry(TermIndex.valueOf(term, 0), syncer);
+            } finally {
+                hasPendingWrite = false;
+            }
             recordedTerm = term;
+        }
+    }
+
+    /** Guards a pre-vote, each repetition of which would block another thread on a stalled disk. */
+    void checkNoPendingWrite() throws IOException {
+        if (hasPendingWrite) {
+            throw new IOException("A write of " + termFile.file() + " has not ended");
         }
     }
 

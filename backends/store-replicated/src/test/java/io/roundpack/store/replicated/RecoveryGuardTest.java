@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.roundpack.store.replicated.proto.LogState;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -68,6 +69,21 @@ class RecoveryGuardTest {
 
         assertThat(allowsVote(6, NEWEST_ENTRY)).isTrue();
         assertThat(allowsVote(5, NEWEST_ENTRY)).isFalse();
+    }
+
+    @Test
+    void stopsAbstainingWithinItsBoundsWhileNoLeaderIsElected() throws IOException {
+        observeLogs(NEWEST_ENTRY);
+        guard.observeResponsivePeers(List.of(LIVE_PEER, LIVE_PEER));
+
+        assertThat(IntStream.range(0, 20).mapToObj(index -> allowsVote(6, NEWEST_ENTRY)))
+                .startsWith(false)
+                .endsWith(true);
+
+        assertThat(allowsVote(5, NEWEST_ENTRY)).isFalse();
+        assertThat(allowsVote(6, TermIndex.valueOf(4, 19))).isFalse();
+        guard.checkLeader(6);
+        assertThat(allowsVote(7, NEWEST_ENTRY)).isFalse();
     }
 
     @Test

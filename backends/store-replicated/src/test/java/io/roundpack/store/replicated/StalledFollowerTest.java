@@ -1,0 +1,50 @@
+package io.roundpack.store.replicated;
+
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.roundpack.store.replicated.ReplicaOptions.StartMode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One follower answers probes, but completes no write of an entry or a term. */
+class StalledFollowerTest extends ReplicaFixture {
+    private final CountDownLatch stallEnded = new CountDownLatch(1);
+
+    @AfterEach
+    void endStall() {
+        stallEnded.countDown();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void otherTwoMastersContinueAfterOneOfThemRestarts(boolean restartsLeader) throws IOException {
+        startCluster(3);
+        IntStream.range(0, 3).forEach(this::waitForPacks);
+        IntStream.range(0, 3).forEach(this::waitForAppliedEntries);
+        int leader = cluster.waitForLeader();
+        int stalled = (leader + 1) % 3;
+        int restarted = restartsLeader ? leader : (leader + 2) % 3;
+        cluster.dropEntries(stalled, entry -> true);
+        cluster.setSyncListener(path -> {
+            if (path.startsWith(cluster.getDirectory(stalled))) {
+                Uninterruptibles.awaitUninterruptibly(stallEnded);
+            }
+        });
+
+        cluster.stopMaster(restarted);
+        // By then the leader would have started an exclusion.
+        waitForProblem(stalled, "No contact");
+        cluster.startMaster(restarted, StartMode.JOIN);
+
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .untilAsserted(() -> commitRounds(1));
+        assertNoCommitIsLost();
+    }
+}
