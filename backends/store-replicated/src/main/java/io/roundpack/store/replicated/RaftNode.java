@@ -316,10 +316,12 @@ final class RaftNode implements Closeable {
         } finally {
             leaderRequestLock.unlock();
         }
-        guard.checkAppendReply(request, reply);
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             request.getEntriesList().forEach(termRecorder::recordWriter);
+            // Ratis can grant a vote between its own check of the term and the append.
+            checkLeaderTerm(request.getLeaderTerm());
         }
+        guard.checkAppendReply(request, reply);
         return reply;
     }
 
@@ -376,9 +378,7 @@ final class RaftNode implements Closeable {
 
     private InstallSnapshotReplyProto installSnapshotChunk(InstallSnapshotRequestProto request) throws IOException {
         // Ratis would reject the snapshot, but replace the members by those in the request.
-        if (request.getLeaderTerm() < getCurrentTerm()) {
-            throw new IOException("The leader of term " + request.getLeaderTerm() + " has been replaced");
-        }
+        checkLeaderTerm(request.getLeaderTerm());
         if (request.getSnapshotChunk().getRequestIndex() == 0) {
             storage.deleteReceivedFiles();
         }
@@ -387,6 +387,15 @@ final class RaftNode implements Closeable {
             storage.syncDirectories();
         }
         return reply;
+    }
+
+    /** Ratis holds this lock from comparing a candidate's log until it has raised its term. */
+    private void checkLeaderTerm(long leaderTerm) throws IOException {
+        synchronized (division) {
+            if (leaderTerm < getCurrentTerm()) {
+                throw new IOException("The leader of term " + leaderTerm + " has been replaced");
+            }
+        }
     }
 
     private void recordTerm(long term) throws IOException {

@@ -1,6 +1,7 @@
 package io.roundpack.store.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.common.net.HostAndPort;
@@ -23,6 +24,9 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChu
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +78,25 @@ class FollowerRequestTest {
         assertThat(reply.get().getMatchIndex()).isEqualTo(2);
         assertThat(follower.describeLog().getLastEntryIndex()).isEqualTo(2);
         assertThat(follower.describeLog().getLastEntryTerm()).isEqualTo(2);
+    }
+
+    /** Ratis may have compared the candidate's log with one that lacked the entry. */
+    @Test
+    void entryIsNotAcknowledgedAfterAVoteInALaterTerm() throws IOException {
+        blocksSyncs = true;
+        Future<AppendEntriesReplyProto> reply =
+                startAppend(createAppendRequest(/* term= */ 1, /* entryCount= */ 1, OptionalInt.empty()));
+        ReplicaCluster.waitUntil(() -> syncStarted.getCount() == 0);
+
+        RequestVoteReplyProto vote = follower.requestVote(RequestVoteRequestProto.newBuilder()
+                .setServerRequest(createHeader(/* term= */ 2))
+                .setCandidateTerm(2)
+                .setCandidateLastEntry(TermIndex.valueOf(1, 0).toProto())
+                .build());
+        syncAllowed.countDown();
+
+        assertThat(vote.getServerReply().getSuccess()).isTrue();
+        assertThatThrownBy(reply::get).hasMessageContaining("term 1");
     }
 
     @Test
