@@ -7,5 +7,6 @@
 - **Fix.** A local run is locked, and written again if its files are damaged or its limit on the gap differs. After a failure, the totals change only if all clusters' files pass the audit.
   Writing a result of 0.2.0 again in this way would have stated its bound for rounded demands as one for the exact demands. It now gets the arithmetic bound.
   A result of `--max-rounds 0` would have become `not_searched` if a killed `resume` had removed that limit, and now keeps its outcome.
+  A model that tested this found that an unsearched result of 0.2.0 then became `executable`. That release recorded no missing search, so its results are judged anew.
 - **Tests.** `FleetRunTest.aFetchJoinsNoDamagedTable` and `aFetchAppliesTheStoredLimitOnTheGapOfALocalRun`, `ResultRetentionTest.aResultThatIsDeliveredAgainLoses...`.
 - **Cost.** `fetch DIR` fails while another command holds a local cluster's directory.

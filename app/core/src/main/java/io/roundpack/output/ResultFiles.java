@@ -225,8 +225,8 @@ public final class ResultFiles {
                 ReportHtml::formatReport,
                 result.lastRound().round());
         Workload workload = result.plan().getWorkload();
-        boolean hasRoundedClaims = ResultDecoder.hasRoundedClaims(
-                StoredResult.readRecord(directory.getPath()).orElseThrow(), workload);
+        ResultRecord stored = StoredResult.readRecord(directory.getPath()).orElseThrow();
+        boolean hasRoundedClaims = ResultDecoder.hasRoundedClaims(stored, workload);
         return files.writeResult(
                 files.checkPlan(workload, readPlans(directory.getPath()).content(), OptionalInt.of(hostCount)),
                 result.stop(),
@@ -235,7 +235,8 @@ public final class ResultFiles {
                         : result.bound(),
                 result.wallTime(),
                 // A command that wrote no result may have removed the limit of 0 rounds.
-                !result.searchMissing() && RunOutcomes.isSearchMissing(files.listRounds()));
+                // Releases before 0.3.0 recorded neither a bound nor a missing search.
+                stored.hasBound() && !result.searchMissing() && RunOutcomes.isSearchMissing(files.listRounds()));
     }
 
     /**

@@ -14,6 +14,7 @@ import io.roundpack.api.SolveOptions;
 import io.roundpack.engine.RunDriver;
 import io.roundpack.engine.RunLimits;
 import io.roundpack.engine.RunOptions;
+import io.roundpack.engine.RunStop;
 import io.roundpack.engine.StopReason;
 import io.roundpack.engine.testing.InProcessBackend;
 import io.roundpack.migration.MovePolicy;
@@ -23,9 +24,11 @@ import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
+import io.roundpack.output.proto.ResultRecord;
 import io.roundpack.rpc.Credentials;
 import io.roundpack.runtime.TaskCode;
 import io.roundpack.service.master.MasterNode;
+import io.roundpack.store.ChecksummedFiles;
 import io.roundpack.store.DirectoryRunStore;
 import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
@@ -290,6 +293,29 @@ class ResultRetentionTest extends ApiTestBase {
                     .isLessThan(earlier.getLowerBound());
         }
         harness.runCommand("verify", path);
+    }
+
+    @Test
+    void aResultOfAnEarlierReleaseWithoutASearchIsDeliveredAgainAsNotSearched() throws Exception {
+        try (Run run = createRun(new SolveOptions().setWorkerCount(1).setDeadline(Duration.ofMillis(1)))) {
+            run.solve(round -> {});
+        }
+        Path path = output.directory();
+        Path file = path.resolve("result.pb");
+        // As release 0.2.0 wrote it after Ctrl-C.
+        ResultRecord record = ChecksummedFiles.readMessage(file, ResultRecord.parser()).toBuilder()
+                .setStop(RunStop.newBuilder().setReason(StopReason.CANCELLED))
+                .clearSearchMissing()
+                .clearBound()
+                .build();
+        Files.write(file, ChecksummedFiles.encodeMessage(record).toByteArray());
+        RunResult earlier = ResultFiles.readDeliveredResult(path);
+
+        try (OutputDirectory directory = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+            assertThat(ResultFiles.deliverPlan(directory, earlier, earlier.getHostCount())
+                            .getOutcome())
+                    .isEqualTo(Outcome.NOT_SEARCHED);
+        }
     }
 
     @Test

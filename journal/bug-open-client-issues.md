@@ -1,0 +1,10 @@
+# Four open bugs of clients
+
+Models that checked records of requests and tested the fixes found them. Each has an expected failure in `KnownClientIssueTest`. No fix was attempted.
+
+| Symptom | Cause | Obstacle |
+|---|---|---|
+| One cluster's run is deleted and another improves. `resume DIR` exits with 1, but replaces the executable totals by better ones | The totals follow the clusters' files after a failure too. The error now says so | The other clusters must get their results, and totals that do not follow them fail `verify` |
+| After `resume --max-gap 0`, a `fetch` into a new directory applies the limit of `solve` | A later limit is stored only in `run.pb` | It needs a change of the protocol, and neither `fetch` nor the `resume` of a final result changes the cluster |
+| `resume --deadline 2s` writes round 0 as `cluster_unreachable` | [Its cutoff](bug-reserve-precedes-first-response.md) precedes the first connection of a cold client | Waiting would exceed that deadline |
+| On a slow disk, the `resume` of a detached run stops waiting before the cluster's migration phase | The submission leaves only the fixed reserve, and the `resume` also the measured one | The collecting client's disk and load are unknown at the submission |
