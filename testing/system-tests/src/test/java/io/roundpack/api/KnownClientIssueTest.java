@@ -62,14 +62,7 @@ class KnownClientIssueTest {
     @Test
     @ExpectedFailure("the totals after a failure")
     void aFailureOfOneClusterChangesNoTotals() throws Exception {
-        Path input = Files.writeString(
-                harness.resolvePath("vms.csv"), "name,cpu,cluster\na,6,x\nb,6,x\nc,7,x\nd,7,x\ne,1,y\n");
-        try (FleetRun fleet = FleetRun.create(
-                WorkloadReader.readFleet(input, HOST),
-                directory,
-                new SolveOptions().setWorkerCount(1).setMaxRounds(0))) {
-            fleet.solve(name -> round -> {});
-        }
+        solveFleet();
         String expected = Files.readString(directory.resolve("result.json"));
         Path locked = directory.resolve("clusters/2-y");
 
@@ -117,6 +110,29 @@ class KnownClientIssueTest {
             assertThat(cluster.getClient().getRunStatus(run.getId()).getRemainingMillis())
                     .as("the time of the cluster's search")
                     .isLessThan(deadline.minusDays(1).toMillis());
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the reserve beyond the runs' deadlines")
+    void aPlainResumeReservesTheOutputOfAFleetOnce() throws Exception {
+        solveFleet();
+
+        try (FleetRun fleet = FleetRun.open(directory, new SolveOptions())) {
+            assertThat(fleet.estimateOutputDelay())
+                    .as("the reserve beyond the runs' deadlines")
+                    .isLessThan(fleet.estimateOutputTime());
+        }
+    }
+
+    private void solveFleet() throws IOException, InterruptedException {
+        Path input = Files.writeString(
+                harness.resolvePath("vms.csv"), "name,cpu,cluster\na,6,x\nb,6,x\nc,7,x\nd,7,x\ne,1,y\n");
+        try (FleetRun fleet = FleetRun.create(
+                WorkloadReader.readFleet(input, HOST),
+                directory,
+                new SolveOptions().setWorkerCount(1).setMaxRounds(0))) {
+            fleet.solve(name -> round -> {});
         }
     }
 
