@@ -20,7 +20,7 @@ final class DiskColumns {
     private static final Pattern SIZE_WORD = Pattern.compile("hard|size|space|capacity|[kmgt]i?b");
     private static final Pattern FIRST_QUALIFIER = Pattern.compile("0?[01]|c|first|1st|primary|os|root|boot|system");
     private static final Pattern QUALIFIER = Pattern.compile(
-            FIRST_QUALIFIER + "|\\d{1,2}|[d-z]|second(ary)?|2nd|third|3rd|additional|extra|other|data|logs?|ephemeral");
+            FIRST_QUALIFIER + "|\\d{1,2}|[d-h]|second(ary)?|2nd|third|3rd|additional|extra|other|data|logs?|ephemeral");
 
     private DiskColumns() {}
 

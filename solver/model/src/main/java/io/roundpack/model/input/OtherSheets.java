@@ -52,6 +52,7 @@ record OtherSheets(InputFile file, ColumnHeaders headers, ReadOptions options, I
     /** A sheet that mostly repeats the known names is another snapshot of the same VMs. */
     private void checkNames(String sheetName, List<Cell> names, Set<String> knownKeys) {
         List<Cell> otherNames = names.stream()
+                .filter(name -> !name.text().isEmpty() && !LabelChecker.isFailure(name.text()))
                 .filter(name -> !knownKeys.contains(getKey(name.text())))
                 .toList();
         String optionValue = "sheet " + sheetName;

@@ -80,13 +80,19 @@ final class ResourceReader {
                             .orElse(Header.parseHeader(table.getHeaderText(header))
                                     .unit()),
                     errors);
-            List<Cell> placedCells = cells.get(columns.size());
-            ResourceColumn column = readColumn(name, table.getHeaderText(header), placedCells, numbers, lists);
-            if (assumesMark) {
+            columns.add(readColumn(name, table.getHeaderText(header), cells.get(columns.size()), numbers, lists));
+        }
+        if (assumesMark) {
+            boolean hasFractions = columns.stream()
+                    .anyMatch(column -> createSeparatorTest(column).requiresFractions(column.cells()));
+            for (int index = 0; index < columns.size(); index++) {
                 checkSeparators(
-                        column, allCells.get(columns.size()), unplannedRows.createDemandTest(name), shownMark != null);
+                        columns.get(index),
+                        allCells.get(index),
+                        unplannedRows.createDemandTest(resourceNames.get(index)),
+                        shownMark != null,
+                        hasFractions);
             }
-            columns.add(column);
         }
         policy.checkResources(columns.stream().map(ResourceColumn::resource).toList());
         return columns;
@@ -104,14 +110,15 @@ final class ResourceReader {
      *
      * @param hasUnplannedDemand whether a row that is not placed has a demand in this column
      * @param showsOtherMark whether a number of the file has the other decimal mark
+     * @param hasFractions whether the magnitudes of a column rule out thousands
      */
     private void checkSeparators(
-            ResourceColumn column, List<Cell> allCells, IntPredicate hasUnplannedDemand, boolean showsOtherMark) {
-        ThousandsPoints separators = new ThousandsPoints(
-                column.parser(),
-                options.decimalMark() == DecimalMark.COMMA ? "," : ".",
-                column.parser().getColumnUnit(),
-                column.resource().hostCapacity().max(column.resource().computeUsableQuantity()));
+            ResourceColumn column,
+            List<Cell> allCells,
+            IntPredicate hasUnplannedDemand,
+            boolean showsOtherMark,
+            boolean hasFractions) {
+        ThousandsPoints separators = createSeparatorTest(column);
         List<Cell> unplannedCells = allCells.stream()
                 .filter(cell -> hasUnplannedDemand.test(cell.row()))
                 .toList();
@@ -120,12 +127,21 @@ final class ResourceReader {
         separators.listAmbiguousCells(readCells).stream()
                 .findFirst()
                 .filter(cell -> showsOtherMark
-                        || Stream.of(column.cells(), readCells, allCells).anyMatch(separators::suggestsThousands))
+                        || Stream.of(column.cells(), readCells, allCells)
+                                .anyMatch(cells -> separators.suggestsThousands(cells, hasFractions)))
                 .ifPresent(cell -> errors.addError(cell.createError(
                         options.decimalMark() == null
                                 ? "is ambiguous. Pass --decimal-mark comma if its point separates thousands, or else --decimal-mark point."
                                 : "is ambiguous: --decimal-mark may describe --hosts alone. Remove the separators of thousands from this file, or"
                                         + " append a 0 to this number if it is a fraction.")));
+    }
+
+    private ThousandsPoints createSeparatorTest(ResourceColumn column) {
+        return new ThousandsPoints(
+                column.parser(),
+                options.decimalMark() == DecimalMark.COMMA ? "," : ".",
+                column.parser().getColumnUnit(),
+                column.resource().hostCapacity().max(column.resource().computeUsableQuantity()));
     }
 
     private @Nullable DecimalMark selectDecimalMark(Iterable<Cell> cells, char delimiter, ContainerLists lists) {

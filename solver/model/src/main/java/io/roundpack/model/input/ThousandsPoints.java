@@ -23,11 +23,17 @@ record ThousandsPoints(DemandParser parser, String mark, Unit columnUnit, BigDec
                 .toList();
     }
 
-    /** Returns whether the cells that have two readings are plausible as thousands. */
-    boolean suggestsThousands(List<Cell> cells) {
+    /** Returns whether some cells have two readings, and each would exceed a host as thousands. */
+    boolean requiresFractions(List<Cell> cells) {
+        List<Cell> ambiguousCells = listAmbiguousCells(cells);
+        return !ambiguousCells.isEmpty() && ambiguousCells.stream().noneMatch(this::fitsHost);
+    }
+
+    /** Returns whether the cells that have two readings are plausible as thousands. If the file {@code hasFractions}, their magnitude does not suffice. */
+    boolean suggestsThousands(List<Cell> cells, boolean hasFractions) {
         List<Cell> ambiguousCells = listAmbiguousCells(cells);
         return !ambiguousCells.isEmpty()
-                && (hasUsualSizes(ambiguousCells) || hasNegligibleFractions(ambiguousCells, cells));
+                && (hasUsualSizes(ambiguousCells) || hasNegligibleFractions(ambiguousCells, cells, hasFractions));
     }
 
     /** Returns whether most fractions are usual sizes without their mark. Only megabytes may exceed the capacity. */
@@ -46,9 +52,9 @@ record ThousandsPoints(DemandParser parser, String mark, Unit columnUnit, BigDec
      * Returns whether all fractions are at most 1/1,000 of a host. Most suffice beside a number such as 500, which a format with
      * three decimals does not write.
      */
-    private boolean hasNegligibleFractions(List<Cell> ambiguousCells, List<Cell> cells) {
+    private boolean hasNegligibleFractions(List<Cell> ambiguousCells, List<Cell> cells, boolean hasFractions) {
         long fittingCount = ambiguousCells.stream().filter(this::fitsHost).count();
-        return fittingCount == ambiguousCells.size()
+        return (fittingCount == ambiguousCells.size() && !hasFractions)
                 || (2 * fittingCount > ambiguousCells.size()
                         && hasShortInteger(
                                 cells, splitCell(ambiguousCells.get(0)).unit()));

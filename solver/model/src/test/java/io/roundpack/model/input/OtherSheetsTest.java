@@ -46,6 +46,7 @@ class OtherSheetsTest {
                 "name;cpu;memory;current_host/a;1;1;h2/b;1;1;h2/deleted;1;1;h1",
                 "name;cpu;memory;current_host/h1;8;8;h1/h2;8;8;h2",
                 "name;cpu;current_host;name;cpu;current_host/a;1;h1;a;1;h2",
+                "name;cpu;current_host/;1;h1/#REF!;1;h1",
                 "name;size;current_host/datastore1;100;h1"
             })
     void otherHostsSnapshotsAndObjectsAreAccepted(String otherRows) throws IOException {

@@ -8,6 +8,7 @@ import io.roundpack.model.InputOptions;
 import io.roundpack.model.InputOptions.DecimalMark;
 import io.roundpack.model.Workload;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,17 @@ class ThousandsSeparatorTest {
             })
     void fractionOrUnreadNumberIsAccepted(String rows) {
         assertThat(readDisks(rows).getVms()).isNotEmpty();
+    }
+
+    @Test
+    void resourceThatCannotHaveThousandsShowsTheMark() {
+        SiteFixture site = new SiteFixture(directory, createOptions("cpu=64,network=25000"));
+
+        assertThat(site.readRows("name,cpu,network/a,1.137,2.713/b,2.250,21.704")
+                        .getVms())
+                .hasSize(2);
+        assertThatThrownBy(() -> site.readRows("name,cpu,network/a,1.137,1.500/b,2.250,500"))
+                .hasMessageContaining("--decimal-mark");
     }
 
     private Workload readDisks(String rows) {

@@ -45,6 +45,7 @@ class UnreadDemandsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             Disk       | Disk 1,Disk 2                    | 150,100,50
+            Disk       | Disk I-O,disk_mb_s,Disk R,Disk W | 100,5,5,5,5
             Total disk | Disk 2                           | 150,50
             Disk       | Disk 2,Ephemeral                 | 100,,0
             Disk       | Disks,Data disks,Disk used,OS    | 100,2,1,40,2019
