@@ -5,4 +5,4 @@
 - **Cause.** `AddedHosts` assumed that a plan is executed entirely or not at all.
 - **Fix.** Each added host with a provisional name needs a VM of its own.
 - **Test.** `NextNightTest.vmOnOneAddedHostDoesNotConfirmAnother`.
-- **Cost.** An added spare needs its real name, or `keep`, before the next night.
+- **Cost.** An added spare needed its real name, or `keep`, until [a later fix](bug-added-spare-refused.md).

@@ -14,6 +14,7 @@ import java.util.Map;
  * @param sites by header, its cells in the columns of the hosts file that name a datacenter, a zone or the like, or limit its pods
  * @param systemVmMebibytes the memory of the VM that it runs although the VM table lacks it; 0 if none is known
  * @param uncheckedCells the cells, as HEADER=VALUE, that would be refused if it accepted VMs
+ * @param platformCells by header, its cells in the columns that restrict none of these VMs, but may restrict those of a later night
  */
 public record HostRecord(
         String name,
@@ -23,19 +24,22 @@ public record HostRecord(
         String vmCount,
         Map<String, String> sites,
         int systemVmMebibytes,
-        String uncheckedCells) {
+        String uncheckedCells,
+        Map<String, String> platformCells) {
     public HostRecord {
         location = List.copyOf(location);
         capacities = List.copyOf(capacities);
         sites = ImmutableSortedMap.copyOf(sites);
+        platformCells = ImmutableSortedMap.copyOf(platformCells);
     }
 
     public HostRecord withSystemVmMebibytes(int mebibytes) {
-        return new HostRecord(name, state, location, capacities, vmCount, sites, mebibytes, uncheckedCells);
+        return new HostRecord(
+                name, state, location, capacities, vmCount, sites, mebibytes, uncheckedCells, platformCells);
     }
 
     /** Returns the record without the components that 0.4.0 did not store. */
     public HostRecord toFirstFormat() {
-        return new HostRecord(name, state, location, capacities, vmCount, sites, 0, "");
+        return new HostRecord(name, state, location, capacities, vmCount, sites, 0, "", Map.of());
     }
 }

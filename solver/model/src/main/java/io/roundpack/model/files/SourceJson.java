@@ -49,6 +49,7 @@ final class SourceJson {
         putUnlessDefault(fields, "sites", record.sites());
         putUnlessDefault(fields, "system_vm_memory_mib", record.systemVmMebibytes());
         putUnlessDefault(fields, "unchecked_cells", Strings.emptyToNull(record.uncheckedCells()));
+        putUnlessDefault(fields, "platform_cells", record.platformCells());
         return fields;
     }
 
@@ -62,7 +63,8 @@ final class SourceJson {
                 Strings.nullToEmpty(fields.findText("vm_count")),
                 fields.findTextMap("sites"),
                 fields.findCount("system_vm_memory_mib"),
-                Strings.nullToEmpty(fields.findText("unchecked_cells")));
+                Strings.nullToEmpty(fields.findText("unchecked_cells")),
+                fields.findTextMap("platform_cells"));
     }
 
     static void putSkippedClusters(Map<String, Object> fields, List<SkippedCluster> clusters) {

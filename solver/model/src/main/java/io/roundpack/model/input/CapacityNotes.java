@@ -1,10 +1,12 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -36,21 +38,28 @@ final class CapacityNotes {
 
     /** The text from a quantity on, if that is a part, a change, a usage or an earlier capacity. */
     private static final Pattern EXPLAINING_SUFFIX = Pattern.compile(
-            "(?i)[\\d.,]+ ?\\p{L}+( (of )?(ram|memory|ddr\\d|ecc))*( ?/ ?(socket|cpu)| ((per|pro|je|par) (?!host|node|server)\\p{L}+|each|(l?r|u)?dimms?|modules?|sticks?"
-                    + "|riegel|cpus?|processors?|more|extra|added|ordered|on order|free|used|in use|before|boot|swap|raid\\d*|drives?|sas|sata|nas|luns?))\\b");
+            "(?i)[\\d.,]+ ?\\p{L}+( (of )?(ram|memory|ddr\\d(-\\d+)?|ecc))*( ?/ ?(socket|cpu)"
+                    + "| ?[x*\u00D7] ?(?!64|86)\\d{1,2}|( to |\\s*(->|\u2192)\\s*)\\d+ ?([gt]i?b|cores)(?!.*(planned|pending))"
+                    + "| ((per|pro|je|par) (?!host|node|server)\\p{L}+|each|(l?r|u)?dimms?|modules?|sticks?"
+                    + "|riegel|cpus?|processors?|more|extra|added|ordered|on order|free|used|in use|before|boot|swap|raid\\d*|drives?|sas|sata|nas|luns?|mirror|flash|hbas?))\\b");
 
     /** The text before such a quantity. */
     private static final Pattern EXPLAINING_PREFIX = Pattern.compile(
-            "(?i)(\\b(was|had|war|from|von|previously|formerly|originally|add(ed)?|another|ordered|plus|free|used|peak|boot|swap)(\\W+only)?\\W*|\\+ ?)$");
+            "(?i)(\\b(was|had|war|from|von|previously|formerly|originally|add(ed)?|another|ordered|plus|free|used|peak|boot|swap"
+                    + "|(upgraded|expanded|extended|increased) (by|with)|(average|avg|current) usage|largest vm has|(?<!of |/)\\d (sockets|cpus|numa nodes) (with|of|mit|\u00E0))(\\W+only)?\\W*|\\+ ?|\\bvm \\(|^\\d+ dimms of )$");
 
     /** A device, and at most its model or slot, before its size, as in "Tesla T4 16 GB" and "DIMM B3 (32 GB)". */
     private static final Pattern DEVICE_PREFIX = Pattern.compile(
-            "(?i)\\b((gpus?|tesla|nvidia|rtx|[ahv][12]00|boss|ssds?|nvme|hdds?|disks?|datastore|partition|volume|cache)( \\p{L}*\\d\\w*)?[ :(]+"
+            "(?i)\\b((gpus?|tesla|nvidia|rtx|[ahv][12]00|boss|ssds?|nvme|hdds?|disks?|datastore|partition|volume|cache|drive|raid\\d*|scratch|fc|os on)( \\p{L}*\\d\\w*)?[ :(]+"
                     + "|dimm( \\p{L}?\\d+)? \\()$");
 
     /** The cores after a processor's model are those of one socket. */
     private static final Pattern PROCESSOR_MODEL =
             Pattern.compile("(?i)\\b(xeon|epyc|ryzen|opteron)\\b[^,;.]{0,24}\\d\\w*(\\W+(with|v\\d))*\\W*$");
+
+    /** The text from a number of cores on, if each of them has two threads. */
+    private static final Pattern HYPERTHREADED_CORES = Pattern.compile(
+            "(?i)(\\d{1,4}) ?cores\\W+(with (ht|smt|hyper-?threading)\\W*$|(ht|smt|hyper-?threading) (on|enabled)\\b|(?<threads>\\d+) threads)");
 
     private static final Pattern DEVICE_HEADER = Pattern.compile("boot|cache|raid|swap|dimm|module|processor");
 
@@ -86,8 +95,16 @@ final class CapacityNotes {
         }
         return streamMatches(cell, family)
                 .filter(match -> !isExplained(cell.text(), match.start(), family))
-                .map(match -> cell.withText(match.group(1)))
+                .map(match -> cell.withText(
+                        findThreadCount(cell.text(), match.start()).orElse(match.group(1))))
                 .toList();
+    }
+
+    private static Optional<String> findThreadCount(String text, int startIndex) {
+        return Optional.of(HYPERTHREADED_CORES.matcher(text).region(startIndex, text.length()))
+                .filter(Matcher::lookingAt)
+                .map(match -> requireNonNullElse(
+                        match.group("threads"), Integer.toString(2 * Integer.parseInt(match.group(1)))));
     }
 
     private static boolean isExplained(String text, int startIndex, ResourceFamily family) {

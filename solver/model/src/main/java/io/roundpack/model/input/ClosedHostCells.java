@@ -3,19 +3,19 @@ package io.roundpack.model.input;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.files.PlanCsv;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The cells of a hosts file that pass only because their host is in maintenance or disconnected. {@link NextHostsCsv} lacks their columns,
+ * The cells of a hosts file that pass only because their host accepts no VMs. {@link NextHostsCsv} lacks their columns,
  * so it lists them beside the host, which is refused once it returns.
  */
 final class ClosedHostCells {
@@ -54,7 +54,7 @@ final class ClosedHostCells {
         }
     }
 
-    /** Adds the cells that no usable host of the same cluster has, from each column that {@code checker} refuses if all hosts are on. */
+    /** Adds the cells that no usable host of the same cluster has, from each column that {@code checker} refuses if all hosts accept VMs. */
     void addCells(List<Optional<String>> clusters, ColumnChecker checker) {
         if (states.stream().allMatch(Host.State::acceptsVms) || acceptsAllHosts(checker, List.of())) {
             return;
@@ -86,7 +86,7 @@ final class ClosedHostCells {
     private boolean acceptsAllHosts(ColumnChecker checker, List<String> ignoredHeaders) {
         InputErrors errors = new InputErrors();
         checker.checkColumns(
-                Collections.nCopies(states.size(), Host.State.ON),
+                Lists.transform(states, state -> state.acceptsVms() ? state : Host.State.ON),
                 options.toBuilder()
                         .setIgnoredColumns(Stream.concat(options.ignoredColumns().stream(), ignoredHeaders.stream())
                                 .toList())

@@ -1,12 +1,14 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -30,11 +33,17 @@ final class HostAttributes {
     private static final Pattern STRICT_IDENTIFIER =
             Pattern.compile("[\\p{XDigit}:-]{9,}|\\d+\\.\\d+\\.\\d+\\.\\d+|.*host-\\d+");
 
+    private static final Pattern FILE_PATH = Pattern.compile("^[/\\[]|\\\\");
+    private static final Pattern WORD = Pattern.compile("\\p{L}+|\\d+");
+
     private final Map<String, String> headerByIdentifier = new HashMap<>();
     private final SetMultimap<String, String> sitesByHeader = HashMultimap.create();
 
     /** The rows are the hosts' names, and the columns are headers. */
     private final HashBasedTable<String, String, String> siteTable = HashBasedTable.create();
+
+    /** The words of each location, without its rack. The rows are the hosts' names, and the columns are normalized headers. */
+    private final HashBasedTable<String, String, Set<String>> locationTable = HashBasedTable.create();
 
     private final List<String> unusedHeaders;
 
@@ -53,6 +62,13 @@ final class HostAttributes {
                         .filter((keys.size() > 1 ? IDENTIFIER : STRICT_IDENTIFIER).asMatchPredicate())
                         .forEach(key -> headerByIdentifier.put(key, cells.get(0).column()));
             }
+        }
+        for (List<Cell> cells : listLocationColumns(table)) {
+            Streams.forEachPair(
+                    names.stream(),
+                    cells.stream(),
+                    (name, cell) -> locationTable.put(
+                            name.orElseThrow(), RuleColumns.normalizeText(cell.column()), splitLocation(cell.text())));
         }
         for (List<Cell> column :
                 Iterables.concat(listSiteColumns(table), table.listUnusedColumns(VmLimits::isLimitHeader))) {
@@ -106,6 +122,43 @@ final class HostAttributes {
                                 .matches());
     }
 
+    private static List<List<Cell>> listLocationColumns(Table table) {
+        return table.selectRows(row -> true)
+                .listUnusedColumns(
+                        header -> HostZones.isLocationHeader(header) && !RuleColumns.isClusterHeader(header));
+    }
+
+    /** Returns no words for a rack alone, or for a path, which is the location of a VM's files. */
+    private static Set<String> splitLocation(String text) {
+        return LabelChecker.isPlaceholder(text) || FILE_PATH.matcher(text).find()
+                ? Set.of()
+                : WORD.matcher(RackPositions.removePosition(text).toLowerCase(Locale.ROOT))
+                        .results()
+                        .map(MatchResult::group)
+                        .collect(toSet());
+    }
+
+    /** A location matches a more precise one, as "Tokyo" does "Tokyo DC1". */
+    private boolean isOtherLocation(List<Cell> cells, List<Host> hosts) {
+        Map<String, Set<String>> locationByHost =
+                locationTable.column(RuleColumns.normalizeText(cells.get(0).column()));
+        Set<Set<String>> locations = hosts.stream()
+                .map(host -> locationByHost.getOrDefault(host.name(), Set.of()))
+                .filter(words -> !words.isEmpty())
+                .collect(toSet());
+        Set<Set<String>> vmLocations = cells.stream()
+                .map(Cell::text)
+                .distinct()
+                .map(HostAttributes::splitLocation)
+                .filter(words -> !words.isEmpty())
+                .collect(toSet());
+        return !locations.isEmpty()
+                && !vmLocations.isEmpty()
+                && vmLocations.stream()
+                        .noneMatch(words -> locations.stream()
+                                .anyMatch(other -> other.containsAll(words) || words.containsAll(other)));
+    }
+
     /** Refuses a current host, in lower case, that is another identifier of a listed host. Its rows would not count on that host. */
     void checkNamedHosts(List<String> hostKeys, List<String> listedNames, InputErrors errors) {
         Set<String> identifiers = new HashSet<>(headerByIdentifier.keySet());
@@ -146,10 +199,10 @@ final class HostAttributes {
             Clusters clusters,
             ReadOptions options,
             InputErrors errors) {
-        if (sitesByHeader.isEmpty()) {
+        if (sitesByHeader.isEmpty() && locationTable.isEmpty()) {
             return;
         }
-        for (List<Cell> cells : listSiteColumns(table)) {
+        for (List<Cell> cells : Iterables.concat(listSiteColumns(table), listLocationColumns(table))) {
             Map<Optional<String>, List<Cell>> cellsByCluster = new LinkedHashMap<>();
             for (int index = 0; index < cells.size(); index++) {
                 cellsByCluster
@@ -170,9 +223,10 @@ final class HostAttributes {
             List<Cell> cells, Optional<String> cluster, List<Host> hosts, ReadOptions options, InputErrors errors) {
         String header = cells.get(0).column();
         Set<String> sites = listSiteKeys(header, hosts);
-        if (!sites.isEmpty()
-                && !RuleColumns.isIgnored(header, options)
-                && listKeys(cells).stream().noneMatch(sites::contains)) {
+        if (!RuleColumns.isIgnored(header, options)
+                && (sites.isEmpty()
+                        ? isOtherLocation(cells, hosts)
+                        : listKeys(cells).stream().noneMatch(sites::contains))) {
             cells.stream()
                     .filter(cell -> !LabelChecker.isEmpty(cell.text(), options))
                     .findFirst()

@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
 import io.roundpack.model.ReadOptions;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,8 @@ final class HostCaptions {
                 names.stream().map(Cell::text).filter(HostCaptions::isNumbered).toList();
         boolean hostsAreNumbered = numberedNames.size() > 1 && 2 * numberedNames.size() >= names.size();
         boolean hostsAreLowerCase = numberedNames.stream().noneMatch(HostCaptions::hasUpperCase);
+        int lastNumberedIndex =
+                Lists.transform(names, name -> isNumbered(name.text())).lastIndexOf(true);
         Set<Cell> headings = new HashSet<>();
         for (int index = 0; index < names.size(); index++) {
             String text = names.get(index).text();
@@ -60,14 +63,22 @@ final class HostCaptions {
             // The first host of a series often has no number, as in pve, pve2 and pve3.
             boolean isUnnumbered = hostsAreNumbered
                     && text.matches("[\\p{L}_-]+")
-                    && numberedNames.stream().noneMatch(name -> name.startsWith(text));
+                    && numberedNames.stream().noneMatch(name -> name.startsWith(text) || isInSeries(text, name));
+            boolean mayHeadHosts = precedesOtherName && (index < lastNumberedIndex || hasUpperCase(text));
             if (DECORATED_NAME.matcher(text).matches()
                     || (precedesOtherName && GROUP_NAME.matcher(text).matches())
-                    || (isUnnumbered && (precedesOtherName || (hostsAreLowerCase && hasUpperCase(text))))) {
+                    || (isUnnumbered && (mayHeadHosts || (hostsAreLowerCase && hasUpperCase(text))))) {
                 headings.add(names.get(index));
             }
         }
         return headings;
+    }
+
+    /** Returns true for esx-spare and esx01, but not for esx-servers. */
+    private static boolean isInSeries(String name, String numberedName) {
+        String prefix = numberedName.replaceFirst("[-_]?\\d.*", "") + "-";
+        return name.startsWith(prefix)
+                && !GROUP_NAME.matcher(name.substring(prefix.length())).matches();
     }
 
     private static boolean hasUpperCase(String name) {

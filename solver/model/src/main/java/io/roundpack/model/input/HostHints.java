@@ -79,8 +79,10 @@ final class HostHints {
                     .filter(index -> states.get(index).acceptsVms())
                     .mapToObj(column::get)
                     .toList();
-            cells.stream()
-                    .filter(cell -> restrictsHost(key, cell.text()))
+            IntStream.range(0, column.size())
+                    .filter(index -> states.get(index).acceptsVms()
+                            && restrictsHost(key, column.get(index).text(), states.get(index)))
+                    .mapToObj(column::get)
                     .findFirst()
                     .or(() -> FEATURE_HEADER.matcher(key).matches() || HostPlatforms.isMigrationHeader(header)
                             ? Optional.empty()
@@ -98,7 +100,7 @@ final class HostHints {
     }
 
     /** Words such as "off" and "disabled" also describe features, so only those that are about a host count. */
-    private static boolean restrictsHost(String headerKey, String text) {
+    private static boolean restrictsHost(String headerKey, String text, State hostState) {
         String word = normalizeName(text);
         State state = HostStates.findState(text);
         return (MAINTENANCE_HINT.matcher(headerKey).find() && (Flags.isTrue(text) || LabelChecker.isFailure(text)))
@@ -107,7 +109,9 @@ final class HostHints {
                         && !text.isEmpty()
                         && !LabelChecker.isPlaceholder(text)
                         && !NO_RESERVATION.matcher(word).matches())
-                || (OBSERVER_HEADER.matcher(headerKey).matches() && word.matches("down|offline|unreachable|unknown"))
+                || (hostState != State.OFF
+                        && OBSERVER_HEADER.matcher(headerKey).matches()
+                        && word.matches("down|offline|unreachable|unknown"))
                 || word.matches("disconnected|notresponding|standby|poweredoff|reserved|broken|defective|faulty")
                 || (ADMISSION_HEADER.matcher(headerKey).matches() && LabelChecker.isFailure(text))
                 || (StateColumns.STATE_WORD.matcher(headerKey).find()

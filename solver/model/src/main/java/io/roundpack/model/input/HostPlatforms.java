@@ -3,9 +3,11 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
@@ -14,7 +16,9 @@ import io.roundpack.model.SkippedCluster;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +46,14 @@ final class HostPlatforms {
     private static final Pattern BOUNDARY_LABEL =
             Pattern.compile("(?i)((?<!time)zone|region|node-?(pool|group)|agentpool)=[\\w.-]+");
 
+    /** Such a column describes a person, an add-in card, or the host at another time. */
+    private static final Pattern OTHER_SUBJECT_HEADER =
+            Pattern.compile("owner|customer|team|contact|adapter|accelerator|^(previous|former|planned|target)");
+
+    /** The vendor of a device, as in "Intel X710 NIC". An "AMD GPU node" may have that vendor's CPU too. */
+    private static final Pattern DEVICE_VENDOR = Pattern.compile(
+            "(?i)\\b(intel|amd)( \\p{L}+\\d\\w*)? (nic|ssd|nvme|gpu|ethernet)s?\\b(?! (node|host|server))");
+
     /** Each group of {@code values} is one kind of host. */
     private enum Property {
         ARCHITECTURE(
@@ -63,7 +75,7 @@ final class HostPlatforms {
         }
 
         Optional<String> findKind(String text) {
-            return values.matcher(text)
+            return values.matcher(DEVICE_VENDOR.matcher(text).replaceAll(""))
                     .results()
                     .findFirst()
                     .flatMap(match -> IntStream.rangeClosed(1, match.groupCount())
@@ -95,20 +107,36 @@ final class HostPlatforms {
     }
 
     private final List<Column> columns = new ArrayList<>();
+
+    /** The columns that may restrict only the VMs of a later night. */
+    private final List<Column> conditionalColumns = new ArrayList<>();
+
     private final Map<String, Integer> indexByHost = new HashMap<>();
+
+    /** If only the VM table closes such a host, {@link ClosedHostCells} does not keep its cells for a later night. */
+    private final Set<String> usableHosts = new HashSet<>();
 
     /** Creates the platforms of no hosts. */
     HostPlatforms() {}
 
     /** {@code options} have the columns that are ignored in {@code table}. */
-    HostPlatforms(Table table, List<Optional<String>> names, VmColumns vmColumns, ReadOptions options) {
+    HostPlatforms(
+            Table table,
+            List<Optional<String>> names,
+            List<Host.State> states,
+            VmColumns vmColumns,
+            ReadOptions options) {
         for (int index = 0; index < names.size(); index++) {
             indexByHost.put(names.get(index).orElseThrow(), index);
+            if (states.get(index).acceptsVms()) {
+                usableHosts.add(names.get(index).orElseThrow());
+            }
         }
         for (List<Cell> cells : table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options))) {
             String key = RuleColumns.normalizeText(cells.get(0).column());
             for (Property property : Property.values()) {
-                if (property.header.matcher(key).matches()) {
+                if (property.header.matcher(key).matches()
+                        && !OTHER_SUBJECT_HEADER.matcher(key).find()) {
                     columns.add(new Column(cells, property::findKind, property == Property.VENDOR));
                 }
             }
@@ -116,17 +144,25 @@ final class HostPlatforms {
                 columns.add(new Column(cells, HostPlatforms::findBoundaries, /* affectsOnlyMoves= */ false));
             }
             if (isMigrationHeader(key)) {
+                // Beside hosts that have the flag, an empty cell or a dash means that it is not set.
+                boolean hasFlags = cells.stream().anyMatch(cell -> permitsMigration(cell.text()));
                 columns.add(new Column(
                         cells,
-                        text -> Optional.of("").filter(kind -> forbidsMigration(text)),
+                        text -> Optional.of("")
+                                .filter(kind -> hasFlags ? !permitsMigration(text) : forbidsMigration(text)),
                         /* affectsOnlyMoves= */ true));
             }
             findRequirement(key).ifPresent(word -> addRequirement(cells, word, vmColumns, options));
         }
+        columns.stream().filter(Column::affectsOnlyMoves).forEach(conditionalColumns::add);
     }
 
     static boolean isMigrationHeader(String header) {
         return MIGRATION_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+    }
+
+    private static boolean permitsMigration(String text) {
+        return HostHints.parseFlag(text).orElse(HostStates.findState(text) == Host.State.ON);
     }
 
     private static boolean forbidsMigration(String text) {
@@ -157,6 +193,10 @@ final class HostPlatforms {
     private void addRequirement(List<Cell> cells, String word, VmColumns vmColumns, ReadOptions options) {
         Predicate<String> isPresent = text -> HostHints.parseFlag(text)
                 .orElse(!LabelChecker.isEmpty(text, options) && !LabelChecker.isPlaceholder(text));
+        if (cells.stream().anyMatch(cell -> isPresent.test(cell.text()) && !QuantityText.isQuantity(cell.text()))) {
+            conditionalColumns.add(new Column(
+                    cells, text -> Optional.of(LabelChecker.computeKey(text)), /* affectsOnlyMoves= */ false));
+        }
         List<Cell> demands = vmColumns.listOtherHeaders().stream()
                 .filter(header -> findRequirement(header).equals(Optional.of(word)))
                 .flatMap(header -> vmColumns.readCells(header).stream())
@@ -190,10 +230,10 @@ final class HostPlatforms {
 
     private void checkCluster(List<Host> hosts, Predicate<Column> isRelevant) {
         List<Integer> indexes = hosts.stream()
-                .filter(Host::acceptsVms)
+                .filter(host -> host.acceptsVms() || usableHosts.contains(host.name()))
                 .flatMap(host -> Stream.ofNullable(indexByHost.get(host.name())))
                 .toList();
-        findConflict(indexes, hosts.size() > 1, isRelevant).ifPresent(message -> {
+        findConflict(columns, indexes, hosts.size() > 1, isRelevant).ifPresent(message -> {
             throw new BadInputException(message);
         });
     }
@@ -202,12 +242,38 @@ final class HostPlatforms {
     void checkAllHosts(List<Optional<String>> clusters, InputErrors errors) {
         Multimaps.asMap(Multimaps.index(indexByHost.values(), clusters::get))
                 .values()
-                .forEach(indexes -> findConflict(indexes, indexes.size() > 1, column -> true)
+                .forEach(indexes -> findConflict(columns, indexes, indexes.size() > 1, column -> true)
                         .ifPresent(errors::addColumnError));
     }
 
+    /** Returns the columns that {@link NextHostsCsv} must repeat, because the usable hosts of a cluster may conflict in them later. */
+    List<List<Cell>> listRetainedColumns(List<Optional<String>> clusters) {
+        Collection<List<Integer>> clusterIndexes = Multimaps.asMap(Multimaps.index(
+                        Maps.filterKeys(indexByHost, usableHosts::contains).values(), clusters::get))
+                .values();
+        return conditionalColumns.stream()
+                .filter(column -> clusterIndexes.stream()
+                        .anyMatch(indexes -> indexes.size() > 1
+                                && findConflict(List.of(column), indexes, /* mayMoveVms= */ true, any -> true)
+                                        .isPresent()))
+                .map(Column::cells)
+                .toList();
+    }
+
+    /** Returns the texts of one host in {@code columns}, by header. */
+    static Map<String, String> formatCells(List<List<Cell>> columns, int hostIndex) {
+        return columns.stream()
+                .map(cells -> cells.get(hostIndex))
+                .filter(cell -> !cell.text().isEmpty())
+                .collect(toMap(
+                        Cell::column,
+                        cell -> BadInputException.CONTROL_CHARACTERS.replaceFrom(cell.text(), ' '),
+                        (first, second) -> first));
+    }
+
     /** Describes the first conflict among the hosts with these indexes. */
-    private Optional<String> findConflict(List<Integer> hostIndexes, boolean mayMoveVms, Predicate<Column> isRelevant) {
+    private static Optional<String> findConflict(
+            List<Column> columns, List<Integer> hostIndexes, boolean mayMoveVms, Predicate<Column> isRelevant) {
         for (Column column : columns) {
             if ((column.affectsOnlyMoves && !mayMoveVms) || !isRelevant.test(column)) {
                 continue;

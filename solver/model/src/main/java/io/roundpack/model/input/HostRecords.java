@@ -38,7 +38,7 @@ final class HostRecords {
     private HostRecord createRecord(String name, Host.State state, List<String> location) {
         HostRecord listed = listedHosts.get(name);
         if (listed == null) {
-            return new HostRecord(name, state, location, List.of(), "", Map.of(), 0, "");
+            return new HostRecord(name, state, location, List.of(), "", Map.of(), 0, "", Map.of());
         }
         // With its count, the host is closed again for as long as the VM table lacks its rows.
         boolean lacksRows =
@@ -51,6 +51,7 @@ final class HostRecords {
                 lacksRows ? listed.vmCount() : "",
                 listed.sites(),
                 listed.systemVmMebibytes(),
-                listed.uncheckedCells());
+                listed.uncheckedCells(),
+                listed.platformCells());
     }
 }

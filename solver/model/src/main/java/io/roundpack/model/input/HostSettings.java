@@ -23,6 +23,8 @@ final class HostSettings {
     /** Without such a word, a ratio may be the current one. */
     private static final Pattern LIMIT_WORD = Pattern.compile("allocationratio$|max|allowed|limit");
 
+    private static final Pattern MEASUREMENT_WORD = Pattern.compile("current|actual|overcommitted$");
+
     private static final Pattern VCPU_LIMIT_HEADER =
             Pattern.compile("(max(imum|\\.)?|allowed)vcpus?|vcpus?(limit|max|allowed)");
 
@@ -111,6 +113,7 @@ final class HostSettings {
         if (!RATIO_HEADER.matcher(key).matches()
                 || !(LIMIT_WORD.matcher(key).find()
                         || (key.contains("over")
+                                && !MEASUREMENT_WORD.matcher(key).find()
                                 && cells.stream()
                                         .map(HostSettings::parseRatio)
                                         .allMatch(HostSettings::isRoundRatio)))) {

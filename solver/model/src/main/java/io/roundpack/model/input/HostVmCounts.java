@@ -55,16 +55,23 @@ final class HostVmCounts {
      * The number of VMs that a host reports.
      *
      * @param text the cell if the number is positive, and else empty
+     * @param headers the columns whose sum is {@code text}
      * @param isKnown whether the host has a number, which may be 0
      * @param excludesStopped whether it is known to count only the running VMs
      * @param totalCount the number in another column, of the VMs in all states; 0 if there is none
      * @param vcpuCount the sum of the vCPUs of its VMs; 0 if the file has none
      */
-    record Count(String text, boolean isKnown, boolean excludesStopped, int totalCount, int vcpuCount) {
-        static final Count NONE = new Count("", false, false);
+    record Count(
+            String text,
+            List<String> headers,
+            boolean isKnown,
+            boolean excludesStopped,
+            int totalCount,
+            int vcpuCount) {
+        static final Count NONE = new Count("", List.of(), false, false);
 
-        Count(String text, boolean isKnown, boolean excludesStopped) {
-            this(text, isKnown, excludesStopped, 0, 0);
+        Count(String text, List<String> headers, boolean isKnown, boolean excludesStopped) {
+            this(text, headers, isKnown, excludesStopped, 0, 0);
         }
 
         /** Returns the sum with a count of other guests. */
@@ -74,6 +81,7 @@ final class HostVmCounts {
             }
             return new Count(
                     Integer.toString(parseCount(text) + parseCount(other.text)),
+                    Stream.concat(headers.stream(), other.headers.stream()).toList(),
                     true,
                     excludesStopped && other.excludesStopped);
         }
@@ -106,6 +114,7 @@ final class HostVmCounts {
                     Count count = counts.get(index);
                     return new Count(
                             count.text,
+                            count.headers,
                             count.isKnown,
                             count.excludesStopped,
                             parseMaxCount(totalColumns, index),
@@ -170,10 +179,10 @@ final class HostVmCounts {
                         if (replacesTotal
                                 || parseCount(cell.text())
                                         >= parseCount(counts.get(index).text())) {
-                            counts.set(index, new Count(cell.text(), true, excludesStopped));
+                            counts.set(index, new Count(cell.text(), List.of(cell.column()), true, excludesStopped));
                         }
                     } else if (!counts.get(index).isKnown()) {
-                        counts.set(index, new Count("", true, excludesStopped));
+                        counts.set(index, new Count("", List.of(), true, excludesStopped));
                     }
                 } else if (states.get(index) != Host.State.UNAVAILABLE
                         && states.get(index) != Host.State.OFF

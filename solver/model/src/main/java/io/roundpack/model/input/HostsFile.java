@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -172,7 +173,6 @@ record HostsFile(
         removeOtherRows(table, nameHeader, clusterHeader, options, vmColumns, errors);
         List<Cell> nameCells = unescaper.apply(table.readColumn(nameHeader, ColumnHeaders.NAME));
         errors.setRowNames(nameCells);
-        AddedHosts.checkHosts(table, nameHeader, vmColumns, errors);
         List<Optional<String>> names = new LabelReader(reading, errors).parseNames(nameCells);
         checkNames(nameCells, names, reading, errors);
         List<Clusters.Location> listedLocations = Clusters.readLocations(
@@ -190,10 +190,12 @@ record HostsFile(
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
         List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
         ReportedLoads loads = new ReportedLoads(table, names, reading, errors);
-        ClosedHostCells closedCells = new ClosedHostCells(table, states, reading, errors);
+        List<Host.State> effectiveStates = closeHostsWithoutRows(nameCells, states, vmCounts, vmColumns);
+        ClosedHostCells closedCells = new ClosedHostCells(table, effectiveStates, reading, errors);
         capacities.checkUnusedColumns();
         List<Optional<String>> clusters =
                 locations.stream().map(Clusters.Location::formatKey).toList();
+        AddedHosts.checkHosts(table, nameHeader, clusters, vmOptions.spareHosts(), vmColumns, errors);
         ClosedHostCells.ColumnChecker checker = (hostStates, hostOptions, hostErrors) -> {
             capacities.checkLimits(hostStates, vmColumns, hostOptions, hostErrors);
             HostZones.checkColumns(table, clusters, hostStates, hostOptions, hostErrors);
@@ -216,9 +218,12 @@ record HostsFile(
         }
         closedCells.addCells(clusters, (hostStates, hostOptions, hostErrors) -> {
             checker.checkColumns(hostStates, hostOptions, hostErrors);
-            new HostPlatforms(table, names, vmColumns, hostOptions).checkAllHosts(clusters, hostErrors);
+            new HostPlatforms(table, names, hostStates, vmColumns, hostOptions).checkAllHosts(clusters, hostErrors);
         });
+        HostPlatforms platforms = new HostPlatforms(table, names, effectiveStates, vmColumns, reading);
         HostAttributes attributes = new HostAttributes(table, names, unescaper);
+        List<List<Cell>> retainedColumns =
+                platforms.listRetainedColumns(clusters).stream().map(unescaper).toList();
         List<Entry> entries = new ArrayList<>();
         List<HostRecord> records = new ArrayList<>();
         for (int index = 0; index < names.size(); index++) {
@@ -236,7 +241,8 @@ record HostsFile(
                     vmCounts.get(index).text(),
                     attributes.getSites(names.get(index).orElseThrow(), reading),
                     0,
-                    closedCells.formatCells(index)));
+                    closedCells.formatCells(index),
+                    HostPlatforms.formatCells(retainedColumns, index)));
         }
         return new HostsFile(
                 entries,
@@ -246,8 +252,26 @@ record HostsFile(
                 records,
                 attributes,
                 loads,
-                new HostPlatforms(table, names, vmColumns, reading),
+                platforms,
                 table.hasColumn(NextHostsCsv.ACTION_HEADER));
+    }
+
+    /** Returns {@code states}, in which a host is unavailable if it reports VMs and no row of the VM table names it. */
+    private static List<Host.State> closeHostsWithoutRows(
+            List<Cell> names, List<Host.State> states, List<HostVmCounts.Count> vmCounts, VmColumns vmColumns) {
+        Supplier<Set<String>> currentHostKeys = Suppliers.memoize(() -> vmColumns.readCurrentHosts().stream()
+                .distinct()
+                .map(HostStems::getKey)
+                .collect(toSet()));
+        return IntStream.range(0, states.size())
+                .mapToObj(index -> vmCounts.get(index).text().isEmpty()
+                                || currentHostKeys
+                                        .get()
+                                        .contains(HostStems.getKey(
+                                                names.get(index).text()))
+                        ? states.get(index)
+                        : Host.State.UNAVAILABLE)
+                .toList();
     }
 
     /**

@@ -129,7 +129,8 @@ public final class NextHostsCsv {
                                     record.vmCount(),
                                     record.sites(),
                                     record.systemVmMebibytes(),
-                                    record.uncheckedCells()),
+                                    record.uncheckedCells(),
+                                    record.platformCells()),
                     action.kind(),
                     workload.getSource().cluster()));
         }
@@ -169,7 +170,7 @@ public final class NextHostsCsv {
                             >= 0;
             cells.add(isLimit ? "" : capacity.toPlainString());
         }
-        return new HostRecord(host.name(), host.state(), location, cells, "", sites, 0, "");
+        return new HostRecord(host.name(), host.state(), location, cells, "", sites, 0, "", Map.of());
     }
 
     private static List<Column> listColumns(Workload workload, List<Entry> entries) {
@@ -220,7 +221,8 @@ public final class NextHostsCsv {
                 addFilledColumn(columns, column, entries);
             }
         }
-        addSiteColumns(columns, entries);
+        addRepeatedColumns(columns, entries, HostRecord::sites);
+        addRepeatedColumns(columns, entries, HostRecord::platformCells);
         addFilledColumn(columns, new Column(HostVmCounts.HEADER, entry -> entry.host.vmCount()), entries);
         addFilledColumn(
                 columns,
@@ -236,13 +238,15 @@ public final class NextHostsCsv {
     }
 
     /** Adds the hosts' sites, unless {@code columns} has their header for a cluster or a qualifier. */
-    private static void addSiteColumns(List<Column> columns, List<Entry> entries) {
+    private static void addRepeatedColumns(
+            List<Column> columns, List<Entry> entries, Function<HostRecord, Map<String, String>> cellGetter) {
         for (String header : entries.stream()
-                .flatMap(entry -> entry.host.sites().keySet().stream())
+                .flatMap(entry -> cellGetter.apply(entry.host).keySet().stream())
                 .distinct()
                 .toList()) {
             if (!OptionValues.containsName(columns.stream().map(Column::header).toList(), header)) {
-                columns.add(new Column(header, entry -> entry.host.sites().getOrDefault(header, "")));
+                columns.add(
+                        new Column(header, entry -> cellGetter.apply(entry.host).getOrDefault(header, "")));
             }
         }
     }

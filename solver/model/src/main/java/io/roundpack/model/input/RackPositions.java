@@ -14,13 +14,24 @@ final class RackPositions {
     private static final String END = "(?![\\p{L}\\d])";
     private static final String RACK_WORD = "rack|row|slot|cabinet|shelf|chassis|enclosure";
 
-    private static final Pattern FIRST_POSITION =
-            Pattern.compile("(?iU)" + START + "((" + RACK_WORD + ")(?!\\p{L})|[ru]\\d|\\p{L}\\d+[-/ _]u?\\d)");
+    /** These words are positions only before a number or a letter, because Baie Comeau is a site. */
+    private static final String NUMBERED_RACK_WORD = "cab|schrank|reihe|baie|armario";
+
+    private static final String NUMBER = "(?:[-_ ]?\\d+|[-_ ]\\p{L}\\d*)";
+
+    /** The number in "Rack ABC1" is that of the rack, unlike the first one in "Rack FRA1-03". */
+    private static final Pattern NAMED_RACK = Pattern.compile(
+            "(?iU)" + START + "(" + RACK_WORD + ")[-_ :#]+(\\p{L}{3,}+)[-_ ]?\\d++(?![-_. ]?\\d)" + END);
+
+    private static final Pattern FIRST_POSITION = Pattern.compile("(?iU)" + START + "((" + RACK_WORD + ")(?!\\p{L})|("
+            + NUMBERED_RACK_WORD + ")" + NUMBER + END + "|[ru]\\d|\\p{L}\\d+[-/ _]u?\\d)");
 
     /** A word with its name, as in "Rack Alpha", a side of a rack, or a code such as U12. In "Rack TYO-1", the letters may be a site. */
     private static final Pattern POSITION = Pattern.compile(
             "(?iU)(?:(?:" + RACK_WORD + "|aisle|bay|blade|sled|node|enc|(?:rack)?unit|pos|position|ru|he)"
-                    + "(?:\\d+\\p{L}?|[ :#]+(?:\\p{L}{1,2}-?\\d+|\\p{L}++(?![-_ ]?\\d)))?"
+                    + "(?:\\d+\\p{L}?|[-_ :#]+\\p{L}{1,2}-?\\d+|[ :#]+\\p{L}++(?![-_ ]?\\d))?"
+                    + "|(?:" + NUMBERED_RACK_WORD + "|tray|frame|server|platz|side|pdu|(?:ch\\d+[-_ ])?bl)" + NUMBER
+                    + "|(?:cold|hot) aisle"
                     + "|top|bottom|middle|upper|lower|left|right|front|rear|back|oben|unten|mitte|links|rechts"
                     + "|(?:\\p{L}?\\d++){1,4}\\p{L}?|\\p{L})" + END);
 
@@ -41,7 +52,9 @@ final class RackPositions {
         }
         return Stream.concat(
                         Stream.of(SEPARATORS.trimTrailingFrom(location.substring(0, position.start()))),
-                        PART.matcher(location.substring(position.start()))
+                        PART.matcher(NAMED_RACK
+                                        .matcher(location.substring(position.start()))
+                                        .replaceAll("$1, $2,"))
                                 .results()
                                 .map(part -> part.group(1))
                                 .filter(Objects::nonNull))

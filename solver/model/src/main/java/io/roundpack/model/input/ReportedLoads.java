@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static io.roundpack.model.BadInputException.quoteText;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The memory of the system VMs that the VM table lacks. In the vHost sheet of RVTools, it is the part of a host's total that its rows do
@@ -84,6 +86,11 @@ final class ReportedLoads {
             Resource resource = resources.get(dimension);
             ListMultimap<Optional<String>, BigDecimal> demandsByHost =
                     indexDemands(Iterables.concat(clusters), unplannedVms, resource, dimension);
+            // An immovable VM has no demands, so the total of its host cannot be compared.
+            Set<String> immovableVmHosts = unplannedVms.stream()
+                    .filter(vm -> vm.kind() == UnplannedVm.Kind.IMMOVABLE)
+                    .map(UnplannedVm::host)
+                    .collect(toSet());
             for (HostRecord host : records) {
                 BigDecimal total = totalMebibytesByHost.get(host.name());
                 List<BigDecimal> demands = demandsByHost.get(Optional.of(host.name()));
@@ -92,6 +99,7 @@ final class ReportedLoads {
                 // The VMs of a host that is disconnected, or that no row names, are no system VMs.
                 if (total != null
                         && host.state() != Host.State.UNAVAILABLE
+                        && !immovableVmHosts.contains(host.name())
                         && !demands.isEmpty()
                         && HostVmCounts.parseCount(host.vmCount()) > runningCount) {
                     BigDecimal listedMebibytes =

@@ -1,6 +1,7 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashMultiset;
@@ -229,7 +230,10 @@ final class UnlistedVms {
                         ? ""
                         : ", beside " + uncountedRowCount + " in a state that the hosts do not count")
                 + "), so its load is unknown. Export all VMs, and select among them with --exclude. Only if the others are"
-                + " per-host agents or no longer run, pass " + IgnoredHostColumns.OPTION
-                + " with the header of the count.";
+                + " per-host agents or no longer run, or if the column is no count, pass "
+                + host.entry.vmCount().headers().stream()
+                        .map(header -> IgnoredHostColumns.OPTION + " " + quoteText(header))
+                        .collect(joining(" or "))
+                + ".";
     }
 }

@@ -1,12 +1,15 @@
 package io.roundpack.model.input;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +98,7 @@ class HostSettingsTest {
                 "name,memory,Notes / h1,256,upgraded from 128 GB / h2,256,added 64 GB in May / h3,256,100 GB free",
                 "name,memory,Notes / h1,256,uses the 16 TB NAS / h2,256,32 GB SD card / h3,256,25 Gb uplinks",
                 "name,memory,Notes / h1,256,Tesla T4 16 GB / h2,256,DIMM B3 (32 GB) replaced / h3,256,local datastore 200 GB",
+                "name,cpu,Current CPU overcommit,CPU overcommitted / h1,32,1.5,1 / h2,32,2,0",
                 "name,cpu,Boot device / h1,32,32 GB SD card",
                 "name,cpu,memory,Frame,Program / h1,32,256,4,7",
                 "name,cpu,Max vCPUs,Max vCPUs per VM / h1,32,128,16",
@@ -153,6 +157,42 @@ class HostSettingsTest {
                 .hasMessageContaining("may be reserved for the host itself");
         assertThat(fixture.readFleet(vms, options.withHeadroom(Map.of("memory", sufficientHeadroom))))
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            RAM upgraded by 256 GB => RAM upgraded to 256 GB
+            expanded with 128 GB => runs with 128 GB
+            256 GB -> 512 GB in March => 512 GB -> 256 GB in March
+            upgraded 256 GB to 512 GB => 256 GB to 30 June
+            hosts the SAP VM (256 GB) => for VMs: 256 GB
+            largest VM has 16 vCPUs => has 16 vCPUs
+            32 cores / 64 threads => 16 cores / 32 threads
+            32 cores with HT => 16 cores with HT
+            32 cores, hyperthreading on => 32 cores with HT off
+            2 sockets with 32 cores => 1 of 2 sockets with 32 cores
+            16 DIMMs of 32 GB => pulled 8 DIMMs of 32 GB
+            32GB x 16 => 32GB x86
+            32 GB DDR4-3200 RDIMMs => 32 GB DDR4-3200
+            OS on 240 GB mirror => runs on 240 GB
+            system drive 480 GB => system 480 GB
+            FC 32 Gb => 32 Gb
+            average usage 300 GB => max usage 300 GB
+            """)
+    void noteIsRefusedOnlyIfItsQuantityMayBeTheCapacity(String harmlessNote, String loweringNote) throws IOException {
+        for (String note : List.of(harmlessNote, loweringNote)) {
+            InputOptions options = fixture.createOptions("name / h1", null, reading -> reading);
+            Files.writeString(
+                    Path.of(requireNonNull(options.reading().hostsFile())),
+                    "name,cpu,memory,Notes\nh1,64,512,\"" + note + "\"");
+            String vms = "name,cpu,memory / a,4,8";
+
+            if (note.equals(harmlessNote)) {
+                assertThat(fixture.readFleet(vms, options)).hasSize(1);
+            } else {
+                assertThatThrownBy(() -> fixture.readFleet(vms, options)).hasMessageContaining("may lower");
+            }
+        }
     }
 
     @Test

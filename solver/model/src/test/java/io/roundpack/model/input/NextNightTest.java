@@ -149,6 +149,68 @@ class NextNightTest {
                 .hasMessageContainingAll("\"new-2\"", "may not exist");
     }
 
+    @Test
+    void addedSpareOfAnExecutedPlanNeedsNoEdit() throws IOException {
+        InputOptions options =
+                fixture.createOptions("name / h1", "cpu=8", reading -> reading).withSpareHosts(1);
+        String vms = "name,cpu,current_host / a,6,h1 / b,6,h1 / c,6,h1";
+        writePlans(List.of(new Plan(fixture.readFleet(vms, options).get(0), List.of("h1", "new-1", "new-2"))));
+        String partlyMovedVms = vms.replace("b,6,h1", "b,6,new-1");
+
+        assertThat(fixture.readFleet(partlyMovedVms.replace("c,6,h1", "c,6,new-2"), options)
+                        .get(0)
+                        .getInventory())
+                .hasSize(4);
+        for (String rows : List.of(vms, partlyMovedVms)) {
+            assertThatThrownBy(() -> fixture.readFleet(rows, options))
+                    .hasMessageContainingAll("\"new-2\"", "may not exist");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "h1,A,keep / new-1,A,keep / new-2,A,add",
+                "h1,A,keep / new-1,A,add / new-2,A,add / h2,A,spare",
+                "h1,A,keep / new-1,A,add / new-2,A,add / new-3,A,add / h2,B,keep"
+            })
+    void addedHostThatIsNoSpareOfAnExecutedPlanIsRefused(String hosts) throws IOException {
+        InputOptions options = fixture.createOptions("name,cluster,plan_action / " + hosts, "cpu=8", reading -> reading)
+                .withSpareHosts(1);
+
+        assertThatThrownBy(() -> fixture.readFleet("name,cpu,current_host / a,6,h1 / b,6,new-1", options))
+                .hasMessageContainingAll("\"new-2\"", "may not exist");
+    }
+
+    @Test
+    void platformOfAHostWithUnlistedVmsIsRefusedOnceItHasRows() throws IOException {
+        InputOptions options =
+                fixture.createOptions("name,VM Count,arch / h1,1,amd64 / h2,1,arm64", "cpu=8", reading -> reading);
+        String vms = "name,cpu,current_host / a,1,h1";
+
+        for (int night = 1; night <= 2; night++) {
+            writeNextHosts(fixture.readFleet(vms, options));
+            assertThatThrownBy(() -> fixture.readFleet(vms + " / b,2,h2", options))
+                    .hasMessageContaining("arch=arm64");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CPU Model,Xeon 6338,EPYC 7543", "Live migration,x,-", "Node Class,fast,batch"})
+    void differenceThatDoesNotMatterYetIsCheckedOnLaterNights(String header, String firstValue, String secondValue)
+            throws IOException {
+        InputOptions options = fixture.createOptions(
+                "name,%s / h1,%s / h2,%s".formatted(header, firstValue, secondValue), "cpu=8", reading -> reading);
+
+        for (int night = 1; night <= 2; night++) {
+            Workload workload = InstanceJson.parseWorkload(InstanceJson.formatWorkload(
+                    fixture.readFleet("name,cpu / a,6", options).get(0)));
+            writePlans(List.of(new Plan(workload, List.of("h1"))));
+            assertThatThrownBy(() -> fixture.readFleet("name,cpu,current_host,Node Class / a,1,h1,fast", options))
+                    .hasMessageContainingAll("row 3 of --hosts", header);
+        }
+    }
+
     private InputOptions createSystemVmOptions(String otherHosts) throws IOException {
         return fixture.createOptions(
                 "Host,Cluster,state,# Cores,# Memory,# VMs,vRAM / h1,A,on,16,65536,2,36864 / h2,A,on,16,65536,2,40960"

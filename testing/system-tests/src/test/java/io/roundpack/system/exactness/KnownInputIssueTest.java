@@ -98,6 +98,17 @@ class KnownInputIssueTest {
                 .isZero();
     }
 
+    @Test
+    void noteThatLowersACapacityInUnknownWordsIsRefused() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,notes\nh1,16,seit Mai 8 cores");
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu/web,12", options)))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("seit Mai 8 cores");
+    }
+
     /** The note says that half of the cores are disabled. The clean twin has "seit Mai halb so laut". */
     @Test
     @ExpectedFailure("the file is accepted")
@@ -122,6 +133,18 @@ class KnownInputIssueTest {
         assertThat(catchThrowable(() -> readRows("name,cpu,current_host/web,4,h1/db,2,h2", options)))
                 .as("the file is accepted")
                 .isInstanceOf(BadInputException.class);
+    }
+
+    @Test
+    void captionOfOneWordAmongBareNamesIsRefused() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name\nZeus\nSpares\nHera");
+        InputOptions options = InputOptions.forHost(Map.of("cpu", "8"))
+                .withReading(
+                        new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu/web,4", options)))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("\"Spares\" may be a caption");
     }
 
     /** The same file is clean if a host is called Olymp. */
