@@ -46,7 +46,8 @@ record TwoRowHeader(HeaderMatch upper, HeaderMatch lower, List<List<String>> req
     /** The second row of a header has no name of a VM or host, no number, and a unit, a symbol or a merged cell. */
     private boolean continuesHeader() {
         List<String> fields = lower.header().fields();
-        return requiredColumns.get(0).stream()
+        return !requiredColumns.isEmpty()
+                && requiredColumns.get(0).stream()
                         .flatMap(name -> upper.header().findColumns(name).stream())
                         .allMatch(index -> getLowerText(index).isEmpty() || isRepeated(index))
                 && fields.stream().noneMatch(DIGITS::matchesAnyOf)

@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostRecord;
 import io.roundpack.model.Workload;
 import java.io.IOException;
@@ -107,6 +108,12 @@ class HostComparisonTest {
         assertThat(fixture.readWorkload(vms, "name,Location / h1," + possibleLocation, "cpu=8")
                         .getVms())
                 .hasSize(1);
+    }
+
+    @Test
+    void countWithoutAnyResourceIsBadInput() {
+        assertThatThrownBy(() -> fixture.readWorkload(VMS, "name,VM Count / h1,1 / h2,1", null))
+                .isInstanceOf(BadInputException.class);
     }
 
     @Test
