@@ -172,6 +172,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A final result of 0.3.0 could not be corrected without its cluster](bug-old-result-needs-its-cluster.md)
 - [A flag of one character split a group](bug-short-tag-flag-splits-group.md)
 - [A fleet's reserve ignored the other runs of its process](bug-fleet-ignores-other-runs.md)
+- [A follower acknowledged an entry and voted for a log without it](bug-vote-overtakes-an-entry.md)
 - [A follower that was cut off from the leader was reported as healthy](bug-cut-off-follower-reported-healthy.md)
 - [A follower whose fsync kept failing discarded its intact log](bug-failing-fsync-discards-the-log.md)
 - [A full master that won an election blocked reads and failed open runs](bug-full-leader-blocks-reads.md)
@@ -179,6 +180,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A host returned from maintenance without its restrictions](bug-closed-host-lost-its-restriction.md)
 - [A host that reported VMs was powered off](bug-host-vm-count.md)
 - [A host with one unlisted VM was powered off or filled](bug-one-unlisted-vm.md)
+- [A host without the migration flag received VMs](bug-empty-migration-flag.md)
 - [A host's capacity came from a column of another quantity](bug-capacity-from-another-column.md)
 - [A host's cell was read in the wrong unit and capped](bug-host-capacity-unit.md)
 - [A host's counts of VMs and of containers were not added](bug-vm-and-container-counts-not-added.md)
@@ -234,6 +236,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A slow follower acknowledged entries that it had not stored](bug-slow-follower-acknowledges-unwritten-entries.md)
 - [A slow listener made a cluster's result stale](bug-slow-listener-stale-result.md)
 - [A smaller host size in the VM table was accepted](bug-smaller-host-size-accepted.md)
+- [A stalled follower and a restart of another master stopped the cluster](bug-stalled-follower-stops-the-cluster.md)
 - [A starting master reported the role `failed`](bug-starting-master-reported-failed.md)
 - [A stopped `resume` turned an executable plan into `moves_not_searched`](bug-same-plan-loses-its-outcome.md)
 - [A stopped VM overfilled a resource with an unknown name](bug-unknown-storage-not-charged.md)
@@ -280,12 +283,16 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [`fetch` moved the stored deadline, and dropped unsent settings](bug-fetch-moves-deadline.md)
 - [`fetch` of several clusters asked the first run's masters for all](bug-fetch-uses-first-cluster.md)
 - [`fetch` of several clusters used a result that another command had replaced](bug-fetch-uses-replaced-result.md)
+- [Filters and shorthand lost facts of a VM](bug-filters-and-shorthand-lost-facts.md)
+- [Five open bugs of clients](bug-open-client-issues.md)
 - [Full masters that lacked packs had no leader after a restart](bug-full-members-elect-no-leader.md)
 - [Further disks and devices of a VM were ignored](bug-further-disks-and-devices.md)
 - [Further spellings of capacities, counts and rules were misread](bug-further-host-and-rule-misreads.md)
 - [Host sizes, totals, merged groups and rules in the VM table were misread](bug-misplaced-sizes-totals-and-rules.md)
 - [Hosts were overfilled despite a note, a ratio or a reservation](bug-capacity-lowered-by-another-column.md)
+- [Immovable VMs were taken for a system VM](bug-immovable-vms-as-system-vm.md)
 - [In a rolling upgrade, a foreign directory without runs erased all runs](bug-foreign-directory-without-runs.md)
+- [Inputs with a clean twin](bug-inputs-with-a-clean-twin.md)
 - [Large runs that expired in the queue exhausted the leader's heap](bug-expiring-queue-exhausts-leader.md)
 - [Limits, reservations and counts passed under other headers](bug-host-limits-under-other-headers.md)
 - [Lost packs stayed unrepaired while the cluster was healthy](bug-lost-packs-stay-unrepaired.md)
@@ -295,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Merged group cells passed beside a count column](bug-merged-groups-beside-count.md)
 - [Names of partners were read as groups](bug-partners-read-as-groups.md)
 - [New VMs went to hosts of another datacenter](bug-site-check-bypassed.md)
+- [New VMs were placed in another location](bug-new-vms-of-another-location.md)
 - [`next-hosts.csv` had the planner's sizes and states](bug-next-hosts-derived-facts.md)
 - [next-hosts.csv was refused with a limit on pods or a filter on standalone hosts](bug-next-hosts-refused-with-pods-or-standalone-filter.md)
 - [One anti-affinity group was read as two](bug-anti-affinity-group-split.md)
@@ -308,6 +316,8 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [One stalled fsync left a resume no time to search](bug-one-stall-ends-search.md)
 - [One unreadable segment prevented a master's start](bug-unreadable-segment-prevents-start.md)
 - [Open: a run of an earlier release gets another placement in a new directory](bug-earlier-run-in-new-directory.md)
+- [Ordinary columns were refused](bug-ratings-limits-and-host-copies-refused.md)
+- [Ordinary hosts files were refused](bug-ordinary-hosts-refused.md)
 - [Quadratic and repeated work after the cutoff](bug-quadratic-output.md)
 - [`resume --backend local` left a killed driver's array in the queue](bug-slurm-array-left-queued.md)
 - [`resume` and `fetch` undid an edit of `next-hosts.csv`](bug-edited-next-hosts-overwritten.md)
@@ -335,6 +345,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Stopped rows hid the unlisted running VMs of a host](bug-stopped-rows-hide-unlisted-vms.md)
 - [Storage named `vm_space` counted as slots](bug-storage-named-after-vm.md)
 - [`submit()` and then `solve()` overwrote `run.pb` after an outage](bug-submit-then-solve-overwrites-run.md)
+- [Terminal characters split a group](bug-terminal-characters-split-a-group.md)
 - [Text after the items of a .vbp file was ignored](bug-vbp-lower-case-setting.md)
 - [The advice for a dividing column of the hosts file was refused](bug-advice-for-hosts-zone-refused.md)
 - [The advised headroom let moves use a host's reservation](bug-moves-used-a-host-reservation.md)
@@ -345,15 +356,16 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [The headroom balancer's sum could depend on the JDK](bug-risk-sum-depends-on-jdk.md)
 - [The host of a running VM could be powered off](bug-running-vm-on-an-unknown-host.md)
 - [The leader kept any number of unanswered calls](bug-unbounded-pending-calls.md)
-- [The manual misstated the totals after a failure, and a later `--max-gap`](bug-manual-misstates-totals-and-gap.md)
 - [The next night used a host that no one had added](bug-added-host-of-unexecuted-plan.md)
 - [The option beside a trade-off did not select it](bug-trade-off-option-under-a-price.md)
 - [The pool root was solved again in every round](bug-pool-root-repeats.md)
 - [The reserve ignored large inputs, many clusters, slow disks and a busy client](bug-reserve-ignores-size-disk-and-load.md)
 - [The search of a certificate with cuts was not charged](bug-cut-proof-not-charged.md)
+- [The second night moved VMs between platforms](bug-next-hosts-drops-platforms.md)
 - [The second night overloaded a host with a system VM](bug-system-vm-on-the-second-night.md)
 - [The Slurm backend deleted a user's files and cancelled jobs of their names](bug-slurm-deletes-user-files.md)
 - [The snapshot of a deposed leader reverted a follower's members](bug-deposed-leader-reverts-members.md)
+- [The spare of an executed plan was refused on the next night](bug-added-spare-refused.md)
 - [The system tests ignored uncaught exceptions](bug-system-tests-ignored-uncaught-exceptions.md)
 - [The time for a fleet's output was reserved twice](bug-fleet-reserve-counted-twice.md)
 - [The total of a host's VMs was read as its capacity](bug-demand-total-read-as-capacity.md)
@@ -361,6 +373,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [The upper row of a header was dropped with its rule](bug-upper-header-row-dropped.md)
 - [The VM table kept a standalone host's folder as its cluster](bug-standalone-parent-in-vm-table.md)
 - [Thousands were still read as fractions](bug-irregular-thousands.md)
+- [Three new checks refused ordinary VM tables](bug-new-checks-refused-ordinary-tables.md)
 - [Titles and descriptions were refused](bug-titles-and-descriptions-refused.md)
 - [Two kinds of output directory made every Slurm element fail](bug-slurm-output-paths.md)
 - [Two old directories outvoted the current one after an upgrade](bug-old-directories-outvote-the-current-one.md)
