@@ -23,7 +23,7 @@ The verifier's searches check the interrupt at every node or step. They have no 
 would take up to 50 MB more in the leader. A limit of 1,024 partners changed 10 of 12 ordinary nights, and 8,192 changes 8.
 
 **Tests.** `ChargedWorkTest` runs 17 kinds of task on four seeded fleets. It counts their conflict tests, and compares the charged work with that count and with
-the budget. It also interrupts tasks at a fixed test. Eight of its 72 cases failed before the fix.
+the budget. It also interrupts tasks at a fixed test. Eight of these 72 cases failed before the fix. Ten more fail without the checks of the interrupt, one for each.
 
 **Cost.** Twelve hosting nights of 1,000 VMs (seed 71, random first-fit current hosts, 2 workers) kept their hosts and bounds on hosts. Four were
 identical. In total the moves went from 2,891 to 2,872, and their bounds stayed at 2,720. The worst changes were 2 more moves, and a bound 9 lower.

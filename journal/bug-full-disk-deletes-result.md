@@ -6,5 +6,5 @@
   left a partial line in `rounds.jsonl`, which the next attempt repeated.
 - **Fix.** `StagedFiles` writes and syncs every changed file under a temporary name. Only then does it delete `result.json` and rename them, and an interrupt
   cannot abort that. A file whose content is unchanged is not written. `RoundLog` appends at the end of its last complete line.
-- **Test.** `ResultRetentionTest.aResultThatCannotBeWrittenChangesNoFile`.
+- **Test.** `ResultRetentionTest.aResultThatCannotBeWrittenChangesNoFile`, and `RoundLogTest` for the partial line.
 - **Cost.** The old and the new result files need space at the same time.

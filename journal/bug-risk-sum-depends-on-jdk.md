@@ -6,4 +6,4 @@
 
 **Fix.** It adds the risks in index order, which the language specifies exactly.
 
-**Test.** None can fail on a single JDK. `HeadroomBalancerTest` covers the balancer.
+**Test.** `RiskSumTest` fails with the compensated sum. `HeadroomBalancerTest` covers the balancer.

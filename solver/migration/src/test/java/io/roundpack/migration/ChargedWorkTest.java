@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +136,41 @@ class ChargedWorkTest {
         assertThat(counter.testCount - INTERRUPTING_TEST_COUNT)
                 .as("%s, %s", fleet, kind)
                 .isLessThan(MAX_TEST_COUNT_AFTER_INTERRUPT);
+    }
+
+    static Stream<Arguments> listUnbudgetedLoops() {
+        return Stream.of(
+                Arguments.of("root_lp", "generateColumns"),
+                Arguments.of("root_lp", "solveLp"),
+                Arguments.of("count_prover", "evaluateNode"),
+                Arguments.of("count_prover", "boundNode"),
+                Arguments.of("pricing_prover", "findPrunedNodes"),
+                Arguments.of("local_search", "findFeasible"),
+                Arguments.of(Method.REPAIR, "assignEntries"),
+                Arguments.of(Method.IMPROVEMENT, "createPlan"),
+                Arguments.of(Method.IMPROVEMENT, "completeUnits"),
+                Arguments.of(Method.OPENING, "stageUnit"));
+    }
+
+    /** Only the checks in {@code methodName} see the interrupt, so no later check can end the task instead. */
+    @ParameterizedTest
+    @MethodSource("listUnbudgetedLoops")
+    void interruptDuringAnUnbudgetedLoopEndsTheTask(Object kind, String methodName) throws Exception {
+        Consumer<WorkBudget> task = createTask(GroupedFleet.DENSE, kind, new ConflictCounter());
+        FutureTask<Boolean> result = new FutureTask<>(() -> task.accept(new WorkBudget(3 * TASK_BUDGET)), true);
+
+        new Thread(result) {
+            @Override
+            public boolean isInterrupted() {
+                // The first two frames are this method and WorkBudget.checkInterrupt.
+                return StackWalker.getInstance()
+                        .walk(frames -> frames.skip(2)
+                                .limit(1)
+                                .anyMatch(frame -> frame.getMethodName().equals(methodName)));
+            }
+        }.start();
+
+        assertThatThrownBy(result::get, methodName).hasCauseInstanceOf(CancellationException.class);
     }
 
     /** {@code kind} is a method of the migration phase, or the name of a kind of the search. */

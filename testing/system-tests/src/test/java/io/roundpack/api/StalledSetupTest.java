@@ -36,6 +36,7 @@ class StalledSetupTest {
         try {
             new Thread(setup).start();
             Thread.sleep(STALL_MILLIS);
+            assertThat(setup).as("the setup must wait for a CPU permit").isNotDone();
             sinceStall = Stopwatch.createStarted();
         } finally {
             permits.forEach(CpuPermit::close);

@@ -83,7 +83,7 @@ public final class HeadroomBalancer {
     }
 
     /** Unlike {@link java.util.stream.DoubleStream#sum}, whose error compensation is unspecified, this is equal on every JDK. */
-    private static double sumInOrder(double[] values) {
+    static double sumInOrder(double[] values) {
         return Arrays.stream(values).reduce(0, Double::sum);
     }
 
