@@ -132,7 +132,7 @@ final class RecoveryGuard {
             throw new IOException("This master has reserved its vote in term " + delegatedTerm + " for another");
         }
         TermIndex ownEntry = TermIndex.valueOf(request.getCandidateLastEntry());
-        if (!caughtUp && livePeerEntries.stream().anyMatch(entry -> entry.compareTo(ownEntry) >= 0) && tryAbstain()) {
+        if (!caughtUp && livePeerEntries.stream().anyMatch(entry -> entry.compareTo(ownEntry) >= 0)) {
             throw new IOException("A restarted master leaves the election to one that already holds the blobs");
         }
     }

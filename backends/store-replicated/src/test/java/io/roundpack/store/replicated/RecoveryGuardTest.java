@@ -108,6 +108,17 @@ class RecoveryGuardTest {
     }
 
     @Test
+    void failedElectionsDoNotMakeItStandBesideACaughtUpPeer() {
+        observeLogs(NEWEST_ENTRY);
+        guard.observeResponsivePeers(List.of(LIVE_PEER));
+
+        for (int count = 0; count < 20; count++) {
+            assertThatThrownBy(() -> guard.checkCandidacy(createVoteRequest(6, NEWEST_ENTRY)))
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
     void catchUpTargetDoesNotMoveUnderLoad() {
         observeLogs(NEWEST_ENTRY);
         observeLogs(TermIndex.valueOf(5, 1000));
