@@ -112,7 +112,7 @@ class HostComparisonTest {
 
     @Test
     void countWithoutAnyResourceIsBadInput() {
-        assertThatThrownBy(() -> fixture.readWorkload(VMS, "name,VM Count / h1,1 / h2,1", null))
+        assertThatThrownBy(() -> fixture.readWorkload("vInfoVMName,vInfoHost / a,h1", "vHostName,# VMs / h1,1", null))
                 .isInstanceOf(BadInputException.class);
     }
 
