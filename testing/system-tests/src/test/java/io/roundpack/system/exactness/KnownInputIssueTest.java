@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.InputOptions;
+import io.roundpack.model.Plan;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Workload;
+import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.model.input.WorkloadReader;
 import io.roundpack.system.harness.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +110,35 @@ class KnownInputIssueTest {
         assertThat(catchThrowable(() -> readRows("name,cpu/web,12", options)))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("seit Mai 8 cores");
+    }
+
+    @Test
+    @ExpectedFailure("the file is refused")
+    void noteOnTheSizeOfAVmIsAccepted() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,notes\nh1,16,SQL01 needs 8 cores");
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu/web,12", options)))
+                .as("the file is refused")
+                .isNull();
+    }
+
+    /** next-hosts.csv does not repeat the location. */
+    @Test
+    @ExpectedFailure("the second night is accepted")
+    void newVmOfAnotherLocationIsRefusedOnTheSecondNight() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,Location\nh1,16,Osaka");
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+        Path vms = Files.writeString(directory.resolve("monday.csv"), "name,cpu,Location\nweb,4,Osaka");
+        Files.write(
+                hosts,
+                NextHostsCsv.formatHosts(List.of(new Plan(WorkloadReader.readWorkload(vms, options), List.of("h1")))));
+
+        assertThat(catchThrowable(() -> readRows("name,cpu,Location/db,4,Tokyo", options)))
+                .as("the second night is accepted")
+                .isInstanceOf(BadInputException.class);
     }
 
     /** The note says that half of the cores are disabled. The clean twin has "seit Mai halb so laut". */
