@@ -124,6 +124,19 @@ class KnownInputIssueTest {
                 .isNull();
     }
 
+    /** The same file of Proxmox reports two VMs on h2 that the VM table lacks. */
+    @Test
+    @ExpectedFailure("the file is refused")
+    void consolePortsUnderKvmAreAccepted() throws IOException {
+        Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,KVM\nh1,16,1\nh2,16,3");
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu,current_host/web,4,h1/db,2,h2", options)))
+                .as("the file is refused")
+                .isNull();
+    }
+
     /** next-hosts.csv does not repeat the location. */
     @Test
     @ExpectedFailure("the second night is accepted")
