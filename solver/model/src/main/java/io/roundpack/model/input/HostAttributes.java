@@ -34,6 +34,8 @@ final class HostAttributes {
             Pattern.compile("[\\p{XDigit}:-]{9,}|\\d+\\.\\d+\\.\\d+\\.\\d+|.*host-\\d+");
 
     private static final Pattern FILE_PATH = Pattern.compile("^[/\\[]|\\\\");
+    private static final Pattern PART_OF_SITE = Pattern.compile(
+            "(?i)\\b(((server|data) )?(room|hall|floor|cage|suite)([- ](\\d+|\\p{L}\\d*))?|on[- ]?prem(ises?)?)\\b");
     private static final Pattern WORD = Pattern.compile("\\p{L}+|\\d+");
 
     private final Map<String, String> headerByIdentifier = new HashMap<>();
@@ -128,11 +130,14 @@ final class HostAttributes {
                         header -> HostZones.isLocationHeader(header) && !RuleColumns.isClusterHeader(header));
     }
 
-    /** Returns no words for a rack alone, or for a path, which is the location of a VM's files. */
+    /** Returns no words for a rack or a room alone, or for a path, which is the location of a VM's files. */
     private static Set<String> splitLocation(String text) {
         return LabelChecker.isPlaceholder(text) || FILE_PATH.matcher(text).find()
                 ? Set.of()
-                : WORD.matcher(RackPositions.removePosition(text).toLowerCase(Locale.ROOT))
+                : WORD.matcher(PART_OF_SITE
+                                .matcher(RackPositions.removePosition(text))
+                                .replaceAll(" ")
+                                .toLowerCase(Locale.ROOT))
                         .results()
                         .map(MatchResult::group)
                         .collect(toSet());

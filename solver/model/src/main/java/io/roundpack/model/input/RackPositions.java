@@ -29,7 +29,7 @@ final class RackPositions {
     /** A word with its name, as in "Rack Alpha", a side of a rack, or a code such as U12. In "Rack TYO-1", the letters may be a site. */
     private static final Pattern POSITION = Pattern.compile(
             "(?iU)(?:(?:" + RACK_WORD + "|aisle|bay|blade|sled|node|enc|(?:rack)?unit|pos|position|ru|he)"
-                    + "(?:\\d+\\p{L}?|[-_ :#]+\\p{L}{1,2}-?\\d+|[ :#]+\\p{L}++(?![-_ ]?\\d))?"
+                    + "(?:\\d+\\p{L}?|[- :#]+\\p{L}{1,2}-?\\d+|[ :#]+\\p{L}++(?![-_ ]?\\d))?"
                     + "|(?:" + NUMBERED_RACK_WORD + "|tray|frame|server|platz|side|pdu|(?:ch\\d+[-_ ])?bl)" + NUMBER
                     + "|(?:cold|hot) aisle"
                     + "|top|bottom|middle|upper|lower|left|right|front|rear|back|oben|unten|mitte|links|rechts"

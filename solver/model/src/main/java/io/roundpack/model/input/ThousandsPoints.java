@@ -23,10 +23,12 @@ record ThousandsPoints(DemandParser parser, String mark, Unit columnUnit, BigDec
                 .toList();
     }
 
-    /** Returns whether some cells have two readings, and each would exceed a host as thousands. */
+    /** Returns whether some cells have two readings, each would exceed a host as thousands, and no other is a number such as 500. */
     boolean requiresFractions(List<Cell> cells) {
         List<Cell> ambiguousCells = listAmbiguousCells(cells);
-        return !ambiguousCells.isEmpty() && ambiguousCells.stream().noneMatch(this::fitsHost);
+        return !ambiguousCells.isEmpty()
+                && ambiguousCells.stream().noneMatch(this::fitsHost)
+                && !hasShortInteger(cells, splitCell(ambiguousCells.get(0)).unit());
     }
 
     /** Returns whether the cells that have two readings are plausible as thousands. If the file {@code hasFractions}, their magnitude does not suffice. */

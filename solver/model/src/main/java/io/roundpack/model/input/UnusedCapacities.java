@@ -20,7 +20,6 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -85,8 +84,6 @@ final class UnusedCapacities {
     /** A quantity in a description, such as "64 GB DDR4" or "2 x 16". */
     private static final Pattern DESCRIBED_QUANTITY =
             Pattern.compile("(?:\\d+ ?[x*\u00D7] ?)?(\\d[\\d.,]*+ ?\\p{L}*)(?:[,;]? .*)?");
-
-    private static final Pattern RATING = Pattern.compile("\\d");
 
     /** A column of unknown meaning is no capacity if its values are further below --host than this factor. */
     private static final double MAX_SIZE_RATIO = 16;
@@ -331,8 +328,7 @@ final class UnusedCapacities {
             Predicate<String> isSameColumn = vmHeader -> !options.reading().rvtools()
                     && !isAttribute(header)
                     && mentioned.filter(plannedFamilies::contains).isEmpty()
-                    && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name))
-                    && (isNamed || !isRating(cells, vmHeader));
+                    && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name));
             Predicate<String> isSameFamily = vmHeader -> ResourceFamily.findByDemand(vmHeader)
                     .filter(family -> !plannedFamilies.contains(family)
                             && !USAGE.matcher(DEMAND.matcher(normalizeName(vmHeader))
@@ -365,20 +361,6 @@ final class UnusedCapacities {
                         .anyMatch(pattern ->
                                 pattern.matcher(normalizeName(header)).matches()
                                         && pattern.matcher(normalizeName(name)).matches());
-    }
-
-    /** Returns whether all hosts have one small number that is no capacity, because it is 0 or a single VM that has a host exceeds it. */
-    private boolean isRating(List<Cell> cells, String vmHeader) {
-        String hostValue = cells.get(0).text();
-        List<String> vmValues = vmColumns.readTexts(vmHeader);
-        List<String> hosts = vmColumns.readTexts(new ColumnHeaders(options).getHeader(ColumnHeaders.CURRENT_HOST));
-        return RATING.matcher(hostValue).matches()
-                && cells.stream().allMatch(cell -> cell.text().equals(hostValue))
-                && vmValues.stream().allMatch(RATING.asMatchPredicate().or(String::isEmpty))
-                && (Stream.concat(Stream.of(hostValue), vmValues.stream()).allMatch(value -> value.matches("0?"))
-                        || IntStream.range(0, hosts.size())
-                                .anyMatch(index -> !hosts.get(index).isEmpty()
-                                        && vmValues.get(index).compareTo(hostValue) > 0));
     }
 
     /** Demands of 0 count too: next-hosts.csv has only the planned resources, and a later VM may need this one. */

@@ -21,7 +21,7 @@ class OrdinaryColumnsTest {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"Open incidents, 2, 0, 1", "Criticality, 1, 2, 3", "Schutzbedarf, 1, 1, 3", "Findings, 0, 0, 0"})
+    @CsvSource({"Open incidents, 2, 0, 1", "Criticality, 1, 2, 3"})
     void ratingInBothFilesIsNoResource(String header, int firstHostValue, int secondHostValue, int vmValue) {
         assertThat(readSharedColumn(header, firstHostValue, secondHostValue, vmValue)
                         .getResources())
@@ -29,7 +29,14 @@ class OrdinaryColumnsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"dongles, 1, 0, 1", "dongles, 2, 2, 1", "dongles, 1, 1, 0", "gpu, 0, 0, 1"})
+    @CsvSource({
+        "dongles, 1, 0, 1",
+        "dongles, 2, 2, 1",
+        "dongles, 1, 1, 0",
+        "gpu, 0, 0, 1",
+        "Schutzbedarf, 1, 1, 3",
+        "Findings, 0, 0, 0"
+    })
     void possibleCapacityInBothFilesIsRefused(String header, int firstHostValue, int secondHostValue, int vmValue) {
         assertThatThrownBy(() -> readSharedColumn(header, firstHostValue, secondHostValue, vmValue))
                 .hasMessageContaining("may be the capacity");
