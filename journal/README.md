@@ -186,6 +186,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A host's counts of VMs and of containers were not added](bug-vm-and-container-counts-not-added.md)
 - [A host's failed health check was ignored](bug-host-health-ignored.md)
 - [A host's totals showed a missing VM, and were not read](bug-totals-show-an-unlisted-vm.md)
+- [A hosts file with counts and no resource crashed the reader](bug-hosts-without-resources-crash.md)
 - [A huge text in a workbook exhausted the heap](bug-huge-workbook-text.md)
 - [A late `resume` returned the result of an earlier deadline](bug-resume-returns-earlier-deadline.md)
 - [A leader whose file system stalled kept leading](bug-stalled-leader-keeps-leading.md)
@@ -274,6 +275,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Different groups were merged](bug-different-groups-merged.md)
 - [Elements that started suspended failed the run](bug-slurm-suspended-elements.md)
 - [Errors during a load cost data that was intact](bug-load-errors-cost-intact-data.md)
+- [Exemptions for ordinary files let unsafe ones pass](bug-exemptions-pass-unsafe-files.md)
 - [`fetch --max-gap` ignored a cluster whose run had continued locally](bug-fetch-ignores-gap-of-local-run.md)
 - [`fetch --max-gap` replaced the placement of an earlier release](bug-new-gap-limit-replaces-plan.md)
 - [`fetch` and `resume` exited with 0 although plan files were missing or truncated](bug-damaged-plan-files-accepted.md)

@@ -55,12 +55,19 @@ final class VmLimits {
         return POD_LIMIT_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
     }
 
-    /** Refuses the limits on VMs that are no plain numbers, which {@link #addPodResource} cannot compare. */
+    /** Refuses the limits on VMs that are no plain numbers or share their header, which {@link #addPodResource} cannot compare. */
     static void checkColumns(Table table, ReadOptions options, InputErrors errors) {
-        table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && isVmLimitHeader(header)).stream()
+        List<List<Cell>> columns =
+                table.listUnusedColumns(header -> !RuleColumns.isIgnored(header, options) && isVmLimitHeader(header));
+        Multiset<String> headers = columns.stream()
+                .filter(cells -> !cells.isEmpty())
+                .map(cells -> cells.get(0).column())
+                .collect(ImmutableMultiset.toImmutableMultiset());
+        columns.stream()
                 .filter(cells -> UnusedCapacities.holdsQuantities(cells)
                         || cells.stream().anyMatch(cell -> cell.text().matches("\\d.*")))
-                .filter(cells -> !cells.stream().allMatch(cell -> cell.text().matches("\\d{0,9}")))
+                .filter(cells -> headers.count(cells.get(0).column()) > 1
+                        || !cells.stream().allMatch(cell -> cell.text().matches("\\d{0,9}")))
                 .forEach(cells ->
                         errors.addColumnError(describeColumn(cells.get(0).column())));
     }

@@ -66,6 +66,16 @@ class ExemptionLimitsTest {
                 .hasMessageContaining("Location");
     }
 
+    @Test
+    void lowerLimitUnderARepeatedHeaderIsRefused() {
+        assertThatThrownBy(() -> readWorkload(
+                        "name,cpu,current_host/a,1,h1/b,2,h2",
+                        "name,cpu,Max VMs,Max VMs/h1,16,1,50/h2,16,1,50",
+                        Map.of("cpu", "16")))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("Max VMs");
+    }
+
     private Workload readLocations(String vmLocation, String hostLocation) throws IOException {
         return readWorkload(
                 "name,cpu,Location/a,1," + vmLocation, "name,cpu,Location/h1,16," + hostLocation, Map.of("cpu", "16"));
