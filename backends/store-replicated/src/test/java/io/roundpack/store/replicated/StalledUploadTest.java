@@ -4,50 +4,34 @@ import static io.roundpack.store.RunStoreContract.writeRound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.roundpack.store.RunStore;
 import io.roundpack.store.replicated.proto.ReplicationGrpc;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StalledUploadTest extends ReplicaFixture {
-    private static final long RETRY_WINDOW_MILLIS = 3000;
+    private static final Duration STALL_DURATION = Duration.ofSeconds(3);
 
     /** An expected failure: the leader repeats an upload only after those to both followers have failed. */
     @Test
-    void failedUploadIsRepeatedWhileTheOtherFollowerIsStalled() throws Exception {
+    void failedUploadIsRepeatedWhileTheOtherFollowerIsStalled() throws IOException {
         startCluster(3);
         IntStream.range(0, 3).forEach(this::waitForPacks);
         int leader = cluster.waitForLeader();
         RunStore store = openLeaderStore();
         long epoch = store.acquireEpoch();
-        CountDownLatch stallEnded = new CountDownLatch(1);
-        AtomicBoolean isStalled = new AtomicBoolean();
-        cluster.setSyncListener(path -> {
-            if (path.startsWith(cluster.getDirectory((leader + 1) % 3).resolve("packs"))) {
-                isStalled.set(true);
-                Uninterruptibles.awaitUninterruptibly(stallEnded);
-            }
-        });
-        cluster.failCalls((leader + 2) % 3, ReplicationGrpc.getPutPacksMethod());
-        FutureTask<?> write = new FutureTask<>(() -> writeRound(store, epoch, 1));
-        try {
-            new Thread(write).start();
-            ReplicaCluster.waitUntil(() -> isStalled.get() || write.isDone());
-            int uploadCount = cluster.countCalls(ReplicationGrpc.getPutPacksMethod());
+        cluster.delayReplies(ReplicationGrpc.getPutPacksMethod(), STALL_DURATION);
+        cluster.failCalls((leader + 1) % 3, ReplicationGrpc.getPutPacksMethod());
+        int initialUploadCount = cluster.countCalls(ReplicationGrpc.getPutPacksMethod());
 
-            Thread.sleep(RETRY_WINDOW_MILLIS);
+        acknowledgedCommits.add(writeRound(store, epoch, 1));
 
-            int retryCount = cluster.countCalls(ReplicationGrpc.getPutPacksMethod()) - uploadCount;
-            assertThatThrownBy(() -> assertThat(retryCount).isGreaterThan(5), "the known issue is fixed")
-                    .isInstanceOf(AssertionError.class);
-        } finally {
-            stallEnded.countDown();
-            cluster.healNetwork();
-            ReplicaCluster.waitUntil(write::isDone);
-        }
+        int uploadCount = cluster.countCalls(ReplicationGrpc.getPutPacksMethod()) - initialUploadCount;
+        cluster.healNetwork();
+        assertNoCommitIsLost();
+        assertThatThrownBy(() -> assertThat(uploadCount).isGreaterThan(12), "the known issue is fixed")
+                .isInstanceOf(AssertionError.class);
     }
 }
