@@ -22,7 +22,9 @@ public final class TaskCode {
             "076dabd43a53bd21",
             "0.3.0",
             "e30491eb69bd6d78",
-            "0.4.0");
+            "0.4.0",
+            "afb05b735b0196ce",
+            "0.5.0");
 
     private TaskCode() {}
 
