@@ -2,96 +2,23 @@ package io.roundpack.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import io.roundpack.system.harness.RoundpackProcess;
-import io.roundpack.system.harness.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every later release must open, verify and resume the output directories and master data of 0.4.0. Their README has the commands. */
-class StoredRelease040Test extends CommandTestBase {
-    private static final Path DIRECTORY =
-            Path.of("src/test/resources/release-0.4.0").toAbsolutePath();
-    private static final String PLANNED_RUN_ID = "20270109-121640-f4e2ddbe";
-    private static final String STOPPED_RUN_ID = "20270109-121644-547c1219";
-
-    @ParameterizedTest
-    @CsvSource({"current-hosts, 7", "clusters, 3", "system-vms, 1"})
-    void aFinishedRunVerifiesInFullAndResumeKeepsItsPlan(String name, int expectedHostCount) throws IOException {
-        copyDirectory(DIRECTORY.resolve(name));
-        Map<Path, String> files = hashFiles(output.directory());
-
-        harness.runCommand("verify", output, "--full");
-        harness.runCommand("resume", output);
-
-        assertThat(readStatus(output).get("hosts").intValue()).isEqualTo(expectedHostCount);
-        assertThat(hashFiles(output.directory()))
-                .containsAllEntriesOf(
-                        Maps.filterKeys(files, path -> path.toString().endsWith(".csv")));
-        harness.runCommand("verify", output);
+class StoredRelease040Test extends StoredReleaseTestBase {
+    StoredRelease040Test() {
+        super("0.4.0", "20270109-121640-f4e2ddbe", "20270109-121644-547c1219");
     }
 
     @Test
     void theWarningOfVerifyNamesAHostsFileThatNoLongerExists() throws IOException {
-        copyDirectory(DIRECTORY.resolve("system-vms"));
+        copyDirectory(releaseDirectory.resolve("system-vms"));
 
-        RoundpackProcess verify = harness.runCommand("verify", output, "--input", DIRECTORY.resolve("system-vms.csv"));
+        RoundpackProcess verify =
+                harness.runCommand("verify", output, "--input", releaseDirectory.resolve("system-vms.csv"));
 
         assertThat(verify.readStdout()).contains("Checked only the hash", "release 0.4.0");
         assertThat(verify.readStderr()).contains("its hosts file has changed", "system-inventory.csv");
-    }
-
-    @Test
-    void aStoppedRunResumesFromItsLastRound() throws IOException {
-        copyDirectory(DIRECTORY.resolve("stopped"));
-
-        assertResumeProvesOptimum();
-    }
-
-    @Test
-    void theRunsOfThreeMastersAreFetchedAndResumed() throws IOException {
-        try (TestCluster cluster = new TestCluster(harness, 3)) {
-            for (int index = 0; index < 3; index++) {
-                Path source = DIRECTORY.resolve("master-" + index);
-                for (Path path : listPaths(source)) {
-                    Files.copy(path, cluster.getDataDirectory(index).resolve(source.relativize(path)));
-                }
-            }
-            cluster.startMasters();
-            String clusterOption = cluster.getClusterOption();
-            cluster.waitUntilHealthy(0);
-
-            Path planned = harness.resolvePath("planned");
-            harness.runCommand("fetch", PLANNED_RUN_ID, "-o", planned, clusterOption);
-            for (String fileName : List.of("placement.csv", "migrations.csv", "hosts.csv", "unplanned.csv")) {
-                assertThat(planned.resolve(fileName))
-                        .hasSameBinaryContentAs(
-                                DIRECTORY.resolve("current-hosts").resolve(fileName));
-            }
-            harness.runCommand("verify", planned, "--full");
-
-            harness.runCommand("fetch", STOPPED_RUN_ID, "-o", output, clusterOption);
-            cluster.startWorker(2);
-            assertResumeProvesOptimum();
-        }
-    }
-
-    private void assertResumeProvesOptimum() throws IOException {
-        List<String> digests = output.readStateDigests();
-
-        harness.runCommand("resume", output, "--deadline=10m");
-
-        assertThat(output.readStateDigests())
-                .startsWith(digests.toArray(String[]::new))
-                .hasSizeGreaterThan(digests.size());
-        assertThat(output.readResult().get("hosts").intValue()).isEqualTo(34);
-        assertThat(output.readResult().get("gap").intValue()).isZero();
-        harness.runCommand("verify", output, "--full");
     }
 }
