@@ -3,9 +3,12 @@ package io.roundpack.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
+import io.roundpack.engine.StopReason;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.Workload;
 import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.RunResult;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,15 +26,11 @@ class StalledSetupTest {
 
     @Test
     void oneStallDuringTheSetupCostsOnlyItsOwnTime(@TempDir Path parent) throws Exception {
-        List<Workload> workloads = WorkloadReader.readFleet(
-                Files.writeString(parent.resolve("vms.csv"), "name,cpu,cluster\na,6,x\nb,6,x\nc,7,x\nd,7,x\ne,1,y\n"),
-                InputOptions.forHost(Map.of("cpu", "10")));
+        List<Workload> workloads = readWorkloads(parent);
         SolveOptions options =
                 new SolveOptions().setWorkerCount(1).setMaxHosts(4).setDeadline(Duration.ofDays(333));
         FutureTask<FleetRun> setup = new FutureTask<>(() -> FleetRun.create(workloads, parent.resolve("run"), options));
-        List<CpuPermit> permits = Stream.generate(() -> CpuPermit.acquire(Duration.ofHours(1)))
-                .limit(2L * Runtime.getRuntime().availableProcessors())
-                .toList();
+        List<CpuPermit> permits = acquireAllPermits();
         Stopwatch sinceStall;
         try {
             new Thread(setup).start();
@@ -50,5 +49,41 @@ class StalledSetupTest {
 
             assertThat(fleet.estimateOutputTime()).isLessThan(maxOutputTime);
         }
+    }
+
+    @Test
+    void theTimeAfterAStallIsUsedForTheSearch(@TempDir Path parent) throws Exception {
+        List<Workload> workloads = readWorkloads(parent);
+        SolveOptions options =
+                new SolveOptions().setWorkerCount(1).setMaxHosts(4).setDeadline(Duration.ofSeconds(60));
+        List<CpuPermit> permits = acquireAllPermits();
+        FleetRun fleet;
+        try {
+            // The setup waits for a permit during a quarter of the deadline.
+            fleet = FleetRun.create(workloads, parent.resolve("run"), options);
+        } finally {
+            permits.forEach(CpuPermit::close);
+        }
+
+        try (fleet) {
+            RunResult result =
+                    fleet.solve(cluster -> round -> {}).clusterResults().get(0);
+
+            assertThat(result.stop().reason()).isNotEqualTo(StopReason.DEADLINE_WITHOUT_SEARCH);
+            assertThat(result.getLowerBound()).isEqualTo(4);
+        }
+    }
+
+    /** Round 0 proves no bound of 4 hosts for the first cluster. */
+    private static List<Workload> readWorkloads(Path parent) throws IOException {
+        return WorkloadReader.readFleet(
+                Files.writeString(parent.resolve("vms.csv"), "name,cpu,cluster\na,6,x\nb,6,x\nc,7,x\nd,7,x\ne,1,y\n"),
+                InputOptions.forHost(Map.of("cpu", "10")));
+    }
+
+    private static List<CpuPermit> acquireAllPermits() {
+        return Stream.generate(() -> CpuPermit.acquire(Duration.ofHours(1)))
+                .limit(2L * Runtime.getRuntime().availableProcessors())
+                .toList();
     }
 }
