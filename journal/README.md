@@ -138,6 +138,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A bound was left unchecked although the deadline had room](bug-bound-unchecked-despite-time.md)
 - [A burst of large runs failed behind the trials, and `fetch` blocked](bug-runs-fail-behind-trials.md)
 - [A capacity in an unknown unit or named as a speed was ignored](bug-capacity-in-unknown-unit-ignored.md)
+- [A capacity that all hosts share was taken for a rating](bug-shared-digit-taken-for-a-rating.md)
 - [A caption became a host](bug-caption-became-a-host.md)
 - [A caption of one word became a host](bug-one-word-caption.md)
 - [A catch-up fetched 64 packs at once whatever their size](bug-unbounded-pack-fetch.md)
@@ -188,6 +189,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A host's totals showed a missing VM, and were not read](bug-totals-show-an-unlisted-vm.md)
 - [A hosts file with counts and no resource crashed the reader](bug-hosts-without-resources-crash.md)
 - [A huge text in a workbook exhausted the heap](bug-huge-workbook-text.md)
+- [A large demand was taken as proof of a decimal point](bug-decimal-point-inferred-from-a-large-demand.md)
 - [A late `resume` returned the result of an earlier deadline](bug-resume-returns-earlier-deadline.md)
 - [A leader whose file system stalled kept leading](bug-stalled-leader-keeps-leading.md)
 - [A limit on the VMs of a host was exceeded](bug-vm-limit-exceeded.md)
@@ -219,6 +221,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A `resume` just before the deadline wrote round 0, although the cluster had the optimum](bug-resume-near-deadline-ignores-cluster.md)
 - [A `resume` near the deadline reported a healthy cluster as unreachable](bug-reserve-precedes-first-response.md)
 - [A `resume` without time replaced a plan with a worse one](bug-resume-without-time-worsens-plan.md)
+- [A room was taken for a site](bug-room-taken-for-a-site.md)
 - [A round that the cluster had lost made its earlier rounds unreadable](bug-lost-round-blocks-earlier-rounds.md)
 - [A row with too many fields was accepted](bug-shifted-csv-fields.md)
 - [A rule in a note was missed after 30 other texts](bug-rule-note-after-many-values.md)
@@ -232,6 +235,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [A run wrote to a directory that it no longer owned](bug-moved-directory-receives-rounds.md)
 - [A short and a qualified name were two hosts](bug-short-and-qualified-host-name.md)
 - [A single master on a full disk refused `fetch`, `list` and `delete`](bug-full-disk-stops-a-single-master.md)
+- [A site after an underscore was taken for a rack](bug-site-after-an-underscore-taken-for-a-rack.md)
 - [A site after the rack was ignored](bug-site-after-the-rack.md)
 - [A size column under an unknown header was ignored](bug-host-size-not-planned.md)
 - [A slow follower acknowledged entries that it had not stored](bug-slow-follower-acknowledges-unwritten-entries.md)
@@ -275,7 +279,6 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [Different groups were merged](bug-different-groups-merged.md)
 - [Elements that started suspended failed the run](bug-slurm-suspended-elements.md)
 - [Errors during a load cost data that was intact](bug-load-errors-cost-intact-data.md)
-- [Exemptions for ordinary files let unsafe ones pass](bug-exemptions-pass-unsafe-files.md)
 - [`fetch --max-gap` ignored a cluster whose run had continued locally](bug-fetch-ignores-gap-of-local-run.md)
 - [`fetch --max-gap` replaced the placement of an earlier release](bug-new-gap-limit-replaces-plan.md)
 - [`fetch` and `resume` exited with 0 although plan files were missing or truncated](bug-damaged-plan-files-accepted.md)
@@ -317,6 +320,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and the tes
 - [One stalled commit, or two slow launches, ended a run long before its deadline](bug-stall-ends-run-early.md)
 - [One stalled fsync left a resume no time to search](bug-one-stall-ends-search.md)
 - [One unreadable segment prevented a master's start](bug-unreadable-segment-prevents-start.md)
+- [Only the last of two limits on VMs applied](bug-repeated-limit-on-vms.md)
 - [Open: a run of an earlier release gets another placement in a new directory](bug-earlier-run-in-new-directory.md)
 - [Ordinary columns were refused](bug-ratings-limits-and-host-copies-refused.md)
 - [Ordinary hosts files were refused](bug-ordinary-hosts-refused.md)
