@@ -1,8 +1,8 @@
 package io.roundpack.model.input;
 
-import com.google.common.collect.ArrayListMultimap;
+import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.roundpack.model.BadInputException;
@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 final class ClosedHostCells {
     static final String HEADER = "unchecked_cells";
 
+    private static final String SEPARATOR = "; ";
+
     /** Checks the unused columns of the table that {@code options} do not ignore. */
     interface ColumnChecker {
         void checkColumns(List<Host.State> states, ReadOptions options, InputErrors errors);
@@ -29,7 +31,7 @@ final class ClosedHostCells {
     private final Table table;
     private final List<Host.State> states;
     private final ReadOptions options;
-    private final ListMultimap<Integer, String> textsByHostIndex = ArrayListMultimap.create();
+    private final SetMultimap<Integer, String> textsByHostIndex = LinkedHashMultimap.create();
 
     /** Reads the cells that an earlier night has listed. */
     ClosedHostCells(Table table, List<Host.State> states, ReadOptions options, InputErrors errors) {
@@ -44,7 +46,7 @@ final class ClosedHostCells {
             if (cell.text().isEmpty()) {
                 continue;
             }
-            textsByHostIndex.put(index, PlanCsv.unescapeField(cell.text()));
+            textsByHostIndex.putAll(index, Splitter.on(SEPARATOR).split(PlanCsv.unescapeField(cell.text())));
             if (states.get(index).acceptsVms()) {
                 errors.addError(
                         cell.createError(
@@ -78,8 +80,10 @@ final class ClosedHostCells {
             IntStream.range(0, cells.size())
                     .filter(index -> !usableTexts.containsEntry(
                             clusters.get(index), cells.get(index).text()))
-                    .forEach(index -> textsByHostIndex.put(
-                            index, header + "=" + cells.get(index).text()));
+                    .forEach(index -> textsByHostIndex.putAll(
+                            index,
+                            Splitter.on(SEPARATOR)
+                                    .split(header + "=" + cells.get(index).text())));
         }
     }
 
@@ -97,6 +101,6 @@ final class ClosedHostCells {
 
     String formatCells(int hostIndex) {
         return BadInputException.CONTROL_CHARACTERS.replaceFrom(
-                String.join("; ", textsByHostIndex.get(hostIndex)), ' ');
+                String.join(SEPARATOR, textsByHostIndex.get(hostIndex)), ' ');
     }
 }

@@ -1,29 +1,26 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
-import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Streams;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** The other columns of --hosts. A VM table without current hosts is compared with them, since no name links the files. */
 final class HostAttributes {
@@ -33,20 +30,13 @@ final class HostAttributes {
     private static final Pattern STRICT_IDENTIFIER =
             Pattern.compile("[\\p{XDigit}:-]{9,}|\\d+\\.\\d+\\.\\d+\\.\\d+|.*host-\\d+");
 
-    private static final Pattern FILE_PATH = Pattern.compile("^[/\\[]|\\\\");
-    private static final Pattern PART_OF_SITE = Pattern.compile(
-            "(?i)\\b(((server|data) )?(room|hall|floor|cage|suite)([- ](\\d+|\\p{L}\\d*))?|on[- ]?prem(ises?)?)\\b");
-    private static final Pattern WORD = Pattern.compile("\\p{L}+|\\d+");
-
     private final Map<String, String> headerByIdentifier = new HashMap<>();
     private final SetMultimap<String, String> sitesByHeader = HashMultimap.create();
 
     /** The rows are the hosts' names, and the columns are headers. */
     private final HashBasedTable<String, String, String> siteTable = HashBasedTable.create();
 
-    /** The words of each location, without its rack. The rows are the hosts' names, and the columns are normalized headers. */
-    private final HashBasedTable<String, String, Set<String>> locationTable = HashBasedTable.create();
-
+    private final HostLocations locations = new HostLocations();
     private final List<String> unusedHeaders;
 
     /** Creates the attributes of no hosts. */
@@ -65,13 +55,7 @@ final class HostAttributes {
                         .forEach(key -> headerByIdentifier.put(key, cells.get(0).column()));
             }
         }
-        for (List<Cell> cells : listLocationColumns(table)) {
-            Streams.forEachPair(
-                    names.stream(),
-                    cells.stream(),
-                    (name, cell) -> locationTable.put(
-                            name.orElseThrow(), RuleColumns.normalizeText(cell.column()), splitLocation(cell.text())));
-        }
+        locations.addHosts(table, names);
         for (List<Cell> column :
                 Iterables.concat(listSiteColumns(table), table.listUnusedColumns(VmLimits::isLimitHeader))) {
             List<Cell> cells = unescaper.apply(column);
@@ -124,46 +108,6 @@ final class HostAttributes {
                                 .matches());
     }
 
-    private static List<List<Cell>> listLocationColumns(Table table) {
-        return table.selectRows(row -> true)
-                .listUnusedColumns(
-                        header -> HostZones.isLocationHeader(header) && !RuleColumns.isClusterHeader(header));
-    }
-
-    /** Returns no words for a rack or a room alone, or for a path, which is the location of a VM's files. */
-    private static Set<String> splitLocation(String text) {
-        return LabelChecker.isPlaceholder(text) || FILE_PATH.matcher(text).find()
-                ? Set.of()
-                : WORD.matcher(PART_OF_SITE
-                                .matcher(RackPositions.removePosition(text))
-                                .replaceAll(" ")
-                                .toLowerCase(Locale.ROOT))
-                        .results()
-                        .map(MatchResult::group)
-                        .collect(toSet());
-    }
-
-    /** A location matches a more precise one, as "Tokyo" does "Tokyo DC1". */
-    private boolean isOtherLocation(List<Cell> cells, List<Host> hosts) {
-        Map<String, Set<String>> locationByHost =
-                locationTable.column(RuleColumns.normalizeText(cells.get(0).column()));
-        Set<Set<String>> locations = hosts.stream()
-                .map(host -> locationByHost.getOrDefault(host.name(), Set.of()))
-                .filter(words -> !words.isEmpty())
-                .collect(toSet());
-        Set<Set<String>> vmLocations = cells.stream()
-                .map(Cell::text)
-                .distinct()
-                .map(HostAttributes::splitLocation)
-                .filter(words -> !words.isEmpty())
-                .collect(toSet());
-        return !locations.isEmpty()
-                && !vmLocations.isEmpty()
-                && vmLocations.stream()
-                        .noneMatch(words -> locations.stream()
-                                .anyMatch(other -> other.containsAll(words) || words.containsAll(other)));
-    }
-
     /** Refuses a current host, in lower case, that is another identifier of a listed host. Its rows would not count on that host. */
     void checkNamedHosts(List<String> hostKeys, List<String> listedNames, InputErrors errors) {
         Set<String> identifiers = new HashSet<>(headerByIdentifier.keySet());
@@ -197,51 +141,52 @@ final class HostAttributes {
         }
     }
 
-    /** Checks the sites of the rows to place, in each cluster where only VMs without a current host have one. */
+    /** Checks the sites of the rows to place that have no current host. */
     void checkNewVms(
             Table table,
             List<Optional<String>> currentHosts,
             Clusters clusters,
             ReadOptions options,
             InputErrors errors) {
-        if (sitesByHeader.isEmpty() && locationTable.isEmpty()) {
-            return;
-        }
-        for (List<Cell> cells : Iterables.concat(listSiteColumns(table), listLocationColumns(table))) {
-            Map<Optional<String>, List<Cell>> cellsByCluster = new LinkedHashMap<>();
-            for (int index = 0; index < cells.size(); index++) {
-                cellsByCluster
-                        .computeIfAbsent(clusters.getRowClusters().get(index), key -> new ArrayList<>())
-                        .add(cells.get(index));
+        for (List<Cell> cells : Iterables.concat(listSiteColumns(table), HostLocations.listColumns(table))) {
+            String header = cells.get(0).column();
+            if (RuleColumns.isIgnored(header, options)) {
+                continue;
             }
-            IntStream.range(0, cells.size())
-                    .filter(index -> currentHosts.get(index).isPresent()
-                            && !LabelChecker.isEmpty(cells.get(index).text(), options))
-                    .forEach(index ->
-                            cellsByCluster.remove(clusters.getRowClusters().get(index)));
-            cellsByCluster.forEach((cluster, clusterCells) ->
-                    checkSites(clusterCells, cluster, clusters.listHosts(cluster), options, errors));
+            ListMultimap<Optional<String>, Cell> newCells =
+                    MultimapBuilder.linkedHashKeys().arrayListValues().build();
+            ListMultimap<Optional<String>, Cell> runningCells = ArrayListMultimap.create();
+            for (int index = 0; index < cells.size(); index++) {
+                if (!LabelChecker.isEmpty(cells.get(index).text(), options)) {
+                    (currentHosts.get(index).isPresent() ? runningCells : newCells)
+                            .put(clusters.getRowClusters().get(index), cells.get(index));
+                }
+            }
+            for (Optional<String> cluster : newCells.keySet()) {
+                findOtherSite(header, newCells.get(cluster), runningCells.get(cluster), clusters.listHosts(cluster))
+                        .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": no "
+                                + (options.hostsFile() == null ? "running VM" : "host of --hosts") + " has "
+                                + quoteText(cell.text()) + " as its " + quoteText(header)
+                                + cluster.map(name -> " in cluster " + quoteText(name))
+                                        .orElse("")
+                                + ". Pass usable hosts of that site, or --ignore-column " + quoteText(header)
+                                + " if the VMs are to go to these."));
+            }
         }
     }
 
-    private void checkSites(
-            List<Cell> cells, Optional<String> cluster, List<Host> hosts, ReadOptions options, InputErrors errors) {
-        String header = cells.get(0).column();
-        Set<String> sites = listSiteKeys(header, hosts);
-        if (!RuleColumns.isIgnored(header, options)
-                && (sites.isEmpty()
-                        ? isOtherLocation(cells, hosts)
-                        : listKeys(cells).stream().noneMatch(sites::contains))) {
-            cells.stream()
-                    .filter(cell -> !LabelChecker.isEmpty(cell.text(), options))
-                    .findFirst()
-                    .ifPresent(cell -> errors.addColumnError("row " + cell.row() + ": no host of --hosts has "
-                            + quoteText(cell.text()) + " as its " + quoteText(header)
-                            + cluster.map(name -> " in cluster " + quoteText(name))
-                                    .orElse("")
-                            + ". Pass the hosts of that site, or --ignore-column " + quoteText(header)
-                            + " if the VMs are to go to these."));
+    /** {@link RuleColumns} compares a datacenter or a zone with that of the running VMs. */
+    private Optional<Cell> findOtherSite(
+            String header, List<Cell> newCells, List<Cell> runningCells, List<Host> hosts) {
+        if (HostLocations.isLocationHeader(header)) {
+            return locations.findOtherSite(header, newCells, runningCells, hosts);
         }
+        Set<String> sites = listSiteKeys(header, hosts);
+        return runningCells.isEmpty()
+                        && !sites.isEmpty()
+                        && listKeys(newCells).stream().noneMatch(sites::contains)
+                ? Optional.of(newCells.get(0))
+                : Optional.empty();
     }
 
     /** A column with only failed formulas may hold the hosts, unless both files have it, as they have a resource. */

@@ -9,10 +9,12 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.SkippedCluster;
+import io.roundpack.model.UnplannedVm;
 import io.roundpack.model.Vm;
 import io.roundpack.model.Workload;
 import java.util.ArrayList;
@@ -111,6 +113,9 @@ final class HostPlatforms {
     /** The columns that may restrict only the VMs of a later night. */
     private final List<Column> conditionalColumns = new ArrayList<>();
 
+    /** The columns in which a host that is evacuated must agree with the usable ones. */
+    private final List<Column> sourceColumns = new ArrayList<>();
+
     private final Map<String, Integer> indexByHost = new HashMap<>();
 
     /** If only the VM table closes such a host, {@link ClosedHostCells} does not keep its cells for a later night. */
@@ -137,11 +142,19 @@ final class HostPlatforms {
             for (Property property : Property.values()) {
                 if (property.header.matcher(key).matches()
                         && !OTHER_SUBJECT_HEADER.matcher(key).find()) {
-                    columns.add(new Column(cells, property::findKind, property == Property.VENDOR));
+                    addProperty(new Column(cells, property::findKind, property == Property.VENDOR));
                 }
             }
             if (key.endsWith("labels")) {
-                columns.add(new Column(cells, HostPlatforms::findBoundaries, /* affectsOnlyMoves= */ false));
+                addProperty(new Column(cells, HostPlatforms::findBoundaries, /* affectsOnlyMoves= */ false));
+            }
+            if (HostZones.isLocationHeader(key)) {
+                addProperty(new Column(cells, RackPositions::findSiteCode, /* affectsOnlyMoves= */ false));
+                // HostZones compares the sites of the usable hosts.
+                sourceColumns.add(new Column(
+                        cells,
+                        text -> HostZones.findSiteKey(text, options).filter(site -> !LabelChecker.isPlaceholder(text)),
+                        /* affectsOnlyMoves= */ false));
             }
             if (isMigrationHeader(key)) {
                 // Beside hosts that have the flag, an empty cell or a dash means that it is not set.
@@ -155,6 +168,11 @@ final class HostPlatforms {
             findRequirement(key).ifPresent(word -> addRequirement(cells, word, vmColumns, options));
         }
         columns.stream().filter(Column::affectsOnlyMoves).forEach(conditionalColumns::add);
+    }
+
+    private void addProperty(Column column) {
+        columns.add(column);
+        sourceColumns.add(column);
     }
 
     static boolean isMigrationHeader(String header) {
@@ -220,11 +238,37 @@ final class HostPlatforms {
             checkCluster(
                     workload.getInventory(),
                     column -> workload.getVms().stream().anyMatch(column::restrictsVm));
+            checkEvacuatedHosts(workload);
         }
         for (SkippedCluster cluster : workloads.get(0).getSource().skippedClusters()) {
             checkCluster(
                     cluster.inventory(),
                     column -> column.demandRows.isEmpty() && (!column.affectsOnlyMoves || cluster.error() != null));
+        }
+    }
+
+    private void checkEvacuatedHosts(Workload workload) {
+        if (workload.getInventory().stream().noneMatch(host -> host.state() == Host.State.MAINTENANCE)) {
+            return;
+        }
+        Set<String> runningVmHosts = workload.getVms().stream()
+                .flatMap(vm -> Stream.ofNullable(vm.currentHost()))
+                .collect(toSet());
+        Set<String> stoppedVmHosts = workload.getUnplannedVms().stream()
+                .filter(vm -> vm.kind() == UnplannedVm.Kind.STOPPED && !vm.pinned())
+                .map(UnplannedVm::host)
+                .collect(toSet());
+        for (Column column : sourceColumns) {
+            Set<String> sources = column.affectsOnlyMoves ? runningVmHosts : Sets.union(runningVmHosts, stoppedVmHosts);
+            List<Integer> indexes = workload.getInventory().stream()
+                    .filter(host -> host.acceptsVms()
+                            || (host.state() == Host.State.MAINTENANCE && sources.contains(host.name())))
+                    .flatMap(host -> Stream.ofNullable(indexByHost.get(host.name())))
+                    .toList();
+            findConflict(List.of(column), indexes, /* mayMoveVms= */ true, any -> true)
+                    .ifPresent(message -> {
+                        throw new BadInputException(message);
+                    });
         }
     }
 

@@ -75,13 +75,21 @@ final class HostZones {
                 && !key.contains("faultdomain");
     }
 
+    /** Returns the same text for the locations of one site, and nothing if {@code location} names none. */
+    static Optional<String> findSiteKey(String location, ReadOptions options) {
+        return Optional.of(location)
+                .filter(text -> !LabelChecker.isEmpty(text, options))
+                .map(text -> LabelChecker.computeKey(RackPositions.removePosition(text)))
+                .filter(key -> !key.isEmpty());
+    }
+
     /** {@link RuleColumns} compares the filled cells of the other columns. */
     private static String computeKey(Cell cell, ReadOptions options) {
         if (LabelChecker.isEmpty(cell.text(), options)) {
             return "";
         }
         if (isLocationHeader(cell.column())) {
-            return LabelChecker.computeKey(RackPositions.removePosition(cell.text()));
+            return findSiteKey(cell.text(), options).orElse("");
         }
         return LabelChecker.isPlaceholder(cell.text()) ? "" : cell.column();
     }

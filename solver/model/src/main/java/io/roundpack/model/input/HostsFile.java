@@ -222,8 +222,11 @@ record HostsFile(
         });
         HostPlatforms platforms = new HostPlatforms(table, names, effectiveStates, vmColumns, reading);
         HostAttributes attributes = new HostAttributes(table, names, unescaper);
-        List<List<Cell>> retainedColumns =
-                platforms.listRetainedColumns(clusters).stream().map(unescaper).toList();
+        List<List<Cell>> retainedColumns = Stream.concat(
+                        platforms.listRetainedColumns(clusters).stream(),
+                        HostLocations.listRetainedColumns(table, reading).stream())
+                .map(unescaper)
+                .toList();
         List<Entry> entries = new ArrayList<>();
         List<HostRecord> records = new ArrayList<>();
         for (int index = 0; index < names.size(); index++) {

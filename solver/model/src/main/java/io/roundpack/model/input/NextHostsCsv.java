@@ -96,6 +96,8 @@ public final class NextHostsCsv {
                         0, workload.getResources().size())
                 .mapToObj(dimension -> findMinCapacity(ownRecords, dimension))
                 .toList();
+        Map<String, String> locationCells = HostLocations.findSharedCells(
+                ownRecords, workload.getSource().options().reading());
         for (HostAction action : plan.listHostActions()) {
             String name = action.hostName();
             HostRecord record = states.containsKey(name) ? records.get(name) : null;
@@ -111,16 +113,17 @@ public final class NextHostsCsv {
             entries.add(new Entry(
                     record == null
                             ? deriveRecord(
-                                    new Host(name, state, listCapacities(workload, name, minCapacities)),
-                                    ownRecords.isEmpty()
-                                            ? List.of()
-                                            : ownRecords.get(0).location(),
-                                    ownRecords.stream()
-                                            .map(HostRecord::sites)
-                                            .filter(sites -> !sites.isEmpty())
-                                            .findFirst()
-                                            .orElse(Map.of()),
-                                    workload)
+                                            new Host(name, state, listCapacities(workload, name, minCapacities)),
+                                            ownRecords.isEmpty()
+                                                    ? List.of()
+                                                    : ownRecords.get(0).location(),
+                                            ownRecords.stream()
+                                                    .map(HostRecord::sites)
+                                                    .filter(sites -> !sites.isEmpty())
+                                                    .findFirst()
+                                                    .orElse(Map.of()),
+                                            workload)
+                                    .withPlatformCells(locationCells)
                             : new HostRecord(
                                     name,
                                     state,

@@ -3,7 +3,9 @@ package io.roundpack.model.input;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,7 +44,25 @@ final class RackPositions {
     private static final CharMatcher SEPARATORS =
             CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
 
+    private static final Pattern LETTERED_RACK =
+            Pattern.compile("(?iU)" + START + "(?:rack|row|cabinet)[- :#]+((\\p{L}{2})-?\\d+)");
+
+    /** The columns of a floor grid count from AA. */
+    private static final Pattern GRID_COORDINATE = Pattern.compile("(?i)a[a-h]-?\\d+|[a-c]\\p{L}-?\\d{2,}");
+
     private RackPositions() {}
+
+    /** Returns what may be the site of a location that has only a position: "ny" for "Rack-NY1", and "grid" for all grid coordinates. */
+    static Optional<String> findSiteCode(String location) {
+        return LETTERED_RACK
+                .matcher(location)
+                .results()
+                .findFirst()
+                .filter(rack -> removePosition(location).isEmpty())
+                .map(rack -> GRID_COORDINATE.matcher(rack.group(1)).matches()
+                        ? "grid"
+                        : rack.group(2).toLowerCase(Locale.ROOT));
+    }
 
     /** Returns "Tokyo" for both "Tokyo R1-U12" and "Rack 1, Tokyo". */
     static String removePosition(String location) {

@@ -64,6 +64,12 @@ final class RoleColumns {
 
     private static final Pattern JOB_TYPE = Pattern.compile("system|sysbatch|service|batch");
 
+    private static final Pattern LOCK_HEADER = Pattern.compile("lock");
+
+    /** The locks of Proxmox, each of which makes a migration fail. */
+    private static final Pattern LOCK = Pattern.compile(
+            "(?i)backup|clone|create|destroyed|disk|fstrim|migrate|mounted|rollback|snapshot(-delete)?|suspend(ed|ing)");
+
     private final Table table;
     private final RowRoles roles;
     private final ReadOptions options;
@@ -103,6 +109,38 @@ final class RoleColumns {
         listStateColumns(StateColumns.STATE_HEADER)
                 .forEach(cells -> checkContradictions(cells, RoleColumns::contradictsState));
         listColumns(HA_STATE_HEADER).forEach(cells -> checkContradictions(cells, RoleColumns::contradictsState));
+        listColumns(LOCK_HEADER).forEach(cells -> markLocks(selectHostedCells(cells, hosts)));
+        listColumns(SeparateHosts.CLUSTERED_HEADER)
+                .forEach(cells -> markUnclusteredVms(selectHostedCells(cells, hosts)));
+    }
+
+    /** A VM without a host has none to stay on. */
+    private static List<Cell> selectHostedCells(List<Cell> cells, List<Optional<String>> hosts) {
+        return IntStream.range(0, cells.size())
+                .filter(index -> hosts.get(index).isPresent())
+                .mapToObj(cells::get)
+                .toList();
+    }
+
+    private void markLocks(List<Cell> cells) {
+        for (Cell cell : selectCells(
+                cells, text -> !isEmpty(text) && (RuleColumns.statesRule(text) || LabelChecker.isUnknown(text)))) {
+            if (LOCK.matcher(cell.text()).matches()) {
+                markCell(cell, Role.PINNED);
+            } else if (!roles.isExcluded(cell.row())) {
+                roles.addError(cell.createError(
+                        "may forbid moving the VM",
+                        ". Pin such VMs in a column pinned, if it does, and pass --ignore-column "
+                                + quoteText(cell.column()) + "."));
+            }
+        }
+    }
+
+    /** A failover cluster of Hyper-V moves only its own VMs. Without a cluster, each VM moves with its storage. */
+    private void markUnclusteredVms(List<Cell> cells) {
+        if (!selectCells(cells, Flags::isTrue).isEmpty()) {
+            markFlags(cells, Flags::isFalse, Role.PINNED);
+        }
     }
 
     private List<List<Cell>> listColumns(Pattern header) {

@@ -316,13 +316,17 @@ final class RuleColumns {
         return Optional.empty();
     }
 
+    /** Returns whether a text that is not empty is more than a false flag or a placeholder. */
+    static boolean statesRule(String text) {
+        return Flags.isTrue(text)
+                || MARK.matcher(text).matches()
+                || !(Flags.isFalse(text) || LabelChecker.isPlaceholder(text));
+    }
+
     private static boolean affectsResult(Kind kind, Cell cell, String firstTextOfCluster) {
         String text = cell.text();
         return switch (kind) {
-            case PIN, GROUP ->
-                Flags.isTrue(text)
-                        || MARK.matcher(text).matches()
-                        || !(Flags.isFalse(text) || LabelChecker.isPlaceholder(text));
+            case PIN, GROUP -> statesRule(text);
             // A header such as Migration may also be about a project.
             case MOBILITY ->
                 normalizeText(cell.column()).matches(RuleTags.MOBILITY + "|.*allowed")

@@ -62,7 +62,10 @@ final class StandaloneHosts {
     }
 
     private static boolean hasDefaultParent(Clusters.Location location, ReadOptions options) {
-        return location.cluster().equals(Optional.of(DEFAULT_PARENT))
-                && !options.literalValues().contains(DEFAULT_PARENT);
+        return location.cluster().filter(name -> isDefaultParent(name, options)).isPresent();
+    }
+
+    static boolean isDefaultParent(String name, ReadOptions options) {
+        return name.equals(DEFAULT_PARENT) && !options.literalValues().contains(DEFAULT_PARENT);
     }
 }

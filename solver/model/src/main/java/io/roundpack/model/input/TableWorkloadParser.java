@@ -121,6 +121,7 @@ final class TableWorkloadParser {
                 errors);
         unplannedRows.checkUnusedColumns(table, fleet, closedHosts);
         unplannedRows.checkHostColumns(table);
+        unplannedRows.checkSeparateHosts(table, fleet);
         List<String> plannedHosts = unplannedRows.listPlannedHosts();
         HostNameChecks.checkPlannedNames(plannedHosts, fleet, reading, errors);
         new OtherSheets(file, headers, reading, errors).checkSheets(match.source(), allRows, plannedHosts);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.roundpack.model.Host;
 import io.roundpack.model.ReadOptions;
@@ -287,6 +288,25 @@ final class UnplannedRows {
                     options,
                     errors);
         }
+    }
+
+    /** Checks that no column which was not read in {@code table} separates hosts between which a VM may move. */
+    void checkSeparateHosts(Table table, Clusters clusters) {
+        Set<String> hostNames = plannedHosts.values().stream()
+                .filter(host -> host.state() != Host.State.UNAVAILABLE)
+                .map(Host::name)
+                .collect(toSet());
+        Table rows = relevantRows.selectRows(
+                row -> getHost(row).filter(hostNames::contains).isPresent());
+        rows.copyUsedColumns(table);
+        new SeparateHosts(
+                        rows,
+                        rows.readColumn(headers.getHeader(ColumnHeaders.NAME), ColumnHeaders.NAME),
+                        Lists.transform(listHosts(rows), Optional::orElseThrow),
+                        clusters,
+                        options,
+                        errors)
+                .checkColumns(List.copyOf(hostNames));
     }
 
     /** Checks that no column which was not read in {@code table} names the planned hosts. */

@@ -5,6 +5,7 @@ import static io.roundpack.model.BadInputException.quoteText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.HostRecord;
 import io.roundpack.model.InputOptions;
@@ -126,9 +127,18 @@ public final class WorkloadReader {
     /** Returns the host records as a run of {@code source} has them. */
     private static List<HostRecord> listComparableRecords(Workload workload, InputSource source) {
         List<HostRecord> records = workload.getSource().hostRecords();
-        return source.hostRecords().stream().allMatch(host -> host.equals(host.toFirstFormat()))
-                ? Lists.transform(records, HostRecord::toFirstFormat)
+        if (source.hostRecords().stream().allMatch(host -> host.equals(host.toFirstFormat()))) {
+            return Lists.transform(records, HostRecord::toFirstFormat);
+        }
+        return source.hostRecords().stream().allMatch(host -> host.equals(removeLocationCells(host)))
+                ? Lists.transform(records, WorkloadReader::removeLocationCells)
                 : records;
+    }
+
+    /** Returns the record as 0.5.0 stored it. */
+    private static HostRecord removeLocationCells(HostRecord host) {
+        return host.withPlatformCells(
+                Maps.filterKeys(host.platformCells(), header -> !HostLocations.isLocationHeader(header)));
     }
 
     /** Returns the VMs of {@code workload} as {@code stored} would have them. Up to 0.3.0, none has exact demands. */

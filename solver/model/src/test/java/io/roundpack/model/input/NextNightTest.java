@@ -277,13 +277,7 @@ class NextNightTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "Location,Tokyo,Osaka",
-        "cpu_allocation_ratio,4,0.5",
-        "Notes,,do not use",
-        "Notes,,now 4 cores",
-        "arch,amd64,arm64"
-    })
+    @CsvSource({"cpu_allocation_ratio,4,0.5", "Notes,,do not use", "Notes,,now 4 cores", "arch,amd64,arm64"})
     void restrictionOfAClosedHostIsRefusedOnceItReturns(String header, @Nullable String usualValue, String value)
             throws IOException {
         InputOptions options = fixture.createOptions(

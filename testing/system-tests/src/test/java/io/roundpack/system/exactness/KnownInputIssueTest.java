@@ -137,9 +137,7 @@ class KnownInputIssueTest {
                 .isNull();
     }
 
-    /** next-hosts.csv does not repeat the location. */
     @Test
-    @ExpectedFailure("the second night is accepted")
     void newVmOfAnotherLocationIsRefusedOnTheSecondNight() throws IOException {
         Path hosts = Files.writeString(directory.resolve("hosts.csv"), "name,cpu,Location\nh1,16,Osaka");
         InputOptions options = InputOptions.NONE.withReading(
@@ -163,6 +161,20 @@ class KnownInputIssueTest {
                 new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
 
         assertThat(catchThrowable(() -> readRows("name,cpu/web,12", options)))
+                .as("the file is accepted")
+                .isInstanceOf(BadInputException.class);
+    }
+
+    /** The hosts are in Austria and Belgium. In the clean twin, the same codes are coordinates of one floor grid. */
+    @Test
+    @ExpectedFailure("the file is accepted")
+    void sitesThatLookLikeGridCoordinatesAreRefused() throws IOException {
+        Path hosts = Files.writeString(
+                directory.resolve("hosts.csv"), "name,cpu,Location\nh1,16,Rack AT01\nh2,16,Rack BE01");
+        InputOptions options = InputOptions.NONE.withReading(
+                new ReadOptions.Builder().setHostsFile(hosts.toString()).build());
+
+        assertThat(catchThrowable(() -> readRows("name,cpu,current_host/web,4,h1/db,2,h2", options)))
                 .as("the file is accepted")
                 .isInstanceOf(BadInputException.class);
     }

@@ -1,0 +1,127 @@
+package io.roundpack.model.input;
+
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import io.roundpack.model.Host;
+import io.roundpack.model.HostRecord;
+import io.roundpack.model.ReadOptions;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Compares the Location or City of new VMs with that of their hosts. In a VM table, such a column may also name a folder. */
+final class HostLocations {
+    private static final Pattern FILE_PATH = Pattern.compile("^[/\\[]|\\\\");
+    private static final Pattern PART_OF_SITE = Pattern.compile(
+            "(?i)\\b(((server|data) )?(room|hall|floor|cage|suite)([- ](\\d+|\\p{L}\\d*))?|on[- ]?prem(ises?)?)\\b");
+    private static final Pattern WORD = Pattern.compile("\\p{L}+|\\d+");
+
+    /** The words of a location, without its rack and room. */
+    private record Site(Set<String> words) {
+        /** A site matches a more precise one, as "Tokyo" does "Tokyo DC1". */
+        boolean matchesAny(Set<Site> sites) {
+            return sites.contains(this)
+                    || sites.stream()
+                            .anyMatch(other -> other.words.containsAll(words) || words.containsAll(other.words));
+        }
+    }
+
+    /** The rows are the hosts' names, and the columns are normalized headers. */
+    private final HashBasedTable<String, String, Site> siteTable = HashBasedTable.create();
+
+    void addHosts(Table table, List<Optional<String>> names) {
+        for (List<Cell> cells : listColumns(table)) {
+            String key = RuleColumns.normalizeText(cells.get(0).column());
+            Streams.forEachPair(
+                    names.stream(),
+                    cells.stream(),
+                    (name, cell) ->
+                            parseSite(cell.text()).ifPresent(site -> siteTable.put(name.orElseThrow(), key, site)));
+        }
+    }
+
+    /** {@link HostAttributes} compares the columns that always name a site. */
+    static boolean isLocationHeader(String header) {
+        return HostZones.isLocationHeader(header) && !RuleColumns.isClusterHeader(header);
+    }
+
+    /** Returns the columns of locations, whether they were read or not. */
+    static List<List<Cell>> listColumns(Table table) {
+        return table.selectRows(row -> true).listUnusedColumns(HostLocations::isLocationHeader);
+    }
+
+    /** Returns the unused columns of a table of hosts that name a site, which {@link NextHostsCsv} must repeat. */
+    static List<List<Cell>> listRetainedColumns(Table table, ReadOptions options) {
+        return table
+                .listUnusedColumns(header -> isLocationHeader(header) && !RuleColumns.isIgnored(header, options))
+                .stream()
+                .filter(cells ->
+                        cells.stream().anyMatch(cell -> parseSite(cell.text()).isPresent()))
+                .toList();
+    }
+
+    /** Returns the locations, by header, of a host that is added to {@code hosts}. */
+    static Map<String, String> findSharedCells(List<HostRecord> hosts, ReadOptions options) {
+        return hosts.stream()
+                .filter(host -> host.state().acceptsVms())
+                .flatMap(host -> host.platformCells().entrySet().stream())
+                .filter(cell -> isLocationHeader(cell.getKey())
+                        && HostZones.findSiteKey(cell.getValue(), options).isPresent())
+                .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, second) -> first));
+    }
+
+    /** Returns nothing for a rack or a room alone, or for a path, which is the location of a VM's files. */
+    private static Optional<Site> parseSite(String text) {
+        if (LabelChecker.isPlaceholder(text) || FILE_PATH.matcher(text).find()) {
+            return Optional.empty();
+        }
+        String name = PART_OF_SITE.matcher(RackPositions.removePosition(text)).replaceAll(" ");
+        return Optional.of(WORD.matcher(name.toLowerCase(Locale.ROOT))
+                        .results()
+                        .map(MatchResult::group)
+                        .collect(toSet()))
+                .filter(words -> !words.isEmpty())
+                .map(Site::new);
+    }
+
+    /** Returns one of {@code newCells} that names another site than that of the cluster with these {@code hosts} and {@code runningCells}. */
+    Optional<Cell> findOtherSite(String header, List<Cell> newCells, List<Cell> runningCells, List<Host> hosts) {
+        String key = RuleColumns.normalizeText(header);
+        Set<Site> hostSites = hosts.stream()
+                .filter(Host::acceptsVms)
+                .flatMap(host -> Stream.ofNullable(siteTable.get(host.name(), key)))
+                .collect(toSet());
+        List<Site> runningSites = runningCells.stream()
+                .flatMap(cell -> parseSite(cell.text()).stream())
+                .toList();
+        Set<Site> distinctSites = Set.copyOf(runningSites);
+        // The running VMs show whether the column names sites: by agreeing with their hosts, or with each other.
+        boolean agreesWithHosts = !hostSites.isEmpty()
+                && 2
+                                * runningSites.stream()
+                                        .filter(site -> site.matchesAny(hostSites))
+                                        .count()
+                        >= runningSites.size();
+        boolean isConstant = runningSites.size() > 1
+                && distinctSites.size() == 1
+                && HostDividers.BOUNDARY_HEADER.matcher(key).matches();
+        if (!agreesWithHosts && !isConstant) {
+            return Optional.empty();
+        }
+        Set<Site> knownSites = Sets.union(hostSites, distinctSites);
+        return newCells.stream()
+                .filter(cell -> parseSite(cell.text())
+                        .filter(site -> !site.matchesAny(knownSites))
+                        .isPresent())
+                .findFirst();
+    }
+}
