@@ -241,21 +241,21 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
     spare_actions = ("spare", "power_on", "add") if instance["source"].get("relocates_to_spares") else ()
     spares = {host for host, action in actions.items() if action in spare_actions} - used_hosts
     spare_residuals = {host: list(map(compute_usable_quantity, real_resources[host])) for host in spares}
-    targets = used_hosts | spares
+    targets, eviction_targets = used_hosts | spares, set()
     initial_residuals = {host: list(map(compute_limit_quantity, real_resources[host])) for host in targets}
 
     def subtract_demands(table, host, demands):
         if host in table:
             table[host] = [left - demand for demand, left in zip(demands, table[host])]
 
-    def list_tables(entry, host):
-        """A VM that leaves for lack of storage does so before the first move."""
+    def list_tables(entry, host, may_arrive_late=False):
+        """If a VM leaves for lack of storage, all relocations precede the first move."""
         if host == entry[0][2]:
             return [residuals]
-        return [residuals, spare_residuals] + ([] if entry[2] else [initial_residuals])
+        return [residuals, spare_residuals] + ([initial_residuals] if eviction_targets and not may_arrive_late else [])
 
-    def has_storage(entry, host):
-        tables, demands = list_tables(entry, host), entry[1]["demands"]
+    def has_storage(entry, host, may_arrive_late=False):
+        tables, demands = list_tables(entry, host, may_arrive_late), entry[1]["demands"]
         return all(demand <= max(0, left) for table in tables for demand, left in zip(demands, table.get(host, [])))
 
     def allows_host(vm, host):
@@ -268,7 +268,9 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
 
     def add_vm(entry, host):
         message = f"unplanned.csv: host {host!r} has no storage left for {entry[0][0]!r}"
-        check_condition((host == entry[0][2] or host in targets) and has_storage(entry, host), message)
+        # A plan with an eviction without a target is not executed, and up to 0.5.0 its other rows followed the moves.
+        may_arrive_late = entry[2] and "" in eviction_targets
+        check_condition((host == entry[0][2] or host in targets) and has_storage(entry, host, may_arrive_late), message)
         for table in list_tables(entry, host):
             subtract_demands(table, host, entry[1]["demands"])
         message = f"unplanned.csv: host {host!r} violates the pin or a group of {entry[0][0]!r}"
@@ -304,6 +306,7 @@ def check_storage(instance, actions, host_by_name, peak_loads, stopped_rows):
             for table in (residuals, spare_residuals):
                 subtract_demands(table, row[2], vm["demands"])
             relocations[index] = row, vm, True
+    eviction_targets.update(row[4] for row, _, may_leave_late in relocations if not may_leave_late)
     for entry in sorted(relocations, key=lambda entry: not entry[0][4]):
         name, _, _, _, target = entry[0]
         if target:

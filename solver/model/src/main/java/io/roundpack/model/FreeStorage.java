@@ -9,10 +9,12 @@ import com.google.common.collect.Maps;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +55,7 @@ final class FreeStorage {
      * @param movesFirst whether the VM arrives before the plan's first move
      */
     boolean reserveStorage(UnplannedVm vm, String host, boolean movesFirst) {
-        if (!fitsResidual(List.of(vm), residuals.get(host))
-                || (movesFirst && !fitsResidual(List.of(vm), initialResiduals.get(host)))) {
+        if (!hasStorage(List.of(vm), host, movesFirst)) {
             return false;
         }
         subtractDemands(vm, residuals.get(host));
@@ -64,6 +65,14 @@ final class FreeStorage {
         return true;
     }
 
+    /** Undoes a successful {@link #reserveStorage}. */
+    void releaseStorage(UnplannedVm vm, String host, boolean movesFirst) {
+        applyDemands(vm, residuals.get(host), BigDecimal::add);
+        if (movesFirst) {
+            applyDemands(vm, initialResiduals.get(host), BigDecimal::add);
+        }
+    }
+
     /** Makes a spare host a target. The stopped VMs that stay there need not fit, because the plan adds nothing to them. */
     void addSpare(String host, List<UnplannedVm> stoppedVms) {
         BigDecimal[] residual = computeResidual(host, List.of(), true);
@@ -71,15 +80,31 @@ final class FreeStorage {
         residuals.merge(host, residual, FreeStorage::selectLeast);
     }
 
-    /** Returns whether the VMs of {@code relocations} fit {@code host} together. */
-    boolean hasStorage(List<UnplannedAction> relocations, String host) {
-        return fitsResidual(relocations.stream().map(UnplannedAction::vm).toList(), residuals.get(host))
-                && fitsResidual(
-                        relocations.stream()
-                                .filter(UnplannedAction::precedesMoves)
-                                .map(UnplannedAction::vm)
-                                .toList(),
-                        initialResiduals.get(host));
+    /** Returns whether {@code vms} fit {@code host} together. {@code movesFirst} is as for {@link #reserveStorage}. */
+    boolean hasStorage(List<UnplannedVm> vms, String host, boolean movesFirst) {
+        return fitsResidual(vms, residuals.get(host)) && (!movesFirst || fitsResidual(vms, initialResiduals.get(host)));
+    }
+
+    /** Returns how many times {@code vm} fits what is free on {@code host}. */
+    double countFittingCopies(UnplannedVm vm, String host) {
+        return countFittingCopies(vm, requireNonNull(residuals.get(host)));
+    }
+
+    private static double countFittingCopies(UnplannedVm vm, BigDecimal[] capacities) {
+        return IntStream.range(0, capacities.length)
+                .filter(dimension -> vm.demands().get(dimension).signum() > 0)
+                .mapToDouble(dimension -> capacities[dimension].doubleValue()
+                        / vm.demands().get(dimension).doubleValue())
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** Orders VMs by their largest share of a host. */
+    Comparator<UnplannedVm> createDecreasingOrder() {
+        BigDecimal[] capacities = workload.getResources().stream()
+                .map(Resource::computeUsableQuantity)
+                .toArray(BigDecimal[]::new);
+        return Comparator.comparingDouble(vm -> countFittingCopies(vm, capacities));
     }
 
     /** A VM occupies both its hosts until its step ends. */
@@ -132,10 +157,16 @@ final class FreeStorage {
     }
 
     private static void subtractDemands(UnplannedVm vm, BigDecimal @Nullable [] residual) {
+        applyDemands(vm, residual, BigDecimal::subtract);
+    }
+
+    private static void applyDemands(
+            UnplannedVm vm, BigDecimal @Nullable [] residual, BinaryOperator<BigDecimal> operator) {
         if (residual != null) {
             Arrays.setAll(
                     residual,
-                    dimension -> residual[dimension].subtract(vm.demands().get(dimension)));
+                    dimension ->
+                            operator.apply(residual[dimension], vm.demands().get(dimension)));
         }
     }
 }

@@ -1,7 +1,9 @@
 package io.roundpack.model;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The hosts of each group's members after a plan, so that a stopped VM can start where it is left. */
 final class GroupMembers {
     private final Set<String> targetHosts;
-    private final SetMultimap<String, String> hostsByAffinityGroup = HashMultimap.create();
+    /** A host is repeated for each member, so that one can be removed. */
+    private final ListMultimap<String, String> hostsByAffinityGroup = ArrayListMultimap.create();
+
     private final SetMultimap<String, String> hostsByAntiAffinityGroup = HashMultimap.create();
 
     /** The affinity groups whose VMs leave each host. */
@@ -44,8 +48,8 @@ final class GroupMembers {
 
     /** Returns whether the groups of {@code vm} allow it on {@code host}, given the members that were added. */
     boolean allowsHost(UnplannedVm vm, String host) {
-        Set<String> requiredHosts =
-                vm.affinityGroup() == null ? Set.of() : hostsByAffinityGroup.get(vm.affinityGroup());
+        List<String> requiredHosts =
+                vm.affinityGroup() == null ? List.of() : hostsByAffinityGroup.get(vm.affinityGroup());
         return (requiredHosts.isEmpty() || requiredHosts.contains(host))
                 && vm.antiAffinityGroups().stream()
                         .noneMatch(group -> hostsByAntiAffinityGroup.containsEntry(group, host));
@@ -55,6 +59,12 @@ final class GroupMembers {
         if (targetHosts.contains(host)) {
             addMember(vm.affinityGroup(), vm.antiAffinityGroups(), host);
         }
+    }
+
+    /** Undoes {@link #addVm} for a target that {@link #allowsHost} has accepted. */
+    void removeVm(UnplannedVm vm, String host) {
+        hostsByAffinityGroup.remove(vm.affinityGroup(), host);
+        vm.antiAffinityGroups().forEach(group -> hostsByAntiAffinityGroup.remove(group, host));
     }
 
     private void addMember(@Nullable String affinityGroup, List<String> antiAffinityGroups, String host) {

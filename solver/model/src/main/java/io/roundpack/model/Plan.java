@@ -26,6 +26,8 @@ public final class Plan {
     private final Placement placement;
 
     private final Supplier<HostFailures> hostFailures = Suppliers.memoize(() -> RestartSearch.analyzeFailures(this));
+    private final Supplier<List<UnplannedAction>> unplannedActions =
+            Suppliers.memoize(() -> List.copyOf(UnplannedAction.listActions(this)));
 
     /** Null if the moves are not ordered. */
     private final @Nullable List<Migration> orderedMigrations;
@@ -266,7 +268,7 @@ public final class Plan {
 
     /** Returns what happens to each of {@link Workload#getUnplannedVms()}. */
     public List<UnplannedAction> listUnplannedActions() {
-        return UnplannedAction.listActions(this);
+        return unplannedActions.get();
     }
 
     /** Returns the unplanned VMs that the operator must move. */

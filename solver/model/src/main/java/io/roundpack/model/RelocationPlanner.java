@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
+import com.google.common.collect.Streams;
 import io.roundpack.model.UnplannedAction.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +29,18 @@ final class RelocationPlanner {
     private final FreeStorage storage;
     private final GroupMembers groups;
 
-    RelocationPlanner(Plan plan) {
+    /** Whether a VM must leave before the first move. The rows do not say which, so then all relocations must fit at that time. */
+    private boolean movesFirst;
+
+    /** In the order in which they are tried. */
+    private enum Strategy {
+        ROUND_ROBIN,
+        SEARCH,
+        /** On a host that lacks storage, the large VMs stay and the small ones leave. */
+        SEARCH_FOR_SMALL_VMS
+    }
+
+    private RelocationPlanner(Plan plan) {
         vms = plan.getWorkload().getUnplannedVms();
         plan.listHostActions().forEach(action -> hostActions.put(action.hostName(), action.kind()));
         usedHosts = new ArrayDeque<>(plan.getHostNames());
@@ -35,14 +49,34 @@ final class RelocationPlanner {
         groups = new GroupMembers(plan, Iterables.concat(usedHosts, spareHosts));
     }
 
-    List<UnplannedAction> listActions() {
+    static List<UnplannedAction> listActions(Plan plan) {
+        List<UnplannedAction> firstActions = List.of();
+        for (Strategy strategy : Strategy.values()) {
+            List<UnplannedAction> actions = new RelocationPlanner(plan).listActions(strategy, firstActions);
+            if (actions.stream().noneMatch(UnplannedAction::lacksTarget)) {
+                return actions;
+            }
+            if (firstActions.isEmpty()) {
+                firstActions = actions;
+            }
+        }
+        return firstActions;
+    }
+
+    /** A search omits the VMs that block no move although they have no target in {@code firstActions}. */
+    private List<UnplannedAction> listActions(Strategy strategy, List<UnplannedAction> firstActions) {
         Map<Integer, UnplannedAction> actionByIndex = new HashMap<>();
         // A pinned VM has the first claim on its host's storage, and one that its groups displace the last.
         IntStream.range(0, vms.size())
                 .boxed()
                 .sorted(Comparator.comparing(
                         vms::get,
-                        Comparator.comparing(this::isDisplaced).thenComparing(vm -> !vm.pinned() || isDisplaced(vm))))
+                        Comparator.comparing(this::isDisplaced)
+                                .thenComparing(vm -> !vm.pinned() || isDisplaced(vm))
+                                .thenComparing(
+                                        strategy == Strategy.SEARCH_FOR_SMALL_VMS
+                                                ? storage.createDecreasingOrder()
+                                                : Ordering.allEqual())))
                 .forEachOrdered(index -> actionByIndex.put(index, selectAction(vms.get(index))));
         List<UnplannedAction> actions = new ArrayList<>();
         ListMultimap<String, UnplannedAction> relocationsByGroup = ArrayListMultimap.create();
@@ -58,13 +92,33 @@ final class RelocationPlanner {
             }
         }
         spareHosts.forEach(host -> storage.addSpare(host, storedVms.get(host)));
+        movesFirst = actions.stream().anyMatch(UnplannedAction::precedesMoves);
+        Map<UnplannedVm, String> targets =
+                strategy == Strategy.ROUND_ROBIN ? Map.of() : searchTargets(actions, firstActions);
+        relocationsByGroup.values().removeIf(action -> targets.containsKey(action.vm()));
         actions.replaceAll(action -> needsTarget(action)
                 ? completeAction(
                         action,
-                        assignTarget(
-                                action, relocationsByGroup.removeAll(action.vm().affinityGroup())))
+                        targets.containsKey(action.vm())
+                                ? targets.get(action.vm())
+                                : assignTarget(
+                                        action,
+                                        relocationsByGroup.removeAll(action.vm().affinityGroup())))
                 : action);
         return actions;
+    }
+
+    private Map<UnplannedVm, String> searchTargets(List<UnplannedAction> actions, List<UnplannedAction> firstActions) {
+        List<UnplannedVm> requiredVms = new ArrayList<>();
+        Streams.forEachPair(actions.stream(), firstActions.stream(), (action, first) -> {
+            boolean mayBlockPlan = isEmptied(action.vm().host()) && (first.targetHost() != null || first.lacksTarget());
+            if (needsTarget(action) && (action.precedesMoves() || mayBlockPlan)) {
+                requiredVms.add(action.vm());
+            }
+        });
+        return new RelocationSearch(
+                        Stream.concat(usedHosts.stream(), spareHosts.stream()).toList(), storage, groups, movesFirst)
+                .reserveTargets(requiredVms);
     }
 
     private static boolean needsTarget(UnplannedAction action) {
@@ -107,7 +161,8 @@ final class RelocationPlanner {
                 && (action.precedesMoves()
                         || (isEmptied(action.vm().host())
                                 && Stream.concat(usedHosts.stream(), spareHosts.stream())
-                                        .noneMatch(host -> storage.hasStorage(List.of(action), host))));
+                                        .noneMatch(
+                                                host -> storage.hasStorage(List.of(action.vm()), host, movesFirst))));
         return new UnplannedAction(action.vm(), action.kind(), target, action.precedesMoves(), lacksTarget);
     }
 
@@ -118,7 +173,7 @@ final class RelocationPlanner {
             host = findTarget(List.of(action));
         }
         if (host != null) {
-            storage.reserveStorage(action.vm(), host, action.precedesMoves());
+            storage.reserveStorage(action.vm(), host, movesFirst);
             groups.addVm(action.vm(), host);
         }
         return host;
@@ -137,7 +192,7 @@ final class RelocationPlanner {
             if (actions.stream()
                             .allMatch(
                                     action -> !host.equals(action.vm().host()) && groups.allowsHost(action.vm(), host))
-                    && storage.hasStorage(actions, host)) {
+                    && storage.hasStorage(Lists.transform(actions, UnplannedAction::vm), host, movesFirst)) {
                 return host;
             }
         }

@@ -168,7 +168,7 @@ final class RunPresenter {
                 "The search for few moves did not run or ended early, so the plan is not to be executed. Resume the run with a new --deadline.";
             case HOSTS_MISSING -> "The plan cannot be executed: it needs hosts that --hosts does not list.";
             case STORAGE_MISSING ->
-                "The plan cannot be executed: a stopped VM must leave its host, and no other has storage for it and suits its pin and groups. It has no to_host in "
+                "The plan cannot be executed: a stopped VM must leave its host, and no other was found that has storage for it and suits its pin and groups. It has no to_host in "
                         + PlanCsv.UNPLANNED_FILE_NAME + ".";
             case RELOCATION_REQUIRED ->
                 "The plan uses the storage of a stopped VM. Execute it only after the relocations in "

@@ -54,6 +54,9 @@ public final class UnplannedAudit {
     /** The relocated VMs that keep their storage on a host that stays on. */
     private final Set<UnplannedVm> lateVms = new HashSet<>();
 
+    /** The VMs that leave for lack of storage. If there is one, all relocations precede the first move. */
+    private List<Row> evictions = List.of();
+
     private record Row(UnplannedVm vm, String action, String target) {}
 
     /** A placed VM, or a stopped one whose {@code oldHost} is its final {@code host}, because only moves displace others. */
@@ -128,6 +131,8 @@ public final class UnplannedAudit {
                     rows.stream().filter(row -> row.action.equals(RELOCATE)).toList();
             relocations.forEach(audit::checkReason);
             relocations.forEach(row -> audit.reserveOwnStorage(row.vm));
+            audit.evictions =
+                    relocations.stream().filter(row -> audit.isEvicted(row.vm)).toList();
             relocations.stream().filter(row -> !row.target.isEmpty()).forEach(row -> audit.addVm(row.vm, row.target));
             relocations.stream().filter(row -> row.target.isEmpty()).forEach(row -> audit.checkNoTarget(row.vm));
             return relocations.size();
@@ -231,8 +236,14 @@ public final class UnplannedAudit {
             addMember(vm.affinityGroup(), vm.antiAffinityGroups(), new Member(host, host));
         }
         if (vm.kind() == UnplannedVm.Kind.STOPPED) {
+            // A plan with an eviction without a target is not executed, and up to 0.5.0 its other rows followed the
+            // moves.
+            boolean mayArriveLate = !isEvicted(vm) && evictions.stream().anyMatch(row -> row.target.isEmpty());
             checkCondition(
-                    hasStorage(vm, host), "host %s has no storage left for %s", quoteText(host), quoteText(vm.name()));
+                    hasStorage(vm, host, arrivesFirst(vm, host) && !mayArriveLate),
+                    "host %s has no storage left for %s",
+                    quoteText(host),
+                    quoteText(vm.name()));
             subtractDemands(vm.demands(), residuals.get(host));
             subtractDemands(vm.demands(), spareResiduals.get(host));
             if (arrivesFirst(vm, host)) {
@@ -271,15 +282,22 @@ public final class UnplannedAudit {
                 && streamAntiAffinityMembers(vm).noneMatch(member -> member.host.equals(host));
     }
 
-    /** A VM that leaves for lack of storage does so before the first move. */
+    private boolean isEvicted(UnplannedVm relocatedVm) {
+        return !emptiedHosts.contains(relocatedVm.host()) && !lateVms.contains(relocatedVm);
+    }
+
     private boolean arrivesFirst(UnplannedVm vm, String host) {
-        return !host.equals(vm.host()) && !emptiedHosts.contains(vm.host()) && !lateVms.contains(vm);
+        return !host.equals(vm.host()) && !evictions.isEmpty();
     }
 
     private boolean hasStorage(UnplannedVm vm, String host) {
+        return hasStorage(vm, host, arrivesFirst(vm, host));
+    }
+
+    private boolean hasStorage(UnplannedVm vm, String host, boolean arrivesFirst) {
         return fitsResidual(vm, residuals.get(host))
                 && (host.equals(vm.host()) || fitsResidual(vm, spareResiduals.get(host)))
-                && (!arrivesFirst(vm, host) || fitsResidual(vm, requireNonNull(initialResiduals.get(host))));
+                && (!arrivesFirst || fitsResidual(vm, requireNonNull(initialResiduals.get(host))));
     }
 
     private static boolean fitsResidual(UnplannedVm vm, BigDecimal @Nullable [] residual) {

@@ -166,4 +166,32 @@ class UnplannedRowRunTest extends CommandTestBase {
         harness.startStandaloneChecker(output).expectExit(0);
         assertEditIsRejected("unplanned.csv", "relocate,", "relocate,h1", "no storage left", true);
     }
+
+    /** Only the move of web frees the storage of h1. */
+    @Test
+    void bothCheckersTestEveryRelocationBeforeTheFirstMoveIfOneMustPrecedeIt() throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,on\nh3,on\nh4,maintenance\n");
+        Files.writeString(harness.resolvePath("vms.csv"), """
+                name,cpu,disk,current_host,state,pinned
+                web,5,60,h1,running,
+                dns,9,5,h1,running,true
+                mail,1,5,h2,running,true
+                shop,8,20,h3,running,true
+                archive,1,40,h4,stopped,
+                backup,1,40,h2,stopped,
+                """);
+
+        harness.startCommand(
+                        "solve",
+                        "vms.csv",
+                        "--host=cpu=10,disk=100",
+                        "--hosts=hosts.csv",
+                        "--workers=1",
+                        "--output",
+                        output)
+                .expectExit(10);
+
+        harness.startStandaloneChecker(output).expectExit(0);
+        assertEditIsRejected("unplanned.csv", "h4,relocate,h3", "h4,relocate,h1", "no storage left", true);
+    }
 }
