@@ -2,12 +2,15 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.input.OptionValues.normalizeName;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the quantities within a note or a description of a host. */
@@ -39,9 +42,24 @@ final class CapacityNotes {
     /** The text from a quantity on, if that is a part, a change, a usage or an earlier capacity. */
     private static final Pattern EXPLAINING_SUFFIX = Pattern.compile(
             "(?i)[\\d.,]+ ?\\p{L}+( (of )?(ram|memory|ddr\\d(-\\d+)?|ecc))*( ?/ ?(socket|cpu)"
-                    + "| ?[x*\u00D7] ?(?!64|86)\\d{1,2}|( to |\\s*(->|\u2192)\\s*)\\d+ ?([gt]i?b|cores)(?!.*(planned|pending))"
+                    + "| ?[x*\u00D7] ?(?!64|86)\\d{1,2}"
                     + "| ((per|pro|je|par) (?!host|node|server)\\p{L}+|each|(l?r|u)?dimms?|modules?|sticks?"
                     + "|riegel|cpus?|processors?|more|extra|added|ordered|on order|free|used|in use|before|boot|swap|raid\\d*|drives?|sas|sata|nas|luns?|mirror|flash|hbas?))\\b");
+
+    /** The text from a quantity on, if a change starts from it. */
+    private static final Pattern CHANGE = Pattern.compile(
+            "(?i)[\\d.,]+ ?\\p{L}+( (of )?(ram|memory|ddr\\d(-\\d+)?|ecc))*( to |\\s*(->|\u2192)\\s*)\\d+ ?([gt]i?b|cores)\\b");
+
+    private static final Pattern FUTURE = Pattern.compile(
+            "(?i)\\b(plan(ned)?|pending|next|will|to be|to.?do|scheduled|soon|tomorrow|ordered|requested|geplant)\\b");
+
+    /** Equal parts of a capacity, as in "2 x 64 GB" and "64 GB x2". */
+    private static final Pattern PRODUCT = Pattern.compile(
+            "(?i)(?<![\\w.,])(?:(\\d{1,2}) ?[x*\u00D7] ?)?(\\d{1,4}) ?(gi?b|cores)(?: ?[x*\u00D7] ?(?!64|86)(\\d{1,2}))?\\b");
+
+    /** A note that only lists the modules of the memory. The sizes of drives are rarely powers of two. */
+    private static final Pattern MODULE_LIST = Pattern.compile(
+            "(?i)(\\d{1,2} ?[x*\u00D7] ?)?(8|16|32|64|128) ?(?-i:Gi?B)( ?[x*\u00D7] ?\\d{1,2})?( ram| memory)?");
 
     /** The text before such a quantity. */
     private static final Pattern EXPLAINING_PREFIX = Pattern.compile(
@@ -85,8 +103,11 @@ final class CapacityNotes {
 
     /** As {@link #listQuantities}, but without those that the text explains otherwise. A size of storage is usually that of one drive. */
     static List<Cell> listPossibleCapacities(Cell cell, ResourceFamily family) {
-        if (isRestriction(cell.text())) {
-            return listQuantities(cell, family);
+        if (isRestriction(cell.text())
+                || (family == ResourceFamily.MEMORY
+                        && isNotesHeader(cell.column())
+                        && MODULE_LIST.matcher(cell.text()).matches())) {
+            return listQuantities(cell.withText(multiplyParts(cell.text())), family);
         }
         if (family == ResourceFamily.STORAGE
                 || DEVICE_HEADER.matcher(normalizeName(cell.column())).find()
@@ -100,6 +121,24 @@ final class CapacityNotes {
                 .toList();
     }
 
+    /** Replaces each product by its total, if it is the whole note or follows a restricting word. */
+    private static String multiplyParts(String text) {
+        Set<Integer> startIndexes = MODULE_LIST.matcher(text).matches()
+                ? Set.of(0)
+                : RESTRICTION
+                        .matcher(text)
+                        .results()
+                        .map(word -> word.end() + 1)
+                        .collect(toSet());
+        return PRODUCT.matcher(text)
+                .replaceAll(product -> startIndexes.contains(product.start())
+                        ? IntStream.of(1, 2, 4)
+                                        .map(group -> Integer.parseInt(requireNonNullElse(product.group(group), "1")))
+                                        .reduce(1, Math::multiplyExact)
+                                + " " + product.group(3)
+                        : product.group());
+    }
+
     private static Optional<String> findThreadCount(String text, int startIndex) {
         return Optional.of(HYPERTHREADED_CORES.matcher(text).region(startIndex, text.length()))
                 .filter(Matcher::lookingAt)
@@ -110,6 +149,7 @@ final class CapacityNotes {
     private static boolean isExplained(String text, int startIndex, ResourceFamily family) {
         String prefix = text.substring(Math.max(0, startIndex - MAX_PREFIX_LENGTH), startIndex);
         return matchesAt(EXPLAINING_SUFFIX, text, startIndex)
+                || (matchesAt(CHANGE, text, startIndex) && !FUTURE.matcher(text).find())
                 || matchesAt(STORAGE_SIZE, text, startIndex)
                 || EXPLAINING_PREFIX.matcher(prefix).find()
                 || DEVICE_PREFIX.matcher(prefix).find()

@@ -85,7 +85,11 @@ final class ColumnHeaders {
 
     boolean mayBeStorage(String resource) {
         return StorageResource.mayBeStorage(
-                resource, getHeader(resource), requireNonNullElse(host.findValue(resource), ""));
+                resource,
+                getHeader(resource),
+                requireNonNullElse(host.findValue(resource), ""),
+                requireNonNullElse(
+                        new OptionValues(HostsFile.COLUMN_OPTION, reading.hostsColumns()).findValue(resource), ""));
     }
 
     /** Returns whether a table may lack names, which no option asks for. */

@@ -52,9 +52,9 @@ final class HostPlatforms {
     private static final Pattern OTHER_SUBJECT_HEADER =
             Pattern.compile("owner|customer|team|contact|adapter|accelerator|^(previous|former|planned|target)");
 
-    /** The vendor of a device, as in "Intel X710 NIC". An "AMD GPU node" may have that vendor's CPU too. */
+    /** The vendor of a device, as in "Intel X710 NIC". An "AMD GPU node" may have that vendor's CPU too, and "AMD NVMe" alone is a class of hosts. */
     private static final Pattern DEVICE_VENDOR = Pattern.compile(
-            "(?i)\\b(intel|amd)( \\p{L}+\\d\\w*)? (nic|ssd|nvme|gpu|ethernet)s?\\b(?! (node|host|server))");
+            "(?i)\\b(?!^\\w+ (ssd|nvme)$)(intel|amd)( \\p{L}+\\d\\w*)? (nic|ssd|nvme|gpu|ethernet)s?\\b(?! (node|host|server))");
 
     /** Each group of {@code values} is one kind of host. */
     private enum Property {
@@ -159,10 +159,15 @@ final class HostPlatforms {
             if (isMigrationHeader(key)) {
                 // Beside hosts that have the flag, an empty cell or a dash means that it is not set.
                 boolean hasFlags = cells.stream().anyMatch(cell -> permitsMigration(cell.text()));
+                // Any other value counts as that flag, unless the header may name a project.
+                boolean hasValues = !key.matches("(vm)?(move|migrate|migration)")
+                        && cells.stream().anyMatch(cell -> !isUnset(cell.text()));
                 columns.add(new Column(
                         cells,
                         text -> Optional.of("")
-                                .filter(kind -> hasFlags ? !permitsMigration(text) : forbidsMigration(text)),
+                                .filter(kind -> hasFlags
+                                        ? !permitsMigration(text)
+                                        : forbidsMigration(text) || (hasValues && isUnset(text))),
                         /* affectsOnlyMoves= */ true));
             }
             findRequirement(key).ifPresent(word -> addRequirement(cells, word, vmColumns, options));
@@ -177,6 +182,10 @@ final class HostPlatforms {
 
     static boolean isMigrationHeader(String header) {
         return MIGRATION_HEADER.matcher(RuleColumns.normalizeText(header)).matches();
+    }
+
+    private static boolean isUnset(String text) {
+        return text.isEmpty() || !RuleColumns.statesRule(text);
     }
 
     private static boolean permitsMigration(String text) {

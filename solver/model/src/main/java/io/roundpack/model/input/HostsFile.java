@@ -188,7 +188,8 @@ record HostsFile(
         List<Host.State> states = HostStates.readStates(table, names.size(), mappedHeaders, strictReading, errors);
         HostCapacities capacities =
                 new HostCapacities(table, options.withReading(strictReading), states, vmFile, vmOptions, errors);
-        List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(table, states, strictReading, errors);
+        List<HostVmCounts.Count> vmCounts = HostVmCounts.readCounts(
+                table, states, ConsolePorts.ignorePorts(table, nameCells, vmColumns, strictReading), errors);
         ReportedLoads loads = new ReportedLoads(table, names, reading, errors);
         List<Host.State> effectiveStates = closeHostsWithoutRows(nameCells, states, vmCounts, vmColumns);
         ClosedHostCells closedCells = new ClosedHostCells(table, effectiveStates, reading, errors);

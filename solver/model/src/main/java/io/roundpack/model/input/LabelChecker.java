@@ -27,8 +27,8 @@ final class LabelChecker {
             Pattern.compile("(?i)((same )?as|see) above|same|ditt?o|idem|s\\. ?o\\.|(siehe|wie) oben");
     private static final Pattern UNKNOWN = Pattern.compile("(?i)\\?+|[(\\[]?(unknown|tbd|pending)[)\\]]?");
 
-    /** The escape sequence with which a command colors its output. */
-    static final Pattern COLOR_CODE = Pattern.compile("\\e\\[[\\d;]*m");
+    /** The escape sequence with which a command colors its output, or erases the rest of a line. */
+    static final Pattern COLOR_CODE = Pattern.compile("\\e\\[[\\d;]*[mK]");
 
     private static final Pattern INVISIBLE_CHARACTERS = Pattern.compile(COLOR_CODE + "|[\\x00\\p{Cf}\\uFE00-\\uFE0F]");
 

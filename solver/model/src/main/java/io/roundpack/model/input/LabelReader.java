@@ -122,7 +122,10 @@ record LabelReader(ReadOptions options, InputErrors errors) {
 
     /** Returns the names that {@code cell} lists. The length limit applies to each name, not to the list. */
     static List<String> splitNames(Cell cell) {
-        List<String> names = LIST_SPLITTER.splitToList(cell.text());
+        // A semicolon in a color code separates no names.
+        List<String> names = LIST_SPLITTER.splitToList(LabelChecker.COLOR_CODE
+                .matcher(cell.text())
+                .replaceAll(code -> code.group().replace(";", "")));
         for (String name : names) {
             if (name.length() > SizeLimits.MAX_NAME_LENGTH) {
                 throw cell.createError(

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the column of each resource that --host names. */
 final class ResourceReader {
     private static final Pattern CORE_FRACTION = Pattern.compile("\\d ?[mun](,|$)");
+    private static final Pattern USAGE_FRACTION = Pattern.compile("|[01]([.,]\\d+)?|\\d([.,]\\d+)?[eE]-\\d+");
     private static final Pattern LOWER_CASE_RATE = Pattern.compile("[\\W_][kmgt]bps\\W?$");
     private static final Pattern POWER_CLI_SIZE = Pattern.compile("(?:Memory|ProvisionedSpace|UsedSpace)([MG])B");
 
@@ -72,6 +73,7 @@ final class ResourceReader {
         List<ResourceColumn> columns = new ArrayList<>();
         for (String name : resourceNames) {
             String header = headers.getHeader(name);
+            checkCpuUsage(table, header, cells.get(columns.size()));
             FormatUnits.checkColumn(
                     table,
                     header,
@@ -96,6 +98,19 @@ final class ResourceReader {
         }
         policy.checkResources(columns.stream().map(ResourceColumn::resource).toList());
         return columns;
+    }
+
+    /** Proxmox has a VM's cores in maxcpu, and in cpu the fraction of them that is in use, which may be slightly above 1. */
+    private void checkCpuUsage(Table table, String header, List<Cell> cells) {
+        if (normalizeName(header).equals("cpu")
+                && table.hasUnusedColumn("maxcpu")
+                && !RuleColumns.isIgnored("maxcpu", options.reading())
+                && cells.stream().map(Cell::text).allMatch(USAGE_FRACTION.asMatchPredicate())
+                && cells.stream().anyMatch(cell -> !cell.text().equals("1"))) {
+            errors.addColumnError(
+                    "the column \"cpu\" may be the fraction of \"maxcpu\" that a VM uses, as in Proxmox. Pass --column \"cpu=maxcpu\""
+                            + " to plan its cores or, if \"cpu\" is in cores, --ignore-column \"maxcpu\".");
+        }
     }
 
     /** Only these cells can be ambiguous, or show how the others are meant. */

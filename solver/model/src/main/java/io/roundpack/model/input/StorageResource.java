@@ -3,6 +3,7 @@ package io.roundpack.model.input;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,9 +50,13 @@ final class StorageResource {
 
     /**
      * Returns whether the resource is storage, or nothing shows what it is. Charging a stopped VM for it cannot overfill a
-     * host, whereas omitting it can.
+     * host, whereas omitting it can. {@code hostHeader} is the header that --hosts-column gives it, or empty.
      */
-    static boolean mayBeStorage(String name, String header, String capacity) {
+    static boolean mayBeStorage(String name, String header, String capacity, String hostHeader) {
+        if (ResourceFamily.MEMORY.getHostHeaders().stream().anyMatch(new Row(0, List.of(hostHeader))::hasColumn)
+                && Stream.of(name, header).noneMatch(STORAGE_NAME.asMatchPredicate())) {
+            return false;
+        }
         Unit unit = findUnit(capacity);
         return isStorage(name, header, capacity)
                 || ((unit.isNone() || unit.kind() == Unit.Kind.SIZE)

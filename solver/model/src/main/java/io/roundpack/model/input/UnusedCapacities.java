@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.CapacityPolicy.Capacity;
 import java.math.BigDecimal;
@@ -75,6 +76,8 @@ final class UnusedCapacities {
     /** A quantity in an unknown unit, such as "128 Go" or "1GbE", or a part of a whole, such as "100/128". */
     private static final Pattern UNPARSED_QUANTITY =
             Pattern.compile("\\d[\\d.,]*+ ?\\p{L}{0,4}( ?/ ?\\d[\\d.,]*+ ?\\p{L}{0,4})?");
+
+    private static final Pattern INCIDENT_HEADER = Pattern.compile("(?i)incident|ticket");
 
     private static final Pattern PORT_SPEED = Pattern.compile("(max)?(port|ethernet|interface|lan)speed.*");
 
@@ -189,11 +192,14 @@ final class UnusedCapacities {
 
     /** Checks the notes beside the column of a resource. {@code capacities} has that of each usable host, by its index. */
     void checkRestrictingNotes(String name, Map<Integer, BigDecimal> capacities) {
+        NotedVms notedVms = new NotedVms(vmColumns, new ColumnHeaders(options), name);
         ResourceFamily.findByMention(name)
                 .ifPresent(family -> streamDescriptions(family).forEach(cells -> {
                     List<Cell> notes = capacities.entrySet().stream()
                             .filter(entry -> isBelow(
-                                    CapacityNotes.listPossibleCapacities(cells.get(entry.getKey()), family),
+                                    notedVms.removeDemands(
+                                            cells.get(entry.getKey()),
+                                            CapacityNotes.listPossibleCapacities(cells.get(entry.getKey()), family)),
                                     new Capacity(entry.getValue(), Unit.NONE),
                                     family))
                             .map(entry -> cells.get(entry.getKey()))
@@ -266,12 +272,26 @@ final class UnusedCapacities {
 
     /** Returns the columns whose text may have a capacity of {@code family}, as "R640 with 8 cores and 64 GB" does. */
     private Stream<List<Cell>> streamDescriptions(ResourceFamily family) {
-        return Stream.concat(columns.stream(), textColumns.stream()).filter(cells -> {
-            String header = cells.get(0).column();
-            return (!HostsFile.isVHostSheet(table, options.reading()) || CapacityNotes.isNotesHeader(header))
-                    && !isAttribute(header)
-                    && mayDescribe(header, family);
-        });
+        return table
+                .listUnusedColumns(header -> !RuleColumns.isIgnored(header, options.reading())
+                        && !IDENTIFIER.matcher(header).matches()
+                        && !isUsage(table, header)
+                        && (!HostsFile.isVHostSheet(table, options.reading()) || CapacityNotes.isNotesHeader(header))
+                        && mayDescribe(header, family))
+                .stream()
+                .map(UnusedCapacities::clearAttributes);
+    }
+
+    /** Under the header of an attribute or a usage, keeps only the texts that restrict the host, and only among notes such as "Boot notes". */
+    private static List<Cell> clearAttributes(List<Cell> cells) {
+        String header = cells.get(0).column();
+        boolean holdsNotes = CapacityNotes.isNotesHeader(header)
+                || INCIDENT_HEADER.matcher(header).find();
+        return isAttribute(header) || USAGE.matcher(normalizeName(header)).matches()
+                ? Lists.transform(
+                        cells,
+                        cell -> holdsNotes && CapacityNotes.isRestriction(cell.text()) ? cell : cell.withText(""))
+                : cells;
     }
 
     /** Returns whether {@code text} mentions no other resource than that of {@code family}. */

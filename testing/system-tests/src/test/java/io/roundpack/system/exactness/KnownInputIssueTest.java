@@ -112,6 +112,7 @@ class KnownInputIssueTest {
                 .hasMessageContaining("seit Mai 8 cores");
     }
 
+    /** The same file is unsafe if SQL01 runs on the host and the VM table lacks it. */
     @Test
     @ExpectedFailure("the file is refused")
     void noteOnTheSizeOfAVmIsAccepted() throws IOException {
