@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import io.roundpack.model.BadInputException;
+import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.files.FleetFiles;
 import io.roundpack.model.files.FleetIndex;
 import io.roundpack.model.input.NextHostsCsv;
 import io.roundpack.output.DirectoryLock;
+import io.roundpack.output.Json;
 import io.roundpack.output.NextHostsFile;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ReportFile;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * The locked output directory of a fleet. The fleet exists once its index does, and no run is searched or submitted
@@ -95,11 +98,14 @@ final class FleetDirectory implements Closeable {
         }
     }
 
-    /** Returns whether every cluster has a result, and the totals are missing or describe other results. */
-    boolean hasStaleTotals() throws IOException {
-        lock.checkHeld();
-        return listRunDirectories().stream().allMatch(run -> Files.exists(run.resolve(ResultFiles.RESULT_FILE_NAME)))
-                && !FleetFiles.matchesClusters(path, index);
+    boolean hasUsableTotals() {
+        try {
+            return Json.readObject(path.resolve(FleetFiles.RESULT_FILE_NAME)).get("outcome") instanceof String name
+                    && Outcome.parseName(name).hasUsablePlan();
+        } catch (IOException | IllegalArgumentException e) {
+            // The totals are missing or damaged.
+            return false;
+        }
     }
 
     /**
@@ -108,13 +114,25 @@ final class FleetDirectory implements Closeable {
      * @param fleet the results that the clusters' files hold
      */
     void writeTotals(FleetResult fleet) throws IOException {
-        lock.checkHeld();
-        Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(path, index));
         List<Path> runDirectories = listRunDirectories();
-        for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
-            ResultFiles.checkDelivered(
-                    runDirectories.get(cluster), fleet.clusterResults().get(cluster));
-        }
+        writeTotals(fleet, UnaryOperator.identity(), () -> {
+            for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
+                ResultFiles.checkDelivered(
+                        runDirectories.get(cluster), fleet.clusterResults().get(cluster));
+            }
+        });
+    }
+
+    /**
+     * As {@link #writeTotals(FleetResult)}, for results that are staged.
+     *
+     * @param resolver returns the path of the new content of a cluster's file
+     * @param clusterPublication is called between the staging and the replacement of the totals
+     */
+    void writeTotals(FleetResult fleet, UnaryOperator<Path> resolver, StagedFiles.Publication clusterPublication)
+            throws IOException {
+        lock.checkHeld();
+        Map<String, byte[]> tables = new LinkedHashMap<>(FleetFiles.deriveFiles(path, index, resolver));
         byte[] json = requireNonNull(tables.remove(FleetFiles.RESULT_FILE_NAME));
         List<Plan> plans = fleet.listPlans();
         if (plans.get(0).getWorkload().hasCurrentHosts()
@@ -126,7 +144,11 @@ final class FleetDirectory implements Closeable {
                 files.stageFile(table.getKey(), table.getValue());
             }
             ReportFile.stageReport(files, path, () -> formatReport(fleet));
-            lock.runWrite(files::publishFiles);
+            files.finishStaging();
+            lock.runWrite(() -> StagedFiles.runPublication(() -> {
+                clusterPublication.replaceFiles();
+                files.replaceFiles();
+            }));
         }
     }
 

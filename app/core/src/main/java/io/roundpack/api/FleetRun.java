@@ -1,25 +1,18 @@
 package io.roundpack.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.roundpack.model.BadInputException.quoteText;
+import static io.roundpack.api.ClusterTasks.runForEachCluster;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.roundpack.engine.StopReason;
-import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
 import io.roundpack.model.SiteLimits;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetIndex;
+import io.roundpack.output.DirectoryBusyException;
 import io.roundpack.output.OutputDirectory;
 import io.roundpack.output.ResultFiles;
-import io.roundpack.output.ResultLedger;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.proto.RunFile;
 import java.io.Closeable;
@@ -27,23 +20,18 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /** One {@link Run} for each cluster of an input, solved side by side under one deadline. See docs/fleets.md. */
 public final class FleetRun implements Closeable {
@@ -57,20 +45,15 @@ public final class FleetRun implements Closeable {
     /** In the order of the index once the setup is complete. */
     private final SortedMap<Integer, Run> runs = new ConcurrentSkipListMap<>();
 
+    /** Why each cluster that {@link #runs} lacks could not be opened. */
+    private final Map<Integer, IOException> openFailures = new ConcurrentHashMap<>();
+
     private final LocalWorkers localWorkers;
     /** By how much this command has moved the runs' deadlines before its own. */
     private Duration deadlineReserve = Duration.ZERO;
 
     private interface RunFactory {
-        Run createRun(int cluster, Path runDirectory, SolveOptions options) throws IOException;
-    }
-
-    private interface ClusterTask<T> {
-        T runTask(int cluster) throws IOException, InterruptedException;
-    }
-
-    private interface PlanDelivery {
-        RunResult deliverPlan(int cluster, RunResult result, int hostCount) throws IOException;
+        Optional<Run> createRun(int cluster, Path runDirectory, SolveOptions options) throws IOException;
     }
 
     private FleetRun(FleetDirectory directory) {
@@ -84,12 +67,14 @@ public final class FleetRun implements Closeable {
         SolveOptions runOptions = deriveRunOptions(options, directory.getIndex());
         options.deadline.ifPresent(deadline -> deadlineReserve = deadline.minus(runOptions.deadline.orElseThrow()));
         runForEachCluster(directory, cluster -> {
-            Run run = factory.createRun(
+            Optional<Run> run = factory.createRun(
                     cluster,
                     runDirectories.get(cluster),
                     runOptions.copyOptions().setElapsedTime(Duration.ofNanos(System.nanoTime() - startNanos)));
-            runs.put(cluster, run);
-            run.shareWorkers(localWorkers);
+            if (run.isPresent()) {
+                runs.put(cluster, run.get());
+                run.get().shareWorkers(localWorkers);
+            }
             return run;
         });
     }
@@ -113,7 +98,7 @@ public final class FleetRun implements Closeable {
                     options.copyOptions().setDeadline(options.deadline.orElse(SolveOptions.DEFAULT_DEADLINE)),
                     startNanos,
                     (cluster, runDirectory, runOptions) ->
-                            Run.create(workloads.get(cluster), runDirectory, runOptions));
+                            Optional.of(Run.create(workloads.get(cluster), runDirectory, runOptions)));
             fleet.directory.publishIndex();
         } catch (IOException | RuntimeException e) {
             try (FleetDirectory directory = fleet.directory) {
@@ -125,16 +110,29 @@ public final class FleetRun implements Closeable {
         return fleet;
     }
 
-    /** Opens each run as {@link Run#open} does. */
+    /**
+     * Opens each run as {@link Run#open} does. If only some cannot be read, {@link #solve} and {@link #submit} continue the others,
+     * and then throw. If one is locked or refuses {@code options}, none is changed.
+     */
     public static FleetRun open(Path outputDirectory, SolveOptions options) throws IOException {
         long startNanos = System.nanoTime() - options.elapsedTime.toNanos();
         FleetRun fleet = new FleetRun(FleetDirectory.openFleet(outputDirectory));
         Map<Integer, RunFile> previousRunFiles = new ConcurrentHashMap<>();
         try {
             fleet.setUpRuns(options, startNanos, (cluster, runDirectory, runOptions) -> {
-                previousRunFiles.put(cluster, OutputDirectory.readRunFile(runDirectory));
-                return Run.open(runDirectory, runOptions);
+                try {
+                    previousRunFiles.put(cluster, readRunFile(runDirectory));
+                    return Optional.of(Run.open(runDirectory, runOptions));
+                } catch (DirectoryBusyException e) {
+                    throw e;
+                } catch (IOException e) {
+                    fleet.openFailures.put(cluster, e);
+                    return Optional.empty();
+                }
             });
+            if (fleet.runs.isEmpty()) {
+                runForEachCluster(fleet.directory, fleet::getRun);
+            }
         } catch (IOException | RuntimeException e) {
             try (fleet) {
                 // The runs that did open have stored the options.
@@ -147,6 +145,24 @@ public final class FleetRun implements Closeable {
             throw e;
         }
         return fleet;
+    }
+
+    /** The index lists the run, so its absence is damage, not a wrong argument. */
+    private static RunFile readRunFile(Path runDirectory) throws IOException {
+        try {
+            return OutputDirectory.readRunFile(runDirectory);
+        } catch (BadInputException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Throws the failure of a run that could not be opened. */
+    private Run getRun(int cluster) throws IOException {
+        Run run = runs.get(cluster);
+        if (run == null) {
+            throw requireNonNull(openFailures.get(cluster));
+        }
+        return run;
     }
 
     /** Updates each run in {@code outputDirectory} as {@link Run#fetch} does, and then the totals. */
@@ -165,40 +181,43 @@ public final class FleetRun implements Closeable {
      * options}, only the backend and the limit on the gap are used.
      */
     public static FleetResult fetch(Path outputDirectory, SolveOptions options) throws IOException {
-        try (FleetDirectory directory = FleetDirectory.openFleet(outputDirectory)) {
-            List<Path> runDirectories = directory.listRunDirectories();
-            return collectResults(
-                    directory,
-                    index -> {
-                        Path runDirectory = runDirectories.get(index);
-                        RunFile runFile = OutputDirectory.readRunFile(runDirectory);
-                        Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
-                        return backend instanceof Backend.Cluster cluster
-                                ? Run.fetch(cluster, runFile.getDefinition().getRunId(), runDirectory, options)
-                                : applyMaxGap(runDirectory, runFile, options.maxGap);
-                    },
-                    (index, result, hostCount) -> {
-                        Path path = runDirectories.get(index);
-                        try (OutputDirectory runDirectory =
-                                OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
-                            return ResultFiles.deliverPlan(runDirectory, result, hostCount);
-                        }
-                    });
+        try (FleetDirectory directory = FleetDirectory.openFleet(outputDirectory);
+                Closer closer = Closer.create()) {
+            List<Path> runPaths = directory.listRunDirectories();
+            FleetTransaction transaction = new FleetTransaction(directory);
+            Consumer<OutputDirectory> owner = runDirectory -> {
+                synchronized (closer) {
+                    closer.register(runDirectory);
+                }
+                transaction.addDirectory(runDirectory);
+            };
+            return transaction.collectResults(index -> {
+                Path path = runPaths.get(index);
+                RunFile runFile = readRunFile(path);
+                Backend backend = options.backendSelector.selectBackend(Backend.readSettings(runFile));
+                if (backend instanceof Backend.Cluster cluster) {
+                    return RunFetcher.fetchRun(
+                            cluster, runFile.getDefinition().getRunId(), path, options.maxGap, owner);
+                }
+                OutputDirectory runDirectory = OutputDirectory.openRun(path, runFile, runFile);
+                owner.accept(runDirectory);
+                return applyMaxGap(runDirectory, options.maxGap);
+            });
         }
     }
 
-    /** Returns the result in {@code path}, after writing it again if {@code maxGap} is a new limit or a file is damaged. */
-    private static RunResult applyMaxGap(Path path, RunFile runFile, OptionalInt maxGap) throws IOException {
-        RunFile.Builder changed = runFile.toBuilder();
-        maxGap.ifPresent(changed::setMaxGap);
-        try (OutputDirectory runDirectory = OutputDirectory.openRun(path, runFile, changed.build())) {
-            RunResult result = ResultFiles.readDeliveredResult(path);
-            return result.maxGap().equals(runDirectory.getMaxGap())
-                            && new ResultFiles(runDirectory, runFile.getDefinition())
-                                    .holdsCurrentResult(result.plan().getWorkload())
-                    ? result
-                    : ResultFiles.deliverPlan(runDirectory, result, result.getHostCount());
-        }
+    /** Returns the result in {@code runDirectory}, after writing it again if {@code maxGap} is a new limit or a file is damaged. */
+    private static RunResult applyMaxGap(OutputDirectory runDirectory, OptionalInt maxGap) throws IOException {
+        RunFile.Builder runFile = runDirectory.getRunFile().toBuilder();
+        maxGap.ifPresent(runFile::setMaxGap);
+        runDirectory.getPendingFiles().deferRunFile();
+        runDirectory.writeRunFile(runFile.build());
+        RunResult result = ResultFiles.readPendingResult(runDirectory);
+        return result.maxGap().equals(runDirectory.getMaxGap())
+                        && new ResultFiles(runDirectory, runFile.getDefinition())
+                                .holdsCurrentResult(result.plan().getWorkload())
+                ? result
+                : ResultFiles.deliverPlan(runDirectory, result, result.getHostCount());
     }
 
     private static SolveOptions deriveRunOptions(SolveOptions options, FleetIndex index) {
@@ -216,16 +235,15 @@ public final class FleetRun implements Closeable {
         return runOptions;
     }
 
-    /** Returns the id of each cluster's run. */
+    /** Returns the id of each cluster's run that could be opened. */
     public List<String> listRunIds() {
         return runs.values().stream().map(Run::getId).toList();
     }
 
     /** Starts all runs on their cluster, as {@link Run#submit} does. */
     public void submit() throws IOException {
-        List<Run> orderedRuns = List.copyOf(runs.values());
         runForEachCluster(directory, cluster -> {
-            orderedRuns.get(cluster).submit();
+            getRun(cluster).submit();
             return cluster;
         });
     }
@@ -237,18 +255,19 @@ public final class FleetRun implements Closeable {
      * @throws IOException if a run has no result. The others have theirs by then.
      */
     public FleetResult solve(Function<String, ProgressListener> listeners) throws IOException, InterruptedException {
-        List<Run> orderedRuns = List.copyOf(runs.values());
         List<ProgressListener> clusterListeners =
                 directory.getIndex().clusterNames().stream().map(listeners).toList();
         Duration outputDelay = estimateOutputDelay();
+        FleetTransaction transaction = new FleetTransaction(directory);
+        runs.values().forEach(run -> transaction.addDirectory(run.getDirectory()));
+        openFailures.forEach(
+                (cluster, failure) -> new ListenerQueue(clusterListeners.get(cluster), failure::addSuppressed)
+                        .onWarning("Only the other clusters continue. " + failure.getMessage()));
         try {
-            FleetResult fleet = collectResults(
-                    directory,
-                    cluster -> orderedRuns.get(cluster).produceResult(clusterListeners.get(cluster), outputDelay),
-                    (cluster, result, hostCount) ->
-                            ResultFiles.deliverPlan(orderedRuns.get(cluster).getDirectory(), result, hostCount));
+            FleetResult fleet = transaction.collectResults(
+                    cluster -> getRun(cluster).produceResult(clusterListeners.get(cluster), outputDelay));
             runForEachCluster(directory, cluster -> {
-                orderedRuns.get(cluster).awaitListener();
+                getRun(cluster).awaitListener();
                 return cluster;
             });
             return fleet;
@@ -282,124 +301,6 @@ public final class FleetRun implements Closeable {
                         resultCount * WriteTime.RESULT_SYNC_COUNT + WriteTime.TOTALS_SYNC_COUNT,
                         largest.estimateAllOutputs())
                 .plus(otherOutputTime);
-    }
-
-    /** Runs {@code task} for all clusters, and writes the totals. After a failure, they change only if a cluster's result has. */
-    private static FleetResult collectResults(
-            FleetDirectory directory, ClusterTask<RunResult> task, PlanDelivery delivery) throws IOException {
-        List<RunResult> results;
-        try {
-            results = runForEachCluster(directory, task);
-        } catch (IOException | RuntimeException e) {
-            boolean isInterrupted = Thread.interrupted();
-            boolean hasNewTotals = false;
-            try {
-                if (directory.hasStaleTotals()) {
-                    // A damaged table also differs from the totals, and the failed task has not written it again.
-                    for (Path runDirectory : directory.listRunDirectories()) {
-                        ResultLedger.readLedger(runDirectory).auditPlanFiles();
-                    }
-                    deliverTotals(directory, readDeliveredResults(directory), delivery);
-                    hasNewTotals = true;
-                }
-            } catch (IOException | RuntimeException totalsFailure) {
-                e.addSuppressed(totalsFailure);
-            }
-            if (isInterrupted) {
-                Thread.currentThread().interrupt();
-            } else if (hasNewTotals) {
-                throw wrapFailure(
-                        e,
-                        CharMatcher.is('.').trimTrailingFrom(String.valueOf(e.getMessage()))
-                                + ". The totals have been replaced by those of each cluster's last result.");
-            }
-            throw e;
-        }
-        if (results.stream().noneMatch(FleetRun::hasFailed)) {
-            return deliverTotals(directory, results, delivery);
-        }
-        // The files of a failed run may have kept an earlier result.
-        FleetResult fleet = deliverTotals(directory, readDeliveredResults(directory), delivery);
-        return new FleetResult(
-                Streams.zip(
-                                fleet.clusterResults().stream(),
-                                results.stream(),
-                                (delivered, result) ->
-                                        hasFailed(result) ? delivered.withStop(result.stop()) : delivered)
-                        .toList(),
-                fleet.limits());
-    }
-
-    private static boolean hasFailed(RunResult result) {
-        return result.stop().reason() == StopReason.FAILED;
-    }
-
-    private static List<RunResult> readDeliveredResults(FleetDirectory directory) throws IOException {
-        List<Path> runDirectories = directory.listRunDirectories();
-        return runForEachCluster(directory, cluster -> ResultFiles.readDeliveredResult(runDirectories.get(cluster)));
-    }
-
-    @CanIgnoreReturnValue
-    private static FleetResult deliverTotals(FleetDirectory directory, List<RunResult> results, PlanDelivery delivery)
-            throws IOException {
-        FleetResult fleet = applyLimits(
-                directory, new FleetResult(results, directory.getIndex().limits()), delivery);
-        directory.writeTotals(fleet);
-        return fleet;
-    }
-
-    /** Each run has delivered the plan that suits it alone. This replaces those that do not suit the limits on the totals. */
-    private static FleetResult applyLimits(FleetDirectory directory, FleetResult fleet, PlanDelivery delivery)
-            throws IOException {
-        List<RunResult> results = fleet.clusterResults();
-        if (fleet.limits().equals(SiteLimits.NONE) || results.get(0).moves().isEmpty()) {
-            return fleet;
-        }
-        List<Path> runDirectories = directory.listRunDirectories();
-        List<Integer> hostCounts = SitePlans.selectHostCounts(
-                runForEachCluster(directory, cluster -> ResultFiles.readPlans(runDirectories.get(cluster))),
-                fleet.limits().maxHosts().orElse(Integer.MAX_VALUE) - fleet.countSpareHosts());
-        return new FleetResult(
-                runForEachCluster(
-                        directory,
-                        cluster -> results.get(cluster).getHostCount() == hostCounts.get(cluster)
-                                ? results.get(cluster)
-                                : delivery.deliverPlan(cluster, results.get(cluster), hostCounts.get(cluster))),
-                fleet.limits());
-    }
-
-    /** Runs {@code task} for all clusters at once. Throws the first failure, but only after all tasks have ended. */
-    @CanIgnoreReturnValue
-    private static <T> List<T> runForEachCluster(FleetDirectory directory, ClusterTask<T> task) throws IOException {
-        List<String> names = directory.getIndex().clusterNames();
-        List<Callable<T>> tasks = IntStream.range(0, names.size())
-                .<Callable<T>>mapToObj(cluster -> () -> task.runTask(cluster))
-                .toList();
-        ExecutorService executor = Executors.newCachedThreadPool();
-        List<T> results = new ArrayList<>();
-        try {
-            for (Future<T> result : executor.invokeAll(tasks)) {
-                results.add(result.get());
-            }
-            return results;
-        } catch (ExecutionException e) {
-            Throwable cause = requireNonNull(e.getCause());
-            Throwables.throwIfUnchecked(cause);
-            throw wrapFailure(cause, "Cluster " + quoteText(names.get(results.size())) + ": " + cause.getMessage());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("The thread that waits for the clusters' runs was interrupted.");
-        } finally {
-            // An interrupt has been passed on to the tasks, which may still be writing.
-            executor.shutdown();
-            Uninterruptibles.awaitTerminationUninterruptibly(executor);
-        }
-    }
-
-    private static IOException wrapFailure(Throwable cause, String message) {
-        return cause instanceof RunDeletedException deletion
-                ? new RunDeletedException(deletion, message)
-                : new IOException(message, cause);
     }
 
     /** Calls {@link Run#cancel} on every run. */

@@ -1,9 +1,11 @@
 package io.roundpack.api;
 
+import com.google.common.io.Closer;
 import io.roundpack.api.ClusterExecution.StartMode;
 import io.roundpack.engine.StopReason;
 import io.roundpack.model.Workload;
 import io.roundpack.output.OutputDirectory;
+import io.roundpack.output.PendingFiles;
 import io.roundpack.output.ResultFiles;
 import io.roundpack.output.RunResult;
 import io.roundpack.output.Stop;
@@ -15,11 +17,15 @@ import io.roundpack.service.client.DataLossException;
 import io.roundpack.service.client.RunFollower;
 import io.roundpack.service.proto.RunDefinition;
 import io.roundpack.service.proto.RunStatus;
+import io.roundpack.store.StagedFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 
 /** Copies a run from a cluster into an output directory. */
 final class RunFetcher {
@@ -27,6 +33,32 @@ final class RunFetcher {
 
     /** Implements {@link Run#fetch}. */
     static RunResult fetchRun(Backend.Cluster cluster, String runId, Path outputDirectory, OptionalInt newMaxGap)
+            throws IOException {
+        try (Closer closer = Closer.create()) {
+            List<OutputDirectory> opened = new ArrayList<>();
+            RunResult result = fetchRun(cluster, runId, outputDirectory, newMaxGap, directory -> {
+                opened.add(closer.register(directory));
+                directory.getPendingFiles().deferResult();
+            });
+            PendingFiles files = opened.get(0).getPendingFiles();
+            if (result.stop().reason() != StopReason.FAILED || files.hasFailedResult()) {
+                StagedFiles.runPublication(files::replaceFiles);
+            }
+            return result;
+        }
+    }
+
+    /**
+     * As {@link Run#fetch}, but defers the changes of an existing run.pb.
+     *
+     * @param owner receives the directory once it is open. It publishes the deferred files, and closes the directory.
+     */
+    static RunResult fetchRun(
+            Backend.Cluster cluster,
+            String runId,
+            Path outputDirectory,
+            OptionalInt newMaxGap,
+            Consumer<OutputDirectory> owner)
             throws IOException {
         JavaCommand.checkVectorModule();
         Optional<RunFile> stored = OutputDirectory.holdsRun(outputDirectory)
@@ -41,40 +73,42 @@ final class RunFetcher {
             RunFile.Builder builder = createRunFile(cluster, definition, workload, status, stored);
             newMaxGap.ifPresent(builder::setMaxGap);
             RunFile runFile = builder.build();
-            try (OutputDirectory directory = stored.isPresent()
-                    ? OutputDirectory.openRun(outputDirectory, stored.get(), runFile)
-                    : OutputDirectory.createRun(outputDirectory, runFile)) {
-                directory.recordSubmission();
-                RunSetup setup = new RunSetup(
-                        workload,
-                        runFile,
-                        cluster,
-                        StartMode.RESUME,
-                        System.nanoTime(),
-                        client,
-                        directory,
-                        WriteTime.fromSyncTime(0),
-                        null);
-                RunDeadlines deadlines = setup.createDeadlines();
-                // The run's deadline does not apply to this command.
-                ResultWriter writer = new ResultWriter(setup, deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME));
-                RunFollower follower = new RunFollower(client, runId, directory.getStore(), () -> {});
-                Stop stop = copyRounds(follower);
-                // A run has no round while it is queued, nor if it was cancelled or failed then.
-                if (directory.getStore().countCommits() == 0) {
-                    ClusterExecution.computeInitialRound(follower, definition.getSpec());
-                }
-                ResultFiles files = new ResultFiles(directory, definition);
-                Optional<RunResult> storedResult = files.readResult(setup.workload())
-                        .filter(result -> result.maxGap().equals(directory.getMaxGap()));
-                return storedResult.isPresent()
-                                && status.hasStop()
-                                && files.matchesStop(storedResult.get(), stop)
-                                && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(outputDirectory))
-                                && files.holdsCurrentResult(workload)
-                        ? storedResult.get()
-                        : writer.writeResult(definition, stop);
+            OutputDirectory directory = stored.isPresent()
+                    ? OutputDirectory.openRun(outputDirectory, stored.get(), stored.get())
+                    : OutputDirectory.createRun(outputDirectory, runFile);
+            owner.accept(directory);
+            directory.getPendingFiles().deferRunFile();
+            directory.writeRunFile(runFile);
+            directory.recordSubmission();
+            RunSetup setup = new RunSetup(
+                    workload,
+                    runFile,
+                    cluster,
+                    StartMode.RESUME,
+                    System.nanoTime(),
+                    client,
+                    directory,
+                    WriteTime.fromSyncTime(0),
+                    null);
+            RunDeadlines deadlines = setup.createDeadlines();
+            // The run's deadline does not apply to this command.
+            ResultWriter writer = new ResultWriter(setup, deadlines.extendTo(RunDeadlines.LATE_SPARE_TIME));
+            RunFollower follower = new RunFollower(client, runId, directory.getStore(), () -> {});
+            Stop stop = copyRounds(follower);
+            // A run has no round while it is queued, nor if it was cancelled or failed then.
+            if (directory.getStore().countCommits() == 0) {
+                ClusterExecution.computeInitialRound(follower, definition.getSpec());
             }
+            ResultFiles files = new ResultFiles(directory, definition);
+            Optional<RunResult> storedResult = files.readResult(setup.workload())
+                    .filter(result -> result.maxGap().equals(directory.getMaxGap()));
+            return storedResult.isPresent()
+                            && status.hasStop()
+                            && files.matchesStop(storedResult.get(), stop)
+                            && (deadlines.cutoff().isExpired() || !StoredProof.isOwed(outputDirectory))
+                            && files.holdsCurrentResult(workload)
+                    ? storedResult.get()
+                    : writer.writeResult(definition, stop);
         }
     }
 

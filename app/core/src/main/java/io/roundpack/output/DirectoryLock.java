@@ -87,7 +87,8 @@ public final class DirectoryLock implements Closeable {
     }
 
     static IOException createLockedException(Path directory) {
-        return new IOException("The directory " + directory + " is locked: it is in use by another command.");
+        return new DirectoryBusyException(
+                "The directory " + directory + " is locked: it is in use by another command.");
     }
 
     public static boolean isLocked(Path directory) throws IOException {

@@ -23,11 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class OutputDirectory implements Closeable {
     public static final int FORMAT_VERSION = 1;
     public static final String STORE_NAME = "store";
-    private static final String RUN_FILE_NAME = "run.pb";
+    static final String RUN_FILE_NAME = "run.pb";
     private static final String SUBMISSION_MARKER_NAME = "submitted";
 
     private final Path path;
     private final DirectoryLock lock;
+    private final PendingFiles pendingFiles;
     private final RunStore store;
     private final RoundLog roundLog;
     private volatile RunFile runFile;
@@ -38,12 +39,14 @@ public final class OutputDirectory implements Closeable {
         this.path = path;
         this.runFile = runFile;
         this.lock = DirectoryLock.acquireLock(path);
+        this.pendingFiles = new PendingFiles(path, lock);
         try {
             if (previous == null) {
                 checkNoRunFiles(path);
                 writeRunFile(runFile);
             } else if (!readRunFile(path).equals(previous)) {
-                throw new IOException("Another command has just changed the run in " + path + ". Repeat this one.");
+                throw new DirectoryBusyException(
+                        "Another command has just changed the run in " + path + ". Repeat this one.");
             } else {
                 var unused = StoredRounds.readLastRound(path);
             }
@@ -160,9 +163,7 @@ public final class OutputDirectory implements Closeable {
 
     /** Replaces run.pb. The attachment must not change, nor the spec once a round is committed. */
     public void writeRunFile(RunFile runFile) throws IOException {
-        lock.runWrite(() -> AtomicFiles.updateFile(
-                path.resolve(RUN_FILE_NAME),
-                ChecksummedFiles.encodeMessage(runFile).toByteArray()));
+        pendingFiles.writeRunFile(ChecksummedFiles.encodeMessage(runFile).toByteArray());
         this.runFile = runFile;
     }
 
@@ -188,8 +189,8 @@ public final class OutputDirectory implements Closeable {
         lock.checkHeld();
     }
 
-    DirectoryLock getLock() {
-        return lock;
+    public PendingFiles getPendingFiles() {
+        return pendingFiles;
     }
 
     public RoundLog getRoundLog() {
@@ -198,7 +199,9 @@ public final class OutputDirectory implements Closeable {
 
     @Override
     public void close() throws IOException {
-        lock.close();
+        try (lock) {
+            pendingFiles.discardFiles();
+        }
     }
 
     private static void checkNoRunFiles(Path path) {

@@ -15,7 +15,6 @@ import io.roundpack.engine.StopReason;
 import io.roundpack.migration.DeliveredPlan;
 import io.roundpack.migration.SitePlans;
 import io.roundpack.model.BadInputException;
-import io.roundpack.model.Outcome;
 import io.roundpack.model.Plan;
 import io.roundpack.model.Workload;
 import io.roundpack.model.files.FleetFiles;
@@ -45,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -59,8 +57,6 @@ public final class ResultFiles {
     private static final int FALLBACK_NANOS_PER_WORK_UNIT = 10;
 
     private static final long MIN_FALLBACK_TIMEOUT_NANOS = 500_000_000;
-
-    private static final Set<Outcome> USABLE_OUTCOMES = Set.of(Outcome.EXECUTABLE, Outcome.RELOCATION_REQUIRED);
 
     public static final String RESULT_FILE_NAME = "result.json";
     static final List<String> FILE_NAMES = List.of(
@@ -195,29 +191,31 @@ public final class ResultFiles {
         }
     }
 
-    /** Returns the plans of the result in {@code directory}. */
-    public static SitePlans.Cluster readPlans(Path directory) throws IOException {
+    /** Returns the plans of the result in {@code directory}, which may be deferred. */
+    public static SitePlans.Cluster readPlans(OutputDirectory directory) throws IOException {
         return new SitePlans.Cluster(
-                ProblemRecord.parseFrom(OutputDirectory.readRunFile(directory)
-                        .getDefinition()
-                        .getSpec()
-                        .getProblem()),
-                StoredResult.readRecord(directory).orElseThrow().getPlans());
+                ProblemRecord.parseFrom(
+                        directory.getRunFile().getDefinition().getSpec().getProblem()),
+                directory.getPendingFiles().readRecord().orElseThrow().getPlans());
     }
 
     /** Throws if another command has replaced {@code result}, which the caller read or wrote without keeping the lock. */
     public static void checkDelivered(Path directory, RunResult result) throws IOException {
-        if (StoredResult.readRecord(directory)
-                .filter(record -> record.getRound() == result.lastRound().round()
-                        && StoredResult.getStop(record).equals(result.stop()))
-                .isEmpty()) {
-            throw new IOException("Another command has just changed the result in " + directory + ". Repeat this one.");
-        }
+        var unused = checkRecord(directory, StoredResult.readRecord(directory), result);
     }
 
-    /** Replaces {@code result}, which is on disk, by one that delivers its stored plan on {@code hostCount} hosts. */
+    private static ResultRecord checkRecord(Path directory, Optional<ResultRecord> stored, RunResult result)
+            throws IOException {
+        return stored.filter(record -> record.getRound() == result.lastRound().round()
+                        && StoredResult.getStop(record).equals(result.stop()))
+                .orElseThrow(() -> new DirectoryBusyException(
+                        "Another command has just changed the result in " + directory + ". Repeat this one."));
+    }
+
+    /** Replaces {@code result}, which is on disk or deferred, by one that delivers its stored plan on {@code hostCount} hosts. */
     public static RunResult deliverPlan(OutputDirectory directory, RunResult result, int hostCount) throws IOException {
-        checkDelivered(directory.getPath(), result);
+        ResultRecord stored =
+                checkRecord(directory.getPath(), directory.getPendingFiles().readRecord(), result);
         // A command that failed or was killed may have committed later rounds.
         ResultFiles files = new ResultFiles(
                 directory,
@@ -225,10 +223,9 @@ public final class ResultFiles {
                 ReportHtml::formatReport,
                 result.lastRound().round());
         Workload workload = result.plan().getWorkload();
-        ResultRecord stored = StoredResult.readRecord(directory.getPath()).orElseThrow();
         boolean hasRoundedClaims = ResultDecoder.hasRoundedClaims(stored, workload);
         return files.writeResult(
-                files.checkPlan(workload, readPlans(directory.getPath()).content(), OptionalInt.of(hostCount)),
+                files.checkPlan(workload, stored.getPlans(), OptionalInt.of(hostCount)),
                 result.stop(),
                 hasRoundedClaims
                         ? CheckedBound.createUnchecked(ArithmeticBound.limitBound(workload, result.getLowerBound()))
@@ -328,8 +325,7 @@ public final class ResultFiles {
         }
         int round = stored.get().getRound();
         return round == rounds.size() - 1
-                        || USABLE_OUTCOMES.contains(
-                                readDeliveredResult(directory.getPath()).getOutcome())
+                        || readDeliveredResult(directory.getPath()).getOutcome().hasUsablePlan()
                 ? OptionalInt.of(round)
                 : OptionalInt.empty();
     }
@@ -402,7 +398,7 @@ public final class ResultFiles {
     private void writeFiles(RunResult result, ResultRecord record, NodeCertificate rootCertificate) throws IOException {
         Plan plan = result.plan();
         Path path = directory.getPath();
-        directory.getLock().checkHeld();
+        directory.checkLock();
         byte[] placement = PlanCsv.formatPlacement(plan);
         Map<String, Object> fields = ResultJson.describeResult(result, definition, directory.getStore(), placement);
         // The tables of release 0.1.0 are the only copy of its plan.
@@ -411,24 +407,24 @@ public final class ResultFiles {
             fields.putAll(Maps.filterKeys(
                     Json.readObject(path.resolve(RESULT_FILE_NAME)), ResultAudit.UNORDERED_PLAN_FIELDS::contains));
         }
-        try (StagedFiles files = new StagedFiles(
-                path, RESULT_FILE_NAME, Json.formatDocument(fields).getBytes(UTF_8))) {
-            if (!keepsTables) {
-                stageTables(files, plan, placement);
-                if (hasNextHosts(plan.getWorkload())
-                        && !(isDelivered(record) && NextHostsFile.isUsable(path, List.of(plan)))) {
-                    files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
-                }
-            }
-            files.stageFile(
-                    RootPrices.FILE_NAME,
-                    RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
-            files.stageFile(
-                    StoredResult.FILE_NAME,
-                    ChecksummedFiles.encodeMessage(record).toByteArray());
-            ReportFile.stageReport(files, path, () -> formatReport(result, rootCertificate));
-            directory.getLock().runWrite(files::publishFiles);
-        }
+        directory
+                .getPendingFiles()
+                .writeResult(record, Json.formatDocument(fields).getBytes(UTF_8), files -> {
+                    if (!keepsTables) {
+                        stageTables(files, plan, placement);
+                        if (hasNextHosts(plan.getWorkload())
+                                && !(isDelivered(record) && NextHostsFile.isUsable(path, List.of(plan)))) {
+                            files.stageFile(NextHostsCsv.FILE_NAME, NextHostsCsv.formatHosts(List.of(plan)));
+                        }
+                    }
+                    files.stageFile(
+                            RootPrices.FILE_NAME,
+                            RootPrices.formatCertificate(plan.getWorkload().getInstance(), rootCertificate));
+                    files.stageFile(
+                            StoredResult.FILE_NAME,
+                            ChecksummedFiles.encodeMessage(record).toByteArray());
+                    ReportFile.stageReport(files, path, () -> formatReport(result, rootCertificate));
+                });
     }
 
     /** Returns whether the files already describe the plan of {@code record}. */
@@ -502,9 +498,22 @@ public final class ResultFiles {
 
     /** Returns the result that the files in {@code directory} hold, whatever its round. It neither locks nor changes them. */
     public static RunResult readDeliveredResult(Path directory) throws IOException {
-        RunDefinition definition = OutputDirectory.readRunFile(directory).getDefinition();
-        ResultRecord record = StoredResult.readRecord(directory)
-                .orElseThrow(() -> new IOException(directory + " holds no " + RESULT_FILE_NAME + "."));
+        return decodeResult(
+                directory, OutputDirectory.readRunFile(directory).getDefinition(), StoredResult.readRecord(directory));
+    }
+
+    /** Returns the deferred result of {@code directory}, or else the last one that was written, even if its files are incomplete. */
+    public static RunResult readPendingResult(OutputDirectory directory) throws IOException {
+        return decodeResult(
+                directory.getPath(),
+                directory.getRunFile().getDefinition(),
+                directory.getPendingFiles().readRecord());
+    }
+
+    private static RunResult decodeResult(Path directory, RunDefinition definition, Optional<ResultRecord> stored)
+            throws IOException {
+        ResultRecord record =
+                stored.orElseThrow(() -> new IOException(directory + " holds no " + RESULT_FILE_NAME + "."));
         CommittedRun run =
                 new CommittedRun(DirectoryRunStore.openReadOnly(directory.resolve(OutputDirectory.STORE_NAME)));
         return new ResultDecoder(

@@ -115,14 +115,30 @@ class FleetRunTest {
     }
 
     @Test
-    void aFailureReportsThatTheTotalsFollowTheOtherClusters() throws Exception {
+    void aFailureOfOneClusterChangesNoTotals() throws Exception {
         solveFleet();
-        Path path = directory.resolve("clusters/2-y");
+        String expected = Files.readString(directory.resolve("result.json"));
+        Path locked = directory.resolve("clusters/2-y");
 
-        try (OutputDirectory unused = OutputDirectory.openRun(path, OutputDirectory.readRunFile(path))) {
+        try (OutputDirectory unused = OutputDirectory.openRun(locked, OutputDirectory.readRunFile(locked))) {
             assertThatThrownBy(() -> FleetRun.fetch(directory, new SolveOptions().setMaxGap(0)))
-                    .hasMessageContaining("The totals have been replaced");
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("keep their results");
         }
+
+        assertThat(directory.resolve("result.json")).hasContent(expected);
+    }
+
+    @Test
+    void aFetchRestoresTheMissingResultFileOfALocalRun() throws Exception {
+        solveFleet();
+        Path file = getFirstRunDirectory().resolve("result.json");
+        String expected = Files.readString(file);
+        Files.delete(file);
+
+        var unused = FleetRun.fetch(directory, new SolveOptions());
+
+        assertThat(file).hasContent(expected);
     }
 
     @CanIgnoreReturnValue

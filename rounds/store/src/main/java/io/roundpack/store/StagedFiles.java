@@ -35,6 +35,11 @@ public final class StagedFiles implements Closeable {
 
     private final Set<Path> obsoleteFiles = new LinkedHashSet<>();
 
+    /** Calls {@link #replaceFiles} for one or more sets, on any threads, and waits for them. */
+    public interface Publication {
+        void replaceFiles() throws IOException;
+    }
+
     /** {@code markerName} is the file that is published last. */
     public StagedFiles(Path directory, String markerName, byte[] markerContent) {
         this.directory = directory;
@@ -42,7 +47,7 @@ public final class StagedFiles implements Closeable {
         this.markerContent = markerContent;
     }
 
-    /** Makes an exit of this process wait for each {@link #publishFiles} that has changed a file, and block all later ones. */
+    /** Makes an exit of this process wait for each {@link #runPublication} that has started, and block all later ones. */
     public static void registerShutdownHook() {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             var unused = Uninterruptibles.tryLockUninterruptibly(PUBLICATION_LOCK.writeLock(), EXIT_TIMEOUT);
@@ -67,21 +72,47 @@ public final class StagedFiles implements Closeable {
         }
     }
 
+    /** Stages the marker if it has changed, so that {@link #replaceFiles} needs no free space. */
+    public void finishStaging() throws IOException {
+        if (!AtomicFiles.hasContent(markerFile, markerContent)) {
+            stageMarker();
+        }
+    }
+
+    /** Returns the path of the staged content of {@code file}, or {@code file} if it does not change. */
+    public Path resolveContent(Path file) {
+        return temporaryFiles.getOrDefault(file, file);
+    }
+
     /** Applies the staged changes durably. */
     public void publishFiles() throws IOException {
-        if (temporaryFiles.isEmpty() && AtomicFiles.hasContent(markerFile, markerContent)) {
-            return;
-        }
-        stageMarker();
+        finishStaging();
+        runPublication(this::replaceFiles);
+    }
+
+    /** After {@link #registerShutdownHook}, an exit of this process precedes or follows all of {@code publication}. */
+    public static void runPublication(Publication publication) throws IOException {
         PUBLICATION_LOCK.readLock().lock();
         try {
-            replaceFiles();
+            publication.replaceFiles();
         } finally {
             PUBLICATION_LOCK.readLock().unlock();
         }
     }
 
-    private void replaceFiles() throws IOException {
+    /** Call it after {@link #finishStaging}, within {@link #runPublication}. */
+    public void replaceFiles() throws IOException {
+        if (temporaryFiles.isEmpty()) {
+            return;
+        }
+        if (temporaryFiles.size() > 1 || !obsoleteFiles.isEmpty()) {
+            replaceOtherFiles();
+        }
+        Files.move(temporaryFiles.get(markerFile), markerFile, ATOMIC_MOVE);
+        AtomicFiles.syncPath(directory);
+    }
+
+    private void replaceOtherFiles() throws IOException {
         if (Files.deleteIfExists(markerFile)) {
             AtomicFiles.syncPath(directory);
         }
@@ -94,8 +125,6 @@ public final class StagedFiles implements Closeable {
             }
         }
         // The other files must be durable before the marker exists.
-        AtomicFiles.syncPath(directory);
-        Files.move(temporaryFiles.get(markerFile), markerFile, ATOMIC_MOVE);
         AtomicFiles.syncPath(directory);
     }
 

@@ -48,6 +48,11 @@ public enum Outcome {
         return Ascii.toLowerCase(name());
     }
 
+    /** Returns whether the plan may be executed, if only after relocations or for some clusters. */
+    public boolean hasUsablePlan() {
+        return this == EXECUTABLE || this == RELOCATION_REQUIRED || this == CLUSTERS_REFUSED;
+    }
+
     public int getExitStatus() {
         return exitStatus;
     }

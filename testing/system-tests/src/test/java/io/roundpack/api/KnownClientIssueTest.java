@@ -2,11 +2,9 @@ package io.roundpack.api;
 
 import static io.roundpack.system.harness.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.roundpack.model.InputOptions;
 import io.roundpack.model.input.WorkloadReader;
-import io.roundpack.output.OutputDirectory;
 import io.roundpack.service.master.MasterNode;
 import io.roundpack.system.harness.ExpectedFailure;
 import io.roundpack.system.harness.InProcessMaster;
@@ -57,23 +55,6 @@ class KnownClientIssueTest {
                         .maxGap())
                 .as("the limit of the resume")
                 .hasValue(0);
-    }
-
-    @Test
-    @ExpectedFailure("the totals after a failure")
-    void aFailureOfOneClusterChangesNoTotals() throws Exception {
-        solveFleet();
-        String expected = Files.readString(directory.resolve("result.json"));
-        Path locked = directory.resolve("clusters/2-y");
-
-        try (OutputDirectory unused = OutputDirectory.openRun(locked, OutputDirectory.readRunFile(locked))) {
-            assertThatThrownBy(() -> FleetRun.fetch(directory, new SolveOptions().setMaxGap(0)))
-                    .isInstanceOf(IOException.class);
-        }
-
-        assertThat(directory.resolve("result.json"))
-                .as("the totals after a failure")
-                .hasContent(expected);
     }
 
     @Test

@@ -1,7 +1,9 @@
 package io.roundpack.cli.run;
 
+import io.roundpack.api.Backend;
 import io.roundpack.api.RunDeletedException;
 import io.roundpack.cli.Console;
+import io.roundpack.model.BadInputException;
 import io.roundpack.output.Stop;
 import io.roundpack.service.client.ClusterClient;
 import io.roundpack.service.proto.RunStatus;
@@ -23,7 +25,19 @@ public final class CancelCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         int exitStatus = ExitCode.OK;
         for (RunArgument run : target.listClusterRuns()) {
-            try (ClusterClient client = run.getCluster().openClient()) {
+            Backend.Cluster cluster;
+            try {
+                cluster = run.getCluster();
+            } catch (IOException | BadInputException e) {
+                if (target.findFleetDirectory().isEmpty()) {
+                    throw e;
+                }
+                // One cluster's damaged run.pb must not leave the other runs active.
+                Console.printError(String.valueOf(e.getMessage()));
+                exitStatus = ExitCode.SOFTWARE;
+                continue;
+            }
+            try (ClusterClient client = cluster.openClient()) {
                 RunStatus status = client.cancelRun(run.getRunId());
                 Console.printLine("Run " + run.getRunId()
                         + (status.hasStop()

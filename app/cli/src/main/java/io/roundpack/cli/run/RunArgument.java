@@ -50,8 +50,7 @@ final class RunArgument {
     List<RunArgument> listClusterRuns() throws IOException {
         List<RunArgument> clusterRuns = new ArrayList<>();
         for (RunArgument run : listRuns()) {
-            if (run.findDirectory().isEmpty()
-                    || OutputDirectory.readRunFile(run.name).hasCluster()) {
+            if (run.mayHaveCluster()) {
                 clusterRuns.add(run);
             }
         }
@@ -59,6 +58,16 @@ final class RunArgument {
             throw createOwnerException();
         }
         return clusterRuns;
+    }
+
+    private boolean mayHaveCluster() {
+        try {
+            return findDirectory().isEmpty()
+                    || OutputDirectory.readRunFile(name).hasCluster();
+        } catch (IOException | BadInputException e) {
+            // The command reports it when it reads the file again, so the other runs of a fleet are not affected.
+            return true;
+        }
     }
 
     /** Returns {@code stored} with the addresses and credentials of the options, if it is a cluster. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 
 /**
  * Derives a fleet's result files from those of its clusters' runs. Clusters share no host, so their host counts and
@@ -69,12 +70,18 @@ public final class FleetFiles {
 
     /** Returns the content of each file by its name. result.json is last. */
     public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index) throws IOException {
+        return deriveFiles(directory, index, UnaryOperator.identity());
+    }
+
+    /** As {@link #deriveFiles(Path, FleetIndex)}, but reads each file of a cluster from the path that {@code resolver} gives it. */
+    public static Map<String, byte[]> deriveFiles(Path directory, FleetIndex index, UnaryOperator<Path> resolver)
+            throws IOException {
         List<Path> runDirectories = index.listRunDirectories(directory);
         Map<String, byte[]> contents = new LinkedHashMap<>();
-        Map<String, Object> total = sumResults(runDirectories, index);
+        Map<String, Object> total = sumResults(runDirectories, index, resolver);
         for (String fileName : TABLE_FILE_NAMES) {
-            if (runDirectories.stream().anyMatch(run -> Files.exists(run.resolve(fileName)))) {
-                byte[] table = joinTables(runDirectories, fileName, index);
+            if (runDirectories.stream().anyMatch(run -> Files.exists(resolver.apply(run.resolve(fileName))))) {
+                byte[] table = joinTables(runDirectories, fileName, index, resolver);
                 contents.put(fileName, table);
                 if (fileName.equals(PlanCsv.PLACEMENT_FILE_NAME)) {
                     total.put(
@@ -104,11 +111,13 @@ public final class FleetFiles {
     }
 
     /** Concatenates the tables with a further column, cluster. Rows with a step are merged in its order. */
-    private static byte[] joinTables(List<Path> runDirectories, String fileName, FleetIndex index) throws IOException {
+    private static byte[] joinTables(
+            List<Path> runDirectories, String fileName, FleetIndex index, UnaryOperator<Path> resolver)
+            throws IOException {
         List<String> header = new ArrayList<>();
         List<List<String>> rows = new ArrayList<>();
         for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
-            Path file = runDirectories.get(cluster).resolve(fileName);
+            Path file = resolver.apply(runDirectories.get(cluster).resolve(fileName));
             if (fileName.equals(PlanCsv.UNPLANNED_FILE_NAME) && Files.notExists(file)) {
                 continue;
             }
@@ -137,12 +146,13 @@ public final class FleetFiles {
         return PlanCsv.formatTable(header, rows);
     }
 
-    private static Map<String, Object> sumResults(List<Path> runDirectories, FleetIndex index) throws IOException {
+    private static Map<String, Object> sumResults(
+            List<Path> runDirectories, FleetIndex index, UnaryOperator<Path> resolver) throws IOException {
         List<JsonFields> results = new ArrayList<>();
         List<Map<String, Object>> clusters = new ArrayList<>();
         for (int cluster = 0; cluster < runDirectories.size(); cluster++) {
-            Map<String, Object> result =
-                    CODEC.mapFrom(Files.readAllBytes(runDirectories.get(cluster).resolve(RESULT_FILE_NAME)));
+            Map<String, Object> result = CODEC.mapFrom(Files.readAllBytes(
+                    resolver.apply(runDirectories.get(cluster).resolve(RESULT_FILE_NAME))));
             results.add(new JsonFields(result));
             Map<String, Object> fields = new LinkedHashMap<>();
             fields.put("name", index.clusterNames().get(cluster));

@@ -155,6 +155,8 @@ class ResultRetentionTest extends ApiTestBase {
             Files.delete(path.resolve("result.json"));
             Files.delete(path.resolve("next-hosts.csv"));
             assertThatThrownBy(() -> FleetRun.fetch(cluster.getBackend(), path)).isInstanceOf(IOException.class);
+            assertThat(path.resolve("result.json")).doesNotExist();
+            assertThat(FleetRun.fetch(path, new SolveOptions()).getOutcome()).isEqualTo(Outcome.EXECUTABLE);
             assertThat(hashResultFiles()).isEqualTo(files);
         }
     }

@@ -118,7 +118,10 @@ class ResultWithoutTimeTest {
             assertThat(run.solve(round -> {}).lastRound().isOptimal()).isFalse();
         }
         // It stands for a plan with which the client's search for few moves has saved a host.
-        SitePlans.Cluster plans = ResultFiles.readPlans(searched.directory());
+        SitePlans.Cluster plans;
+        try (OutputDirectory output = searched.openDirectory()) {
+            plans = ResultFiles.readPlans(output);
+        }
         ResultFiles.CheckedPlan plan = new ResultFiles.CheckedPlan(
                 DeliveredPlan.fromContent(input.workload(), plans.problem(), plans.content()), plans.content());
 

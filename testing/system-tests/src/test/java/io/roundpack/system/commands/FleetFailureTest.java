@@ -1,0 +1,231 @@
+package io.roundpack.system.commands;
+
+import static io.roundpack.system.harness.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.roundpack.api.FleetResult;
+import io.roundpack.api.FleetRun;
+import io.roundpack.api.Run;
+import io.roundpack.api.RunDeletedException;
+import io.roundpack.api.SolveOptions;
+import io.roundpack.model.Outcome;
+import io.roundpack.model.files.FleetIndex;
+import io.roundpack.model.input.WorkloadReader;
+import io.roundpack.output.OutputDirectory;
+import io.roundpack.service.master.MasterNode;
+import io.roundpack.system.harness.InProcessMaster;
+import io.roundpack.system.harness.RunServiceProxy;
+import io.roundpack.system.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A command on several clusters replaces their results and the totals together, or none. The master runs in this process. */
+class FleetFailureTest extends ApiTestBase {
+    private TestCluster cluster;
+    private MasterNode master;
+
+    @BeforeEach
+    void startMaster() throws IOException {
+        cluster = new TestCluster(harness, 1);
+        master = InProcessMaster.startMaster(cluster);
+    }
+
+    @AfterEach
+    void stopMaster() throws IOException {
+        cluster.close();
+        master.close();
+    }
+
+    @Test
+    void aResumeBesideADeletedRunChangesNoResultAndKeepsTheNewRounds() throws Exception {
+        cluster.startWorker(1);
+        solveFleet(createOptions().setMaxRounds(0));
+        harness.runCommand("delete", getRunDirectory(0));
+        Map<Path, String> files = hashResultFiles();
+        int roundCount = countRounds(1);
+        SolveOptions options = new SolveOptions().setMaxRounds(roundCount);
+
+        assertThatThrownBy(() -> resumeFleet(options, "")).isInstanceOf(RunDeletedException.class);
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+        assertThat(countRounds(1)).isGreaterThan(roundCount);
+        harness.runCommand("verify", output);
+        harness.startStandaloneChecker(output).expectExit(0);
+        try (Run run = Run.open(getRunDirectory(1), options)) {
+            assertThat(run.solve(round -> {}).lastRound().round()).isGreaterThanOrEqualTo(roundCount);
+        }
+    }
+
+    @Test
+    void aFailedSearchOfOneClusterKeepsExecutableTotals() throws Exception {
+        solveFleet(new SolveOptions().setMaxRounds(0));
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("executable");
+        Map<Path, String> files = hashResultFiles();
+
+        assertThat(resumeFleet(new SolveOptions().setMaxRounds(countRounds(0)), "c0")
+                        .getOutcome())
+                .isEqualTo(Outcome.FAILED);
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+    }
+
+    @Test
+    void aFailedSearchOfOneClusterIsTheOutcomeOfTotalsThatWereNotExecutable() throws Exception {
+        solveFleet(new SolveOptions().setMaxRounds(0).setMaxGap(0));
+
+        resumeFleet(new SolveOptions().setMaxRounds(countRounds(0)), "c0");
+
+        assertThat(output.readResult().get("outcome").textValue()).isEqualTo("failed");
+        harness.runCommand("verify", output);
+    }
+
+    @Test
+    void aFailedFetchStoresItsOptionsInNoCluster() throws Exception {
+        cluster.startWorker(1);
+        solveFleet(createOptions().setMaxRounds(0));
+        harness.runCommand("delete", getRunDirectory(0));
+        Map<Path, String> files = hashResultFiles();
+        Map<Path, String> runFiles = hashOutput("run\\.pb");
+
+        try (RunServiceProxy proxy = new RunServiceProxy(cluster.getBackend())) {
+            assertThatThrownBy(() ->
+                            FleetRun.fetch(proxy.getBackend(), output.directory(), new SolveOptions().setMaxGap(0)))
+                    .isInstanceOf(IOException.class);
+        }
+
+        assertThat(hashOutput("run\\.pb")).isEqualTo(runFiles);
+        assertThat(hashResultFiles()).isEqualTo(files);
+        assertThat(Run.fetch(cluster.getBackend(), readRunId(1), harness.resolvePath("copy"))
+                        .maxGap())
+                .isEmpty();
+    }
+
+    @Test
+    void totalsThatCannotBeWrittenChangeTheResultOfNoCluster() throws Exception {
+        solveFleet(new SolveOptions().setMaxRounds(0).setMaxMoves(10));
+        Path blockedFile = output.directory().resolve("hosts.csv");
+        Files.delete(blockedFile);
+        Files.createDirectory(blockedFile);
+        Map<Path, String> files = hashResultFiles();
+        SolveOptions options = new SolveOptions().setMaxRounds(countRounds(0));
+
+        assertThatThrownBy(() -> resumeFleet(options, "")).hasMessageContaining("hosts.csv");
+
+        assertThat(hashResultFiles()).isEqualTo(files);
+        Files.delete(blockedFile);
+        assertThat(resumeFleet(options, "").countMoves()).isLessThanOrEqualTo(10);
+        harness.runCommand("verify", output);
+    }
+
+    @Test
+    void aSignalDuringAFetchLeavesTotalsThatFollowFromTheClusters() throws Exception {
+        cluster.startWorker(1);
+        try (FleetRun fleet = createFleet(20, 3, createOptions().setMaxRounds(0))) {
+            fleet.solve(name -> round -> {});
+        }
+        List<Path> resultFiles = FleetIndex.findRunDirectories(output.directory()).stream()
+                .map(directory -> directory.resolve("result.json"))
+                .toList();
+
+        ProcessHandle fetch =
+                harness.startCommand("fetch", output, "--max-gap=1").getHandle();
+        while (fetch.isAlive() && resultFiles.stream().allMatch(Files::exists)) {
+            Thread.onSpinWait();
+        }
+        fetch.destroy();
+        waitUntil("the end of the fetch", () -> !fetch.isAlive());
+
+        harness.runCommand("verify", output);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"resume, false", "fetch, false", "resume, true", "fetch, true"})
+    void aDamagedRunFileDeniesNoOtherClusterItsResult(String command, boolean isMissing) throws Exception {
+        cluster.startWorker(1);
+        try (FleetRun fleet = createFleet(2, 3, createOptions().setMaxRounds(0))) {
+            fleet.submit();
+        }
+        Path file = getRunDirectory(0).resolve("run.pb");
+        byte[] content = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(content, 40));
+        if (isMissing) {
+            Files.delete(file);
+        }
+
+        assertThat(harness.startCommand(command, output).expectExit(1).readStderr())
+                .contains(file.toString());
+
+        auditDirectory(getRunDirectory(1));
+        assertThat(output.directory().resolve("result.json")).doesNotExist();
+        Files.write(file, content);
+        assertThat(resumeFleet(new SolveOptions(), "").getOutcome()).isEqualTo(Outcome.EXECUTABLE);
+    }
+
+    @Test
+    void aDamagedRunFileLeavesNoOtherRunActiveAfterACancellation() throws Exception {
+        try (FleetRun fleet = createFleet(2, 60, createOptions())) {
+            fleet.submit();
+        }
+        Files.writeString(getRunDirectory(0).resolve("run.pb"), "damaged");
+
+        harness.startCommand("cancel", output).expectExit(1);
+
+        assertThat(cluster.getClient().getRunStatus(readRunId(1)).hasStop()).isTrue();
+    }
+
+    private SolveOptions createOptions() {
+        return new SolveOptions().setBackend(cluster.getBackend()).setClusterRequired(true);
+    }
+
+    private FleetRun createFleet(int clusterCount, int vmCount, SolveOptions options) throws IOException {
+        return FleetRun.create(
+                WorkloadReader.readFleet(writeCurrentHosts(clusterCount, vmCount), HOST),
+                output.directory(),
+                options.setWorkerCount(1).setPlanningOverride(planning -> planning.withBudgetRange(1, 1000)));
+    }
+
+    private void solveFleet(SolveOptions options) throws IOException, InterruptedException {
+        try (FleetRun fleet = createFleet(2, 60, options)) {
+            fleet.solve(name -> round -> {});
+        }
+    }
+
+    /** The search of the cluster {@code failingCluster}, if any, fails after its first round. */
+    @CanIgnoreReturnValue
+    private FleetResult resumeFleet(SolveOptions options, String failingCluster)
+            throws IOException, InterruptedException {
+        try (FleetRun fleet = FleetRun.open(output.directory(), options)) {
+            return fleet.solve(name -> round -> {
+                if (name.equals(failingCluster)) {
+                    throw new IllegalStateException("The listener is faulty.");
+                }
+            });
+        }
+    }
+
+    private int countRounds(int index) throws IOException {
+        return Files.readAllLines(getRunDirectory(index).resolve("rounds.jsonl"))
+                .size();
+    }
+
+    private String readRunId(int index) throws IOException {
+        return OutputDirectory.readRunFile(getRunDirectory(index))
+                .getDefinition()
+                .getRunId();
+    }
+
+    private Path getRunDirectory(int index) throws IOException {
+        return FleetIndex.findRunDirectories(output.directory()).get(index);
+    }
+}
