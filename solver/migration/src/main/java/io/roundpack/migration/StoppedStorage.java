@@ -2,6 +2,7 @@ package io.roundpack.migration;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Ints;
 import io.roundpack.migration.fleet.Fleet;
 import io.roundpack.migration.order.MoveOrder;
 import io.roundpack.migration.proto.HostSize;
@@ -89,12 +90,17 @@ final class StoppedStorage {
         int bestItem = NO_ITEM;
         int bestPartner = NO_ITEM;
         int bestTarget = Fleet.NO_HOST;
+        // A plan that adds a host must not leave an existing one unused.
+        boolean requiresPartner = itemsByHost.get(host).size() == 1 && Ints.max(usedHosts) >= fleet.getHostCount();
         for (int item : itemsByHost.get(host)) {
             // An index after the items stands for a used host without a partner.
             for (int index = 0; index < hostByItem.length + usedHosts.length; index++) {
                 int partner = index < hostByItem.length ? index : NO_ITEM;
                 int target = partner == NO_ITEM ? usedHosts[index - hostByItem.length] : hostByItem[partner];
-                if (target == host || !fitsLoad(target, partner, item) || !fitsLoad(host, item, partner)) {
+                if (target == host
+                        || (requiresPartner && partner == NO_ITEM)
+                        || !fitsLoad(target, partner, item)
+                        || !fitsLoad(host, item, partner)) {
                     continue;
                 }
                 double gain = excess - computeExcess(host, item, partner);

@@ -194,4 +194,24 @@ class UnplannedRowRunTest extends CommandTestBase {
         harness.startStandaloneChecker(output).expectExit(0);
         assertEditIsRejected("unplanned.csv", "h4,relocate,h3", "h4,relocate,h1", "no storage left", true);
     }
+
+    /** Emptying the nearly full host would save a move. */
+    @Test
+    void noHostIsAddedInPlaceOfOneWithStoppedVms() throws IOException {
+        Files.writeString(harness.resolvePath("hosts.csv"), "name,state\nh1,on\nh2,off\nh3,maintenance\n");
+
+        solveRows("""
+                name,cpu,disk,current_host,state
+                web,10,100,h1,running
+                db,8,300,h1,running
+                backup,8,850,h2,stopped
+                mail,6,300,h3,running
+                wiki,10,300,h3,running
+                """, "--host=cpu=32,disk=1000", "--hosts=hosts.csv");
+
+        assertThat(output.directory().resolve("hosts.csv"))
+                .content()
+                .contains("h2,power_on")
+                .doesNotContain(",add");
+    }
 }
