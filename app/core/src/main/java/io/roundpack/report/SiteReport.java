@@ -41,6 +41,7 @@ public final class SiteReport {
 
     record Page(
             int clusterCount,
+            int refusedClusterCount,
             Totals totals,
             boolean hasMoves,
             String outcome,
@@ -80,6 +81,7 @@ public final class SiteReport {
                 "site",
                 new Page(
                         clusters.size(),
+                        index.listRefusedClusters().size(),
                         sumResults(results),
                         hasMoves,
                         outcome,

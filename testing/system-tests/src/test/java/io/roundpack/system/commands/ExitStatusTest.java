@@ -91,6 +91,10 @@ class ExitStatusTest extends CommandTestBase {
         assertOutcome(harness.startCommand("resume", output), 8, "clusters_refused");
         harness.runCommand("verify", output, "--input", input);
         assertThat(readStatus(output).findValuesAsText("status")).containsExactly("feasible", "optimal");
+        assertThat(output.directory().resolve("report.html"))
+                .content()
+                .contains("clusters without a plan: 1")
+                .doesNotContain(">proven optimal<");
         harness.startStandaloneChecker(output).expectExit(0);
     }
 
