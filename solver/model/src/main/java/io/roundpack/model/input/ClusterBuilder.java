@@ -222,7 +222,10 @@ final class ClusterBuilder {
                     .orElse(largest);
             // An instance needs a positive capacity, even of a GPU that no VM of this cluster uses.
             boolean isAbsent = getCapacity(smallest).signum() <= 0
-                    && Workload.sumDemands(vms, dimension).signum() == 0;
+                    && Workload.sumDemands(vms, dimension).signum() == 0
+                    && unplannedVms.stream()
+                            .noneMatch(vm -> vm.kind() == UnplannedVm.Kind.STOPPED
+                                    && vm.demands().get(dimension).signum() > 0);
             resources.add(isAbsent ? largest : smallest);
         }
         return resources;

@@ -4,6 +4,7 @@ import static io.roundpack.model.WorkloadFixture.createOptions;
 import static io.roundpack.model.input.SiteFixture.listActions;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.roundpack.model.Plan;
@@ -120,5 +121,16 @@ class RelocationTargetTest {
         assertThat(listActions(readRows(rows), "h2", "h1", "h2", "h3")).endsWith("s,stopped,h4,relocate,h1");
         assertThat(listActions(readRows(rows + "/t,1,40,h2,stopped,"), "h2", "h1", "h2", "h3"))
                 .endsWith("s,stopped,h4,relocate,h3", "t,stopped,h2,relocate,h3");
+    }
+
+    @Test
+    void hostWithoutStorageIsNotPlannedAsALargerOneIfAStoppedVmNeedsSome() {
+        SiteFixture site = new SiteFixture(directory, createOptions("cpu=10,disk=100"))
+                .withHosts("name,cpu,disk/h1,10,0/h2,10,100");
+        String rows = HEADER + "/a,1,0,h1,running,/s,1,%d,h2,stopped,";
+
+        assertThatThrownBy(() -> site.readRows(rows.formatted(40)))
+                .hasMessageContaining("the smallest host has 0 of \"disk\"");
+        assertThat(listActions(site.readRows(rows.formatted(0)), "h1")).endsWith("s,stopped,h2,relocate,h1");
     }
 }
