@@ -253,8 +253,13 @@ final class CapacityColumn {
             return best;
         }
         List<Conversion> candidates = new ArrayList<>(List.of(best));
-        if (limit.unit().isNone()) {
-            int kilobyte = requireNonNullElse(reading.kilobyte(), 1024);
+        int kilobyte = requireNonNullElse(reading.kilobyte(), 1024);
+        // ResourceReader gives a plain --host the unit of a header that the options spell out.
+        Unit impliedUnit =
+                Header.parseHeader(new ColumnHeaders(options).getHeader(name)).unit();
+        if (limit.unit().isNone() && !impliedUnit.isNone() && !firstUnit.isNone()) {
+            candidates.set(0, new Conversion(getPlainUnit(), impliedUnit, kilobyte));
+        } else if (limit.unit().isNone()) {
             streamUnits(USUAL_UNITS.stream())
                     .forEach(unit -> candidates.add(new Conversion(getPlainUnit(), unit, kilobyte)));
         } else {

@@ -1,12 +1,16 @@
 package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Doubles;
 import io.roundpack.model.ReadOptions;
 import io.roundpack.model.Resource;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -17,6 +21,9 @@ final class DemandParser {
 
     /** Memory is allocated in multiples of this many MiB, so "4,096" in such a column is not 4.096. */
     static final int MEBIBYTE_STEP = 128;
+
+    /** A lower capacity is a number of whole units. */
+    private static final int MIN_PERCENT_CAPACITY = 10;
 
     private static final int MAX_LONG_DIGITS = 18;
 
@@ -92,10 +99,34 @@ final class DemandParser {
     /** A workbook stores 45% as 0.45, which is a hundredth of what was meant if the capacity is in percent too. */
     private BigDecimal parsePercentage(Cell cell) {
         if (hostUnit.isNone() && resource.hostCapacity().stripTrailingZeros().scale() <= -2) {
-            throw cell.createError("is a percentage, which a workbook stores as a fraction of 1. Give the capacity"
-                    + " that way, as in --host " + resource.name() + "=1 for 100%, or format the cells as numbers.");
+            throw createPercentageError(cell);
         }
         return parseQuantity(cell, cell.text().replace("%", "")).movePointLeft(2);
+    }
+
+    /** Refuses percentages up to 100% if, with a capacity in percent such as 80, most would fit a host but not all together. */
+    void checkPercentages(List<Cell> cells, InputErrors errors) {
+        List<Cell> percentages = cells.stream()
+                .filter(cell -> cell.isNumeric() && cell.text().endsWith("%"))
+                .toList();
+        double[] amounts = percentages.stream()
+                .mapToDouble(
+                        cell -> requireNonNullElse(Doubles.tryParse(cell.text().replace("%", "")), 0.0))
+                .sorted()
+                .toArray();
+        double capacity = resource.hostCapacity().doubleValue();
+        if (hostUnit.isNone()
+                && capacity >= MIN_PERCENT_CAPACITY
+                && Arrays.stream(amounts).sum() > capacity
+                && amounts[amounts.length - 1] <= 100
+                && amounts[amounts.length / 2] <= capacity) {
+            errors.addError(createPercentageError(percentages.get(0)));
+        }
+    }
+
+    private RowException createPercentageError(Cell cell) {
+        return cell.createError("is a percentage, which a workbook stores as a fraction of 1. Give the capacity"
+                + " that way, as in --host " + resource.name() + "=1 for 100%, or format the cells as numbers.");
     }
 
     private BigDecimal parseQuantity(Cell cell, String quantity) {

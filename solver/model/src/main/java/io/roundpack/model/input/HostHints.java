@@ -2,6 +2,7 @@ package io.roundpack.model.input;
 
 import static io.roundpack.model.BadInputException.quoteText;
 import static io.roundpack.model.input.OptionValues.normalizeName;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -23,7 +24,7 @@ final class HostHints {
             "(maint|mant[ei]n|manuten|wartung|onderhoud|underh|konserwac|drain|cordon|evacuat|unschedul|quarant|decom|retired)");
     /** Free text, such as a note, that reserves a host. */
     private static final Pattern RESERVATION_NOTE = Pattern.compile(
-            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|under) maintenance"
+            "(?i)\\b(do(n'| no)t (use|place|schedule)|decommission|out of service|(in|into|under|entering|(down|offline|drained|closed) for) maintenance"
                     + "|(do.?n.?t.(disrupt|touch|power|shut)|scale-down-disabled)(?!\\W*false))");
     /** A Kubernetes node with such a role or taint does not take ordinary pods. */
     private static final Pattern RESERVATION_HEADER = Pattern.compile(".*(roles?|taint.*)");
@@ -34,7 +35,7 @@ final class HostHints {
             Pattern.compile("(is)?(usable|valid)|(accept|allow|nonew|deny|block).*");
 
     private static final Pattern REASON_HEADER = Pattern.compile(
-            ".*disabled?reason|(reserved|dedicated|exclusive)(for|to|by|until)|(in)?maintenance(until|since|end|reason)"
+            ".*disabled?reason|(reserved|dedicated|exclusive)(for|to|by|until)|(in)?maintenance(until|since|end|reason)|undermaintenance"
                     + "|(decommissioned|retired)(on|at|date|since)");
 
     private static final Pattern NO_RESERVATION =
@@ -65,6 +66,12 @@ final class HostHints {
 
     /** The reason after a flag, as in "no (RAM fault)". */
     private static final Pattern REASON = Pattern.compile("(?s)(?<=^\\p{L}{2,9})(\\s*[(,;:!.]|\\s+\\p{Pd}).*|\\uFE0F");
+
+    /** The reason after a state. A colon may instead precede a value, as in "maintenance: Dell". */
+    private static final Pattern EXPLANATION = Pattern.compile("(?s)(\\s\\p{Pd}\\s|[(!]|\\.$| since | until ).*");
+
+    private static final Pattern CLOSED_STATE =
+            Pattern.compile("down|offline|unreachable|disconnected|notresponding|broken|defective|faulty");
 
     private static final Pattern HOST_WORD = Pattern.compile("host|node|hypervisor|esx");
 
@@ -108,6 +115,7 @@ final class HostHints {
                 || (REASON_HEADER.matcher(headerKey).matches()
                         && !text.isEmpty()
                         && !LabelChecker.isPlaceholder(text)
+                        && parseFlag(text).orElse(true)
                         && !NO_RESERVATION.matcher(word).matches())
                 || (hostState != State.OFF
                         && OBSERVER_HEADER.matcher(headerKey).matches()
@@ -116,10 +124,26 @@ final class HostHints {
                 || (ADMISSION_HEADER.matcher(headerKey).matches() && LabelChecker.isFailure(text))
                 || (StateColumns.STATE_WORD.matcher(headerKey).find()
                         && FAILOVER_STATE.matcher(word).matches())
+                || listsClosedState(headerKey, text)
                 || RESERVATION_LABEL.matcher(text).find()
                 || (state == null && RESERVATION_NOTE.matcher(text).find())
                 || (RESERVATION_HEADER.matcher(headerKey).matches()
                         && RESERVATION.matcher(text).find());
+    }
+
+    /** Returns whether a whole tag or clause is such a state, as in "prod;maintenance" and "down - bad PSU". */
+    private static boolean listsClosedState(String headerKey, String text) {
+        boolean holdsTags = headerKey.matches(".*(tag|label)s?");
+        if (!holdsTags && !CapacityNotes.isNotesHeader(headerKey)) {
+            return false;
+        }
+        return LabelReader.LIST_SPLITTER
+                .splitToStream(
+                        holdsTags && LabelReader.LIST_SEPARATORS.matchesNoneOf(text) ? text.replace(' ', ',') : text)
+                .map(entry -> normalizeName(EXPLANATION.matcher(entry).replaceFirst("")))
+                .anyMatch(word -> CLOSED_STATE.matcher(word).matches()
+                        || (requireNonNullElse(HostStates.findState(word), State.ON) != State.ON
+                                && MAINTENANCE_HINT.matcher(word).find()));
     }
 
     /** Returns a cell that differs from other hosts in a column of flags, or from the hosts that a column of states calls on. */
@@ -162,13 +186,13 @@ final class HostHints {
         return parseFlag(cell.text());
     }
 
-    /** Reads a flag, also one with a reason, a check mark or a cross. */
+    /** Reads a flag, also one with a reason, a check mark, a circle or a cross, or in Japanese. */
     static Optional<Boolean> parseFlag(String text) {
         String word = REASON.matcher(text).replaceFirst("");
-        if (Flags.isTrue(word) || word.matches("[\\u2611\\u2705\\u2713\\u2714]")) {
+        if (Flags.isTrue(word) || word.matches("[\\u2611\\u2705\\u2713\\u2714\\u25CB\\u25EF\\u3007]|\\u306F\\u3044")) {
             return Optional.of(true);
         }
-        return Flags.isFalse(word) || word.matches("[\\u00D7\\u2610\\u2715-\\u2718\\u274C]")
+        return Flags.isFalse(word) || word.matches("[\\u00D7\\u2610\\u2715-\\u2718\\u274C]|\\u3044\\u3044\\u3048")
                 ? Optional.of(false)
                 : Optional.empty();
     }

@@ -291,7 +291,7 @@ record HostsFile(
     }
 
     /**
-     * Checks the resources that only this file sizes and that have a unit in neither file.
+     * Checks the resources that only this file sizes and for which it states no unit.
      *
      * @throws BadInputException if the hosts are so much larger than all VMs that the units must differ
      */
@@ -305,7 +305,9 @@ record HostsFile(
             boolean isCompute = mentionedFamily
                     .filter(family -> family != ResourceFamily.STORAGE)
                     .isPresent();
-            if (!resource.unit().isEmpty()
+            if (!CapacityPolicy.parseCapacity(new OptionValues("--host", options.host()), resource.name())
+                            .unit()
+                            .isNone()
                     || typedHost.findValue(resource.name()) != null
                     || !(mentionedFamily.isPresent()
                             || PREFIXED_RESOURCE

@@ -209,6 +209,7 @@ final class ResourceReader {
         }
         Resource resource = policy.createResource(name, hostUnit, capacity.amount());
         DemandParser parser = new DemandParser(resource, hostUnit, columnUnit, numbers, lists, options.reading());
+        parser.checkPercentages(cells, errors);
         return ResourceColumn.parseColumn(resource, cells, parser, errors);
     }
 }

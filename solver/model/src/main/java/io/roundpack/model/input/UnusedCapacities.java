@@ -79,6 +79,18 @@ final class UnusedCapacities {
 
     private static final Pattern INCIDENT_HEADER = Pattern.compile("(?i)incident|ticket");
 
+    /** A size or a link speed among other words, as in "SSD 2TB" and "2x10GbE". */
+    private static final Pattern EMBEDDED_QUANTITY =
+            Pattern.compile("(?i)(?:(?<![\\w.,])|(?<=\\dx))(\\d[\\d.,]*+) ?([mgt]i?[bo](e|it|ps)?|gige?|[gt])\\b");
+
+    private static final Pattern CORES_HEADER = Pattern.compile("(#|cpu|physical|total|num)*cores|corecount");
+
+    private static final Pattern DISK_RATE =
+            Pattern.compile("(?=.*(disk|storage|ssd|hdd|nvme)).*(speed|throughput|bandwidth|/s|bps)\\W?");
+
+    /** These are no amount of storage. */
+    private static final Pattern STORAGE_PROPERTY = Pattern.compile("tier|class|type|latency|queue|busy|^datastores?$");
+
     private static final Pattern PORT_SPEED = Pattern.compile("(max)?(port|ethernet|interface|lan)speed.*");
 
     /** The measured traffic of a VM in an export of Nutanix Prism, which lists that of each host too. */
@@ -168,8 +180,13 @@ final class UnusedCapacities {
     void checkMissingColumn(String name, Capacity limit) {
         Optional<ResourceFamily> family = ResourceFamily.findByMention(name);
         checkSpeedColumns(name);
-        for (List<Cell> cells :
-                Iterables.concat(columns, Iterables.filter(textColumns, UnusedCapacities::holdsUnparsedQuantity))) {
+        for (List<Cell> cells : Iterables.concat(
+                columns,
+                Iterables.filter(
+                        textColumns,
+                        texts -> holdsUnparsedQuantity(texts)
+                                || isBelow(
+                                        listEmbeddedAmounts(texts), limit, family.orElse(ResourceFamily.STORAGE))))) {
             String header = cells.get(0).column();
             boolean isCandidate = family.isPresent()
                     ? mayBelongTo(family.get(), cells, limit.unit())
@@ -225,6 +242,41 @@ final class UnusedCapacities {
         String header = cells.get(0).column();
         return (ResourceFamily.findByMention(header).isPresent() || mentionsSameResource(header, header))
                 && cells.stream().map(Cell::text).anyMatch(UNPARSED_QUANTITY.asMatchPredicate());
+    }
+
+    /** Returns the numbers of the sizes and link speeds in a column whose header names memory, storage or a network. */
+    private static List<Cell> listEmbeddedAmounts(List<Cell> cells) {
+        String header = cells.get(0).column();
+        if (ResourceFamily.findByMention(header)
+                        .filter(family -> family != ResourceFamily.CPU)
+                        .isEmpty()
+                && !mentionsSameResource(header, "network")) {
+            return List.of();
+        }
+        return cells.stream()
+                .flatMap(cell ->
+                        EMBEDDED_QUANTITY.matcher(cell.text()).results().map(match -> cell.withText(match.group(1))))
+                .toList();
+    }
+
+    private static boolean isDiskRate(String header) {
+        return DISK_RATE.matcher(normalizeName(header)).matches();
+    }
+
+    /** The rate of a disk is another resource than its size. */
+    private void checkUnplannedDiskRate() {
+        vmColumns.listOtherHeaders().stream()
+                .filter(UnusedCapacities::isDiskRate)
+                .filter(this::hasDemands)
+                .findFirst()
+                .ifPresent(vmHeader -> table
+                        .listUnusedColumns(header -> isDiskRate(header)
+                                && !RuleColumns.isIgnored(header, options.reading())
+                                && !USAGE.matcher(normalizeName(header).replace("speed", ""))
+                                        .matches())
+                        .stream()
+                        .filter(UnusedCapacities::holdsQuantities)
+                        .forEach(cells -> refuseResource(cells.get(0).column(), vmHeader)));
     }
 
     /** A speed is an attribute, except for a resource that is one. */
@@ -313,6 +365,22 @@ final class UnusedCapacities {
                         .forEach(cells -> refuseColumn(cells.get(0).column(), name)));
     }
 
+    /** Checks the numbers of cores beside the column {@code header}, which was read for the resource {@code name}. */
+    void checkCoreColumns(String name, String header) {
+        if (!ResourceFamily.findByName(name).equals(Optional.of(ResourceFamily.CPU))) {
+            return;
+        }
+        for (List<Cell> cells : columns) {
+            if (CORES_HEADER.matcher(normalizeName(cells.get(0).column())).matches()
+                    && CoreCounts.contradictsCores(
+                            table.readColumn(header, header),
+                            cells,
+                            vmColumns.readTexts(new ColumnHeaders(options).getHeader(name)))) {
+                refuseColumn(cells.get(0).column(), name);
+            }
+        }
+    }
+
     /** Checks the columns that may give a lower capacity than the one that was read for a resource. */
     void checkUsableColumns(String name) {
         for (List<Cell> cells : columns) {
@@ -333,11 +401,20 @@ final class UnusedCapacities {
      */
     void checkUnplannedResources(boolean hasHostOption) {
         ColumnHeaders headers = new ColumnHeaders(options);
-        List<ResourceFamily> plannedFamilies = options.host().keySet().stream()
+        List<String> plannedNames = options.host().keySet().stream()
                 .flatMap(name -> Stream.of(name, headers.getHeader(name)))
+                .toList();
+        if (plannedNames.stream().noneMatch(UnusedCapacities::isDiskRate)) {
+            checkUnplannedDiskRate();
+        }
+        List<ResourceFamily> plannedFamilies = plannedNames.stream()
+                .filter(text -> !isDiskRate(text))
                 .flatMap(text -> ResourceFamily.findByDemand(text).stream())
                 .toList();
-        for (List<Cell> cells : columns) {
+        for (List<Cell> cells : Iterables.concat(
+                columns,
+                Iterables.filter(
+                        textColumns, texts -> !listEmbeddedAmounts(texts).isEmpty()))) {
             String header = cells.get(0).column();
             if (isRootFileSystem(table, header)) {
                 continue;
@@ -345,9 +422,15 @@ final class UnusedCapacities {
             String name = Header.parseHeader(header).name();
             Optional<ResourceFamily> mentioned = ResourceFamily.findByMention(header);
             boolean isNamed = mentioned.isPresent() || !findUnit(cells).isNone();
+            // A host has one cpu and one memory, but may have several kinds of storage.
+            boolean mayBeFurtherResource = mentioned
+                    .filter(plannedFamilies::contains)
+                    .filter(family -> family != ResourceFamily.STORAGE
+                            || STORAGE_PROPERTY.matcher(normalizeName(header)).find())
+                    .isEmpty();
             Predicate<String> isSameColumn = vmHeader -> !options.reading().rvtools()
                     && !isAttribute(header)
-                    && mentioned.filter(plannedFamilies::contains).isEmpty()
+                    && mayBeFurtherResource
                     && normalizeName(Header.parseHeader(vmHeader).name()).equals(normalizeName(name));
             Predicate<String> isSameFamily = vmHeader -> ResourceFamily.findByDemand(vmHeader)
                     .filter(family -> !plannedFamilies.contains(family)

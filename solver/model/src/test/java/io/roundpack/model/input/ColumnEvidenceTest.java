@@ -54,6 +54,15 @@ class ColumnEvidenceTest {
             Notes => '' => 2x32Gb => 2x32GB
             Notes => '' => SQL01 with 64 GB => SQL01 left; 64 GB remain
             Notes => '' => for SQL01: 64 GB => 64 GB since SQL01 left
+            Tags => prod => prod;maintenance-window-a => prod;maintenance
+            Tags => prod => prod gpu => prod draining
+            Notes => '' => call Dell for maintenance => going into maintenance
+            Notes => '' => down the hall => down - bad PSU
+            Notes => '' => PSU 2 - failed - replaced => lab; offline
+            Under maintenance => '' => '' => since Monday
+            Under maintenance => N => N => until Friday
+            Usable for VMs => \u25CB => \u25CB => \u00D7
+            \u4FDD\u5B88\u4E2D => \u3044\u3044\u3048 => \u3044\u3044\u3048 => \u306F\u3044
             Live migration => supported => supported => -
             Live migration => allowed => allowed => ''
             vMotion => 10.0.0.1 => 10.0.0.2 => n/a

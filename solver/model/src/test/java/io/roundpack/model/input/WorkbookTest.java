@@ -106,6 +106,18 @@ class WorkbookTest {
     }
 
     @Test
+    void percentagesAreRefusedIfTheyWouldFillACapacityInPercent() throws IOException {
+        Path file = writeSheet("name;cpu\na;0.4~0%\nb;0.35~0%\nc;0.9~0%");
+
+        assertThatThrownBy(() -> WorkloadReader.readWorkload(file, createOptions("cpu=80")))
+                .hasMessageContaining("is a percentage");
+        for (String host : List.of("cpu=1", "cpu=16")) {
+            assertThat(WorkloadReader.readWorkload(file, createOptions(host)).computeTotalDemand(0))
+                    .isEqualByComparingTo("1.65");
+        }
+    }
+
+    @Test
     void escapedCharactersAreDecodedOnce() throws IOException {
         Path file = writeSheet("name;cpu;anti_affinity_group\nNAME;1;GROUPS");
         editPart(file, "xl/sharedStrings.xml", "NAME", "vm_x005F_x0041_");
